@@ -38,17 +38,12 @@ func TestALeaderTakesNoAcknowledgementOfAnotherEntry(t *testing.T) {
 	if term := s.Leader().Term(); held.raft.GetIndex() <= committed || held.raft.GetLogTerm() != term {
 		t.Fatalf("in term %d, s2 acknowledges with %v", term, held.raft)
 	}
-	acknowledge := func(m *raftpb.Message) {
-		held.envelope.Raft = [][]byte{wire.Encode(m)}
-		held.to.Do(func(r *replica.Replica, now mono.Instant) { r.Receive(now, held.envelope) })
-		s.Run(10 * time.Millisecond)
-	}
 	*held.raft.LogTerm--
-	if acknowledge(held.raft); s.Committed() != committed {
+	if s.deliverInstead(held, held.raft); s.Committed() != committed {
 		t.Error("the leader commits on it")
 	}
 	*held.raft.LogTerm++
-	if acknowledge(held.raft); s.Committed() == committed {
+	if s.deliverInstead(held, held.raft); s.Committed() == committed {
 		t.Error("the leader does not commit on the true one")
 	}
 }
@@ -231,8 +226,8 @@ func TestASnapshotThatOneServerAtATimeHasHeardLeavesItsOriginalNoSeat(t *testing
 // The snapshot of s2 starts in the joint configuration, and is frozen until that has ended. It then acknowledges a write.
 func TestASnapshotThatStartsInAJointConfigurationLeavesItsOriginalNoSeat(t *testing.T) {
 	s := played(t, "run 2s", "ask s1 reshape s1 s2 s4", "until phase joint within=10s", "drop kind=MsgApp entry=LEAVE", "move s2", "run 200ms", "pause s2 s4",
-		"heal", "run 1s", "resume s4", "until settled within=10s", "resume s2", "run 1s", "kill s4", "ask s1 put k acknowledged via=session",
-		"off s1 s3", "move-back s2", "start s2 s4", "run 2s")
+		"heal", "run 1s", "resume s4", "until settled within=10s", "drop from=s2 to=s4", "resume s2", "run 1s", "kill s4", "ask s1 put k acknowledged via=session",
+		"off s1 s3", "heal", "move-back s2", "start s2 s4", "run 2s")
 	if s.Err() != nil || s.Leader() != nil {
 		t.Errorf("%v leads (%v)", s.Leader(), s.Err())
 	}
@@ -259,4 +254,25 @@ func TestALeaderThatACensusAsksProposesNoSeat(t *testing.T) {
 	if !s.RunUntil(time.Second, func() bool { return answer != nil }) || answer.End.Index != end {
 		t.Errorf("its log ended at %d, and it answers %v", end, answer)
 	}
+}
+
+// A vote names only a server, so it may have been asked for by a copy of the candidate, in the same term and with a longer log.
+func TestACandidateTakesNoVoteFromALongerLog(t *testing.T) {
+	s := played(t, "hold kind=MsgVoteResp", "off s1", "until sent kind=MsgVote", "run 10ms")
+	held := s.kept[len(s.kept)-1]
+	for _, longerBy := range []uint64{1, 0} {
+		vote := proto.CloneOf(held.raft)
+		vote.Index = new(vote.GetIndex() + longerBy)
+		s.deliverInstead(held, vote)
+		if elected := held.to.InOffice(); elected != (longerBy == 0) {
+			t.Errorf("on the vote of a log that is longer by %d, it is in office: %t", longerBy, elected)
+		}
+	}
+}
+
+// deliverInstead puts another Raft message in the place of one that was held.
+func (s *script) deliverInstead(held part, m *raftpb.Message) {
+	held.envelope.Raft = [][]byte{wire.Encode(m)}
+	held.to.Do(func(r *replica.Replica, now mono.Instant) { r.Receive(now, held.envelope) })
+	s.Run(10 * time.Millisecond)
 }

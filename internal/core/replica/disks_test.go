@@ -235,7 +235,7 @@ func TestASnapshotThatStartsInAJointConfigurationLeavesItsOriginalNoSeat(t *test
 
 // The leader hears of a new run in the very gossip that brings it the census. Nobody would count by that census beside a later SEAT.
 func TestALeaderThatACensusAsksProposesNoSeat(t *testing.T) {
-	s := played(t, "run 1s")
+	s := played(t, "found s1 s2 s3", "run 1s") // With no node, whose death would be logged.
 	leader, opener, end := s.Leader(), s.Server("s2"), s.Committed()
 	census := &wire.Census{
 		Asked:   map[uint64]uint64{leader.ID(): membership.FirstRun, opener.ID(): membership.FirstRun},

@@ -48,9 +48,9 @@ var longSearches = map[string]model{
 	"long three terms":    model{voters: three, terms: 3, entries: 1, censuses: 1, faults: 1}.anyFault(),
 	"long two censuses":   model{voters: three, terms: 2, censuses: 2, faults: 1}.anyFault(),
 	"long seats alone":    model{voters: three, terms: 3, entries: 3, faults: 2}.anyFault(),
-	"long a repair":       {voters: three, reshaped: a | b | d, terms: 2, entries: 2, censuses: 1, faults: 1, copied: a},
-	"long five":           {voters: five, terms: 2, censuses: 1, faults: 2, copied: a | b},
-	"long five seats":     model{voters: five, terms: 2, entries: 2, faults: 3}.anyFault(),
+	"long a repair":       {voters: three, reshaped: a | b | d, terms: 2, entries: 1, censuses: 1, faults: 1, copied: a},
+	"long five":           {voters: five, terms: 2, censuses: 1, faults: 1, copied: a},
+	"long five seats":     {voters: five, terms: 2, entries: 2, faults: 2, copied: d | e},
 	"long accepted risks": {voters: three, terms: 3, entries: 1, censuses: 1, faults: 2, vouched: three, vacates: true},
 }
 

@@ -18,6 +18,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | replaced by runs-in-the-log | giving up on a stuck server, `cdf1e9e` |
 | [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | replaced by runs-in-the-log |  |
 | [runs-in-the-log](runs-in-the-log.md) | the log says which run of each server counts, and a census stands in after a power cut | stands | notes in gossip, `6f57596e` |
+| [restarts-model](restarts-model.md) | a model of runs, seats and the census is searched, and held to the real rule | stands |  |
 | [links](links.md) | pulses tell a cut link from a slow one | stands |  |
 
 ## Leases

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/test/bufconn"
 
 	pb "tenure/api/tenure/v1"
@@ -118,8 +119,13 @@ func TestRouterStartsOverResumesAndListsAgain(t *testing.T) {
 	held := func(shard string, token uint64) []*pb.Lease {
 		return []*pb.Lease{{Shard: shard, Holder: "n", Token: token}}
 	}
+	var port atomic.Int64
 	watch := func(after uint64, end error, messages ...*pb.WatchResponse) func(*pb.WatchRequest, pb.LeaseService_WatchServer) error {
 		return func(request *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
+			caller, _ := peer.FromContext(stream.Context())
+			if last := port.Swap(int64(caller.Addr.(*net.TCPAddr).Port)); last != 0 && last != port.Load() {
+				t.Error("it has dialled again, though its connection was sound")
+			}
 			if request.AfterRevision != after {
 				t.Errorf("a watch began after %d; want %d", request.AfterRevision, after)
 			}

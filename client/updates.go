@@ -278,9 +278,7 @@ func (f *following) open(address string) *tap {
 // watchAt is readWatch at one server. What that says of the cluster keeps the Conn current, so that it need not ask the leader.
 func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
 	if c.clusterID() == "" {
-		attempt, cancel := context.WithTimeout(ctx, watchSilence)
-		defer cancel()
-		if seen := c.visit(attempt, address); seen.err != nil {
+		if seen := c.probe(ctx, address); seen.err != nil {
 			return !errors.Is(seen.err, ErrClosed), seen.err
 		}
 	}
@@ -296,13 +294,24 @@ func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchReq
 		return each(m)
 	})
 	refusal := pb.RefusalOf(err)
-	if again && ctx.Err() == nil && (refusal == nil || spoilt(err)) {
+	switch {
+	case !again || ctx.Err() != nil:
+	case err == errWatchSilent: // The server may only be busy, and thousands of new handshakes would make it busier.
+		go c.probe(context.WithoutCancel(ctx), address)
+	case refusal == nil || spoilt(err):
 		c.hangUp(address, server)
 	}
 	if refusal != nil {
 		return again, refusal
 	}
 	return again, err
+}
+
+// probe asks a server to describe itself, and hangs up if it does not answer.
+func (c *Conn) probe(ctx context.Context, address string) sighting {
+	ctx, cancel := context.WithTimeout(ctx, watchSilence)
+	defer cancel()
+	return c.visit(ctx, address)
 }
 
 func (c *Conn) clusterID() string {

@@ -91,6 +91,12 @@ All on a machine that was busy with other work, so the times are upper bounds, a
 
 At `6f57596e` a `Router` of 4 million shards took 14 s and 739 MB.
 
-`workloads/routers.yaml`, cut down to 100 nodes, 10,000 shards and 250 routers, passed with TLS on three cores: no lease was lost, and no router was over 0.48 s late.
+**`workloads/routers.yaml` has not passed at its full size.** Its one run failed, with 401,431 leases lost and routers up to 103 s late. The machine's load average was near 190 on 32 cores: the lab sent 45% of its requests late,
+and kept routers from running for up to 12 s. So the run does not say what routers cost, and there was no run without them to compare.
+
+It did find a bug. One router went back by 31 revisions. By reading, a router that was to list again could ask a second server for a list as well, and take that after the first had got further. `Follow` now gives no revision
+below one that it has given (`TestANewListIsNotWholeUntilItIsAsNewAsTheOldMap`). Routers also hung up on a server whose watch was merely slow, and now do so only if it does not describe itself either.
+
+The same workload, cut down to 100 nodes, 10,000 shards and 250 routers, passed with TLS on three cores: no lease was lost, and no router was over 0.48 s late.
 
 A `Conn.Watch` and a `Router` that were built at `6f57596e` followed new servers through two crashes of the leader and two transfers. The watch had all 1,872 changes in order, and the router's table agreed with it.

@@ -26,7 +26,7 @@ These cures were tried, in this order.
 | A census overrules no SEAT that is later than the opener's log. | Unsafe: the opener may abandon its own last SEAT, which another server takes after closing (`passing_run_is_seated`). |
 | It overrules none that is later than the opener's last SEAT, and closes only at a log that has that one. | No harm in 5.6 million walks. But a sound server could not close beside a sick leader's abandoned SEAT. |
 | It carries the opener's applied and logged SEAT, and a seat that passes between them is not a seated one. | It misses the third story. |
-| As the last, and a passing seat is not excused as vacant. | Chosen. All figures below are for this rule. |
+| As the last, and a passing seat is not excused as vacant. | Chosen. |
 
 One thing was found and left. A commit hint carries no term. So a copy can learn that it is seated, stand in an old term, and win it on a delayed vote that its original has already won it with.
 A later term has committed by then, so by reasoning neither can commit or be confirmed. The model assumes that a vote is gone from the network once a later term has committed.
@@ -80,6 +80,9 @@ each from a world that an earlier one reached. There were 37 million, and none f
 go test ./verify/models/restarts -v -timeout 1h -run NoInterleaving -long
 go test ./verify/models/restarts -v -run NoRandomWalk -walks 600000 -seed 101
 ```
+
+Those figures are from before `f963a1e8`. It lets a seated run that was asked count until it answers, and lets accepted risk fill a vacant seat. Since then only a part has been run again, and found no harm:
+the ordinary tests; the searches of three terms (4,329,649 worlds) and of two censuses (525,022); seven seeds of three servers; and one each of four, five, and one replaced.
 
 ## Whether the model can be believed
 

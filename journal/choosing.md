@@ -46,10 +46,11 @@ The position only rises, or each of a run of failovers could lose another `max_l
 
 - The known position was dropped at each vacancy, because `drop` rebuilds the shard from a list of fields. The simulator's first seed found it.
 - **A live node was passed over for one lost bid.** A node has one bid open at a time, and a relay that loses it answers after 1.5 s, while a canvass gives up after 1.2 s. That is older than this work, and the new checks found it in
-  seeds 38 of `hiccup` and 182 of `fleet-restarts`. Such a node is now canvassed a second time. The waits are also judged as of the canvass's start, since a decline may be a second old by its end.
+  seeds 38 of `hiccup` and 182 of `fleet-restarts`. Such a node is now canvassed a second time. The wait for a releaser is also judged as of the canvass's start, since a decline may be a second old by its end.
 - A PostgreSQL node that a firewall kept from its peers was the furthest, and had three tries of 10 s each. An acceptance test failed on that. Its promotions lose nothing, so it now declines for 4 s after one that was slow to fail.
 - A flat 5 s after the last return broke the simulator's bound of a ttl and 3 s, in seed 128. The wait now shrinks with the heartbeat interval.
   In seed 2220 one unrelated node's restart prolonged it, so now only a crowd does.
+  In seed 2695 a lost bid followed the wait, so the second canvass now begins with no pause. The wait takes two of that bound's three seconds, so a rare seed may yet add up to more.
 - A new leader never probed the holders that it found in place. That showed only because a planted bug, which stopped the probes, went unfound.
 
 ## What it costs, and what is left

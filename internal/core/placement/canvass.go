@@ -28,7 +28,7 @@ type vacancy struct {
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned    bool
 	askedTwice bool         // A canvass has been repeated for a candidate that did not answer.
-	begunAt    mono.Instant // The present canvass. What it has found out is as of then.
+	begunAt    mono.Instant // The present canvass. A decline may be as old as that.
 	// Why its last canvass led to no invitation, and the bids in that one. They are kept only to be shown.
 	obstacle obstacle
 	lastBids []bid
@@ -289,10 +289,13 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 		v.spurned = true
 	case mayBeBehind && c.awaitsRecovery(v.begunAt, s, t, offers):
 		v.obstacle = recovering
-	case mayBeBehind && c.awaitsReturn(v.begunAt, s, offers):
+	case mayBeBehind && c.awaitsReturn(now, s, offers):
 		v.obstacle = returning
 	case mayBeBehind && !v.askedTwice && c.mayHaveLostAnswer(now, v, best):
 		v.askedTwice = true
+		c.dismiss(v)
+		c.canvass(now, v) // At once, since the first has taken long.
+		return
 	case now < t.by(best.node).pausedUntil():
 		v.obstacle = pausing
 	default:

@@ -99,6 +99,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [linearizability](linearizability.md) | judging a busy shard | stands |  |
 | [record](record.md) | a record that survives its writer | stands |  |
 | [fleet](fleet.md) | a fleet whose processes never talk | stands |  |
+| [lab-at-scale](lab-at-scale.md) | a lab for 20,000 nodes, with routers and delays | stands |  |
 | [faults](faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](clocks.md) | judging machines whose clocks differ | stands |  |
 | [many-machines](many-machines.md) | runs on many machines that anybody can repeat | stands |  |

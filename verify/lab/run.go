@@ -48,7 +48,7 @@ type runCommand struct {
 	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
 	// Packets gains links that queue, as loopback never does: at 45,000 the median renewal went from 6 ms to 150. It is off because no
 	// workload prescribes it, and it needs ip and tc. Turn it on to reproduce a full link. See journal/narrow-links.md.
-	Packets int `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip and tc."`
+	Packets int `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip, tc and nftables."`
 }
 
 func (r *runCommand) Run(ctx context.Context, p *program) error {

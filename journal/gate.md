@@ -17,7 +17,7 @@ Now lanes run side by side, and the planted bugs belong to `make release-check`.
 | `test` | 1,312 | 413, of which its timed half took 200 | 1,505, with its halves in turn |
 | `audit` | 1,058 | 470, of which judging took 250 | 567 |
 | `acceptance` | 993 | 270 | 640 |
-| `powercut` | 417 | 173 |  |
+| `powercut` | 417 | 173 | 506 |
 | `lint`, `race_simulated` | 163, 156 | 301, 499 | |
 
 That is 12,000 s of CPU, or 6.2 minutes of 32 cores. The whole run took 955 s, because the searches got only what the other work left. The longest lane that cannot be spread is the audit.
@@ -46,14 +46,20 @@ The lanes that only compute are in the kernel's idle class, which an earlier ver
 | `TestFleetInParts`, under the race detector on two cores | Each of the lab's workers began by growing its heap to 2 GB. On one core, joining took 2.5 s of the 5 s that there are, and 0.7 s without that | The heap grows by the worker's nodes. The test is unchanged |
 | the same and `TestEachMachinePlaysItsPart`, once, before there was such a heap | Their servers are pinned to one core each, and shared those with eleven end-to-end tests and with other work | Fewer tests run at once. **Both still have a fixed time in which to get ready** |
 
+One seed of 64 of the power cuts also failed, and that is no accident of the machine. A server had rebooted while another returned as a copy of its directory, and
+[the cluster then waits for an operator](bug-power-cut-beside-a-vanished-voter.md).
+
 ## Planted bugs
 
 Fourteen were left to [power cuts](hunts-by-chance.md), which do not replay. Five turned out to fail tests that already existed, and eight new tests find the other nine. All 14 are now found in 47 s on five cores.
 
-The cost of the release check is the simulator's hunts. Of 82 bugs, 51 showed within 100 seeds. The next five took 113 to 1,290 seeds, at half a second each, and the hunt was stopped there.
+The cost of the release check is the simulator's hunts. Of 81 bugs, 51 showed within 100 seeds. The next five took 113 to 1,290 seeds, at half a second each, and the hunt was stopped there.
 
 The first idea was to keep the seed that found each bug. That saves nearly everything while the core stands still, and nothing once it changes, since any new random draw gives every seed another run.
 What survives a change is the seed's remainder by 20, which chooses its variants. A bug that needs a stranded or a forgetful run shows in only a tenth of the seeds. So a hunt goes on from its seed in steps of 20.
+
+For 21 of the hard bugs we guessed the variant from the description, and played 100 such seeds. That found 12, among them `no-commit-hints` at its 29th, which once took 7,880 seeds in a row.
+Two more hunts met a seed that failed without their bug. Only seeds that have found their bug are kept.
 
 ## What did not work
 

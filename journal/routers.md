@@ -97,6 +97,10 @@ and kept routers from running for up to 12 s. So the run does not say what route
 It did find a bug. One router went back by 31 revisions. By reading, a router that was to list again could ask a second server for a list as well, and take that after the first had got further. `Follow` now gives no revision
 below one that it has given (`TestANewListIsNotWholeUntilItIsAsNewAsTheOldMap`). Routers also hung up on a server whose watch was merely slow, and now do so only if it does not describe itself either.
 
+With all 5,000 routers and 120,000 shards, but 500 nodes and 1,000 writes a second, at a load average of 60 to 70, it **failed only on the routers' lag**. No lease was lost, there was no needless election, every view was
+exact, and all routers filled within 3.8 s. But a router of the whole map was 3.3 s late in the rack's failover. The lab used about five more seconds of CPU just then, on cores that it shared, which is about what its
+thousand routers need to decode 22 million changes. That is the likely cause, and it is not proven.
+
 The same workload, cut down to 100 nodes, 10,000 shards and 250 routers, passed with TLS on three cores: no lease was lost, and no router was over 0.48 s late.
 
 A `Conn.Watch` and a `Router` that were built at `6f57596e` followed new servers through two crashes of the leader and two transfers. The watch had all 1,872 changes in order, and the router's table agreed with it.

@@ -245,3 +245,18 @@ func TestAMaxLagEndsOnceNoCandidateOfALedShardAsksForIt(t *testing.T) {
 		t.Error(f.explain())
 	}
 }
+
+func TestANodeThatHasRestartedIsAwaitedUntilItStands(t *testing.T) {
+	f := canvassed(t)
+	f.silent = []string{"n1", "n2", "n3"}
+	f.run(10 * time.Second)
+	f.silent = nil
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n3", IfNoneSince: new(f.office.Revision())}))
+	if holder := f.fill(5, 4); holder != "" {
+		t.Fatalf("%s is chosen before n3 has stood again", holder)
+	}
+	f.stand(&pb.Candidacy{Shard: "a"}, "n3")
+	if f.fill(5, 4, 9) != "n3" {
+		t.Error(f.explain())
+	}
+}

@@ -197,6 +197,7 @@ func (r *run) restoreFiles(dice *rand.Rand, voters []*pb.Server) {
 	copied := r.machine(victim.Name).image()
 	copied.born++
 	sleep(r.ctx, upTo(dice, time.Second))
+	r.emptied.Store(r.machine(victim.Name)) // The others cannot tell that the original is gone.
 	r.spoil(victim, copied, DisksCopied)
 }
 

@@ -199,6 +199,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [witness-vouches-for-the-id](bug-witness-vouches-for-the-id.md) | a disk voted at once, though a snapshot of it had run on another machine | fixed |
 | [lost-voter-notes-nothing](bug-lost-voter-notes-nothing.md) | undoing a migration of two servers lost confirmed writes | fixed |
 | [census-elects-nobody](bug-census-elects-nobody.md) | in four ways a census left a sound majority waiting | fixed |
+| [quick-migration-is-undone](bug-quick-migration-is-undone.md) | three servers that had moved in turn, and all moved back, served from their old disks | fixed |
 | [ready-while-behind](bug-ready-while-behind.md) | `/readyz` said yes a minute behind | fixed |
 | [original-returns](bug-original-returns.md) | a server that was only frozen voted at once, though a snapshot of its disk had stood in for it | fixed |
 | [down-during-a-reshape](bug-down-during-a-reshape.md) | a voter that was stopped during a reshape came back as if it had rebooted | fixed |

@@ -13,7 +13,11 @@ import (
 )
 
 func (l *Life) raiseMark(id uint64, held *wire.HighWater) {
+	seated := held.GetSeated() > l.marks[id].GetSeated()
 	l.marks[id] = membership.Merge(l.marks[id], held)
+	if seated { // This server may be the next to move, and its disk is then the only one left that can show the other to be old.
+		l.save()
+	}
 }
 
 // NoteSynced takes what a Raft message proves about its sender's disk. These are sent only after a sync.

@@ -60,7 +60,7 @@ func (l *Life) Awaited() []string {
 		census = expected
 	}
 	return l.voters(func(id uint64) bool {
-		return !l.couldAnswer(id) && !l.excused(id) || census.Exceeds(id, l.raft.End()) || census.Answers[id].GetOld()
+		return !l.couldAnswer(id) && !l.excused(id) || census.Exceeds(id, l.raft.End()) && !l.standing.old || census.Answers[id].GetOld()
 	})
 }
 

@@ -47,7 +47,7 @@ The lanes that only compute are in the kernel's idle class, which an earlier ver
 | the same and `TestEachMachinePlaysItsPart`, once, before there was such a heap | Their servers are pinned to one core each, and shared those with eleven end-to-end tests and with other work | Fewer tests run at once. **Both still have a fixed time in which to get ready** |
 
 One seed of 64 of the power cuts also failed, and that is no accident of the machine. A server had rebooted while another returned as a copy of its directory, and
-[the cluster then waits for an operator](bug-power-cut-beside-a-vanished-voter.md).
+[the cluster then waits for an operator](bug-power-cut-beside-a-vanished-voter.md). The operator of that search now accepts the risk there, as it did beside an empty disk.
 
 ## Planted bugs
 

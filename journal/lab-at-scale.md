@@ -94,5 +94,17 @@ Both labs ran a sixth of `main-job.yaml` in turn, three times each, against the 
 
 ## What is still short
 
-A surge to 150,000 reads a second was void at both proportional sizes: 37,500 on two cores, and 25,000 on two cores beside routers. It needs about 12 cores of this
+No run of 15,000 nodes or more has yet been valid.
+
+| run | late | |
+|---|---|---|
+| `large-fleet.yaml` with 15,000 nodes, and all its shards and routers | 7.3% | a profile showed other programs on about 3 of the fleet's 8 cores. The lab used 4.9 |
+| the same with one key in each shard | 12.6% | the lab used 5.1 cores, and about 8% was stolen. Other programs were not measured |
+| 20,000 nodes with no routers, through a surge of reads, a pause and a lost zone | 30% | other programs had about half of the fleet's cores |
+| a quarter of the first, on two cores, with no server replaced | 0.04% | valid; Tenure failed its limits |
+
+Both runs of 15,000 were often late while a server was being replaced, when the fleet has only 8 cores. A quiet machine must show whether those are enough.
+In the second, 1,283 routers heard nothing more after the first 30 s, and we did not find out why.
+
+A surge to 150,000 reads a second was void at both proportional sizes: 37,500 on two cores, and 25,000 on two cores beside routers. It needs at least 12 cores of this
 machine, or a cheaper path through the client's sessions.

@@ -108,8 +108,8 @@ func (r *Router) publish(table *routes.Table, changes []routeChange, u *Update) 
 	r.table = table
 	r.revision = u.Revision
 	r.err = nil
-	if u.Current {
-		r.heard = time.Now()
+	if u.vouched.After(r.heard) {
+		r.heard = u.vouched
 	}
 }
 

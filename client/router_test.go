@@ -18,7 +18,11 @@ import (
 )
 
 func dialHubs(t *testing.T, c *watchtest.Cluster) *client.Conn {
-	conn, err := client.Dial(client.Cluster{Servers: []string{"s1:1", "s2:1", "s3:1"}, Dialer: c.Dial, Log: quiet})
+	return dialThrough(t, c.Dial, "s1:1", "s2:1", "s3:1")
+}
+
+func dialThrough(t *testing.T, dialer func(context.Context, string) (net.Conn, error), servers ...string) *client.Conn {
+	conn, err := client.Dial(client.Cluster{Servers: servers, Dialer: dialer, Log: quiet})
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
 	pb "tenure/api/tenure/v1"
@@ -21,9 +22,10 @@ type Update struct {
 	Anew bool
 	// Revision is the one at which the map is exact once this update has been applied. It is zero until the list is whole.
 	Revision uint64
-	// Current says that a leader with a majority has just confirmed that the map lacks nothing.
+	// Current says that a server vouched within the last second, on the word of a leader with a majority, that the map lacked nothing.
 	Current bool
 
+	vouched  time.Time // When a server last did so, if this update tells of that.
 	messages []*pb.WatchResponse
 }
 
@@ -51,10 +53,17 @@ const (
 	askAfter, askAgain = 600 * time.Millisecond, 250 * time.Millisecond
 	// About this often, a caller that is not at the server it likes best tries a better one.
 	moveEvery = 10 * time.Second
+	// See Update.Current.
+	currentFor = time.Second
+	// While the caller is busy, this much is read for its next update.
+	aheadMessages, aheadBytes = 256, 1 << 20
+	// Two clocks that are each within 1% of true time part by no more than one in this many.
+	driftPart = 50
 )
 
 // Follow hands each the holders of the shards with the prefix, and then keeps it told of who holds them. It is what a [Router] runs on,
 // for a program that has a table of its own. Unlike [Conn.Watch] it may leave out a change that a later one has overtaken.
+// The changes that come while each is running are handed to its next call together, so it may take seconds without falling further behind.
 //
 // Any server will do, and callers spread themselves over those that do not lead. When one fails or falls silent, Follow goes on at another
 // from the revision that it has reached. It lists again only if no server has the changes since then.
@@ -64,14 +73,15 @@ func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.keepFollowing()
-	f := &following{conn: c, ctx: ctx, prefix: prefix, each: each, heard: make(chan hearing), taps: map[string]*tap{}, tried: map[string]bool{}}
+	f := &following{conn: c, ctx: ctx, prefix: prefix, each: each, heard: make(chan hearing, aheadMessages), taps: map[string]*tap{}, tried: map[string]bool{}}
+	f.ahead = semaphore.NewWeighted(aheadBytes)
 	f.hedge = time.NewTimer(0)
 	move := time.NewTicker(moveEvery/2 + rand.N(moveEvery))
 	for {
 		var err error
 		select {
 		case h := <-f.heard:
-			err = f.hear(h)
+			err = f.hearAll(h)
 		case <-f.hedge.C:
 			err = f.askAnother()
 		case <-move.C:
@@ -94,8 +104,10 @@ type following struct {
 	each   func(*Update) error
 
 	heard   chan hearing
-	taps    map[string]*tap // The open ones, by address.
-	source  *tap            // The one that is listened to, if any. It is the last to have begun to speak.
+	ahead   *semaphore.Weighted // The bytes in heard.
+	next    *Update             // What is being gathered for each.
+	taps    map[string]*tap     // The open ones, by address.
+	source  *tap                // The one that is listened to, if any. It is the last to have begun to speak.
 	hedge   *time.Timer
 	reached uint64 // The last revision that each was given, or zero while a list is unfinished.
 	highest uint64 // Of all that it has been given. It is given none lower.
@@ -119,15 +131,44 @@ type tap struct {
 	held    []*pb.WatchResponse
 }
 
+// A postmark is when a stream's last message was sent, by the server's clock and by ours.
+type postmark struct {
+	after time.Duration
+	at    time.Time
+}
+
+// next dates a message that has just arrived. That may be long after it was sent, since buffers on the way hold minutes of news.
+func (p postmark) next(m *pb.WatchResponse) postmark {
+	next := postmark{time.Duration(m.SentAfterUs) * time.Microsecond, time.Now()}
+	gap := next.after - p.after
+	if latest := p.at.Add(gap + gap/driftPart); p.after != 0 && latest.Before(next.at) {
+		next.at = latest
+	}
+	return next
+}
+
 // A hearing is a tap's next message, or else why it has ended.
 type hearing struct {
 	*tap
 	message *pb.WatchResponse
+	sent    time.Time
 	again   bool
 	err     error
 }
 
+func (h hearing) weight() int64 { return min(int64(h.message.SizeVT()), aheadBytes) }
+
+// hearAll takes a hearing and those that wait behind it, so that a slow caller gets fewer updates, and not older ones.
+func (f *following) hearAll(h hearing) error {
+	err := f.hear(h)
+	for waiting := len(f.heard); waiting > 0 && err == nil; waiting-- {
+		err = f.hear(<-f.heard)
+	}
+	return cmp.Or(f.deliver(), err)
+}
+
 func (f *following) hear(h hearing) error {
+	f.ahead.Release(h.weight())
 	switch {
 	case f.taps[h.address] != h.tap:
 		return nil
@@ -145,13 +186,12 @@ func (f *following) hear(h hearing) error {
 	} else if time.Since(h.since) > maxBackoff {
 		f.beginRound(0)
 	}
-	err := f.handOn(h.tap, h.message)
 	f.hedge.Reset(askAfter)
-	return err
+	return f.handOn(h.tap, h.message, h.sent)
 }
 
-// handOn gives each a list as it comes, and changes only when they lead to a revision.
-func (f *following) handOn(from *tap, message *pb.WatchResponse) error {
+// handOn gives each a list as it comes, and gathers changes once they lead to a revision.
+func (f *following) handOn(from *tap, message *pb.WatchResponse, sent time.Time) error {
 	if message.Revision == 0 && len(message.Pages)+len(message.Holders) == 0 {
 		return nil
 	}
@@ -159,7 +199,7 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse) error {
 	if message.Revision == 0 && !f.listing() {
 		return nil
 	}
-	u := &Update{Anew: from.anew, Revision: message.Revision, Current: message.Revision != 0 && !message.Unconfirmed, messages: from.held}
+	u := &Update{Anew: from.anew, Revision: message.Revision, messages: from.held}
 	from.held = nil
 	from.anew = false
 	if u.Revision < f.reached && !u.Anew { // The last source went on while this one was being opened.
@@ -167,13 +207,42 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse) error {
 	}
 	if u.Revision < f.highest { // The list was asked for before another source had its say. The changes that follow will make it whole.
 		u.Revision = 0
-		u.Current = false
 	}
+	if u.Revision != 0 && !message.Unconfirmed {
+		u.vouched = sent
+	}
+	listing := u.Anew || f.reached == 0
 	f.reached = u.Revision
 	f.highest = max(f.highest, u.Revision)
 	f.relist = false
 	f.gone = false
-	return f.each(u)
+	f.gather(u)
+	if listing {
+		return f.deliver()
+	}
+	return nil
+}
+
+func (f *following) gather(u *Update) {
+	if f.next != nil && !u.Anew {
+		u.messages = append(f.next.messages, u.messages...)
+		u.vouched = cmp.Or(u.vouched, f.next.vouched)
+	}
+	f.next = u
+}
+
+func (f *following) deliver() error {
+	u := f.next
+	if u == nil {
+		return nil
+	}
+	f.next = nil
+	u.Current = time.Since(u.vouched) < currentFor
+	err := f.each(u)
+	if f.source != nil { // The caller's time is not the server's silence.
+		f.hedge.Reset(askAfter)
+	}
+	return err
 }
 
 // listing reports whether the source has yet to finish a list.
@@ -261,15 +330,23 @@ func (f *following) open(address string) *tap {
 	t := &tap{address: address, cancel: cancel, anew: request.AfterRevision == 0}
 	f.taps[address] = t
 	tell := func(h hearing) error {
+		if err := f.ahead.Acquire(ctx, h.weight()); err != nil {
+			return err
+		}
 		select {
 		case f.heard <- h:
 			return nil
 		case <-ctx.Done():
+			f.ahead.Release(h.weight())
 			return ctx.Err()
 		}
 	}
 	go func() {
-		again, err := f.conn.watchAt(ctx, address, request, func(m *pb.WatchResponse) error { return tell(hearing{tap: t, message: m}) })
+		var sent postmark
+		again, err := f.conn.watchAt(ctx, address, request, func(m *pb.WatchResponse) error {
+			sent = sent.next(m)
+			return tell(hearing{tap: t, message: m, sent: sent.at})
+		})
 		_ = tell(hearing{tap: t, again: again, err: err})
 	}()
 	return t
@@ -294,6 +371,7 @@ func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchReq
 		return each(m)
 	})
 	refusal := pb.RefusalOf(err)
+	again = again || refusal == nil // The address may have gone to another program, whose errors say nothing of the cluster.
 	switch {
 	case !again || ctx.Err() != nil:
 	case err == errWatchSilent: // The server may only be busy, and thousands of new handshakes would make it busier.

@@ -72,7 +72,12 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 	if hub == nil {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server has no state yet").After(retryHint())
 	}
-	return hub.Serve(stream.Context(), r, &watchStream{server: s.server, stream: stream, conn: connOf(stream.Context())})
+	err := hub.Serve(stream.Context(), r, &watchStream{server: s.server, stream: stream, conn: connOf(stream.Context())})
+	if !r.Packed && pb.RefusalOf(err).GetReason() == pb.Reason_REVISION_GONE { // A plain watcher asks no further, so only the leader may say that.
+		_, notLeader := s.current(stream.Context())
+		return cmp.Or(notLeader, err)
+	}
+	return err
 }
 
 type watchStream struct {

@@ -70,3 +70,19 @@ func TestAWatchOpensWithEveryHolderAndNoVacancy(t *testing.T) {
 		return opened
 	}), opened)
 }
+
+// A plain watcher takes REVISION_GONE to be final, and may call a server that led when it last looked.
+func TestAFollowerThatLacksTheChangesSendsAPlainWatcherToTheLeader(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	_, lease := c.holder("n", time.Minute)
+	newcomer := c.spares(1)[0] // It begins from a snapshot, and so has no changes.
+	leader, others := c.roles()
+	c.tenure("cluster", "replace", others[0].name, newcomer.address()).succeeds()
+	resume := func(m *member) (*pb.WatchResponse, error) {
+		return must(pb.NewLeaseServiceClient(m.dial(nil)).Watch(within(t, patience), &pb.WatchRequest{AfterRevision: lease.Token() - 1})).Recv()
+	}
+	if _, err := resume(newcomer); pb.RefusalOf(err).GetReason() != pb.Reason_NOT_LEADER || pb.RefusalOf(err).Leader != leader.address() {
+		t.Errorf("the newcomer answers %v", err)
+	}
+	equal(t, len(must(resume(leader)).Changes), 1)
+}

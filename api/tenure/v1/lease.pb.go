@@ -1131,6 +1131,7 @@ type WatchRequest struct {
 	// Zero starts with the present holders. Otherwise the stream resumes after this revision, or is
 	// refused with REVISION_GONE, or with INVALID if the revision is in the future. A server keeps recent
 	// changes in memory only, so after restarts even a watcher that was up to date may have to start again.
+	// Unless the watch is packed, a follower that lacks the changes says NOT_LEADER, since the leader may have them.
 	AfterRevision uint64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	// Send pages in place of holders and changes. They take about a tenth of the bytes, and have only what a router needs: each
 	// shard's node, address and token. Of the changes that a shard goes through within a moment they have only the last.
@@ -1204,7 +1205,9 @@ type WatchResponse struct {
 	// The map at this revision is exact, but the server does not vouch that it is current.
 	Unconfirmed bool `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The server that speaks. It is in the first message, and in the next after a change of leader or configuration.
-	Server        *Description `protobuf:"bytes,6,opt,name=server,proto3" json:"server,omitempty"`
+	Server *Description `protobuf:"bytes,6,opt,name=server,proto3" json:"server,omitempty"`
+	// How long after the watch began this was sent, by the server's clock. It shows a watcher that its messages are queueing.
+	SentAfterUs   uint64 `protobuf:"varint,7,opt,name=sent_after_us,json=sentAfterUs,proto3" json:"sent_after_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1282,13 @@ func (x *WatchResponse) GetServer() *Description {
 		return x.Server
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetSentAfterUs() uint64 {
+	if x != nil {
+		return x.SentAfterUs
+	}
+	return 0
 }
 
 type Lease_Candidate struct {
@@ -1549,14 +1559,15 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xc8\x02\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xec\x02\n" +
 	"\rWatchResponse\x12*\n" +
 	"\aholders\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\aholders\x129\n" +
 	"\achanges\x18\x02 \x03(\v2\x1f.tenure.v1.WatchResponse.ChangeR\achanges\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05pages\x18\x04 \x03(\fR\x05pages\x12 \n" +
 	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x12.\n" +
-	"\x06server\x18\x06 \x01(\v2\x16.tenure.v1.DescriptionR\x06server\x1aL\n" +
+	"\x06server\x18\x06 \x01(\v2\x16.tenure.v1.DescriptionR\x06server\x12\"\n" +
+	"\rsent_after_us\x18\a \x01(\x04R\vsentAfterUs\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xf9\x04\n" +

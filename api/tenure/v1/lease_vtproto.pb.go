@@ -1189,6 +1189,11 @@ func (m *WatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SentAfterUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAfterUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Server != nil {
 		size, err := m.Server.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1719,6 +1724,9 @@ func (m *WatchResponse) SizeVT() (n int) {
 	if m.Server != nil {
 		l = m.Server.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SentAfterUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAfterUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4622,6 +4630,25 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAfterUs", wireType)
+			}
+			m.SentAfterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -211,6 +211,9 @@ func (l *line) next() *turn {
 	who := queue.Shift(&l.order)
 	turns := l.waiting[who]
 	t := queue.Shift(&turns)
+	for t.ctx.Err() != nil && len(turns) > 0 { // One that has given up and asked again keeps its place.
+		t = queue.Shift(&turns)
+	}
 	if len(turns) == 0 {
 		delete(l.waiting, who)
 	} else {

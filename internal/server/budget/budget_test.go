@@ -107,3 +107,26 @@ func TestPortionsShrinkSoThatACrowdIsHeardFromInTime(t *testing.T) {
 		}
 	})
 }
+
+// So it is with a page of a list, which is refused after 1.5 s, beside routers that fill.
+func TestACallerThatGivesUpAndAsksAgainKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const others = 4
+		b := New(Limits{Cores: 3, BytesPerSecond: 1, Behind: func() bool { return false }})
+		for who := range others {
+			go func() {
+				for b.Wait(t.Context(), who, Bulk, Cost{Time: time.Second}) == nil {
+				}
+			}()
+		}
+		synctest.Wait()
+		for began := time.Now(); time.Since(began) < (others+2)*time.Second; {
+			ctx, cancel := context.WithTimeout(t.Context(), 1400*time.Millisecond)
+			err := b.Wait(ctx, others, Bulk, Cost{})
+			if cancel(); err == nil {
+				return
+			}
+		}
+		t.Error("a whole round has passed it by")
+	})
+}

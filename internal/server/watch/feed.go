@@ -73,8 +73,8 @@ func NewFeed(revision uint64) *Feed {
 
 // Add takes every change up to the revision, and keeps the slice. Watchers see them after the next Seal.
 //
-// If the cluster was restored, first is its first revision. Watchers from before that are refused: what they know is of
-// another cluster, whose holders have gone without a change to say so.
+// If the cluster was restored, or has accepted a loss, first is the revision of that. Watchers from before it are refused: what they
+// know may be of another history, whose holders have gone without a change to say so.
 func (f *Feed) Add(first, revision uint64, changes []lease.HolderChange) {
 	f.adding.Lock()
 	defer f.adding.Unlock()

@@ -68,7 +68,7 @@ func NewHub(host Host, revision uint64) *Hub {
 
 // Applied takes what some entries have done. It costs the same however much that is, and never waits.
 func (h *Hub) Applied(u *state.Update) {
-	h.feed.Add(u.Head.FirstRevision, u.Head.Revision, u.Holders)
+	h.feed.Add(max(u.Head.FirstRevision, u.Head.LossAcceptedAt), u.Head.Revision, u.Holders)
 	if len(u.Holders) > 0 {
 		h.grown.Ring()
 	}

@@ -10,8 +10,12 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 	"tenure/internal/routes"
+	"tenure/internal/server/budget"
+	"tenure/internal/server/watch"
 	"tenure/internal/server/watch/watchtest"
 )
 
@@ -221,6 +225,56 @@ func TestTheLongestNamesFitInMessages(t *testing.T) {
 			if table.Len() != len(shards) || w.Revisions()[0] != revision {
 				t.Errorf("after revision %d it has %d shards, and the revisions %v", after, table.Len(), w.Revisions())
 			}
+		}
+		plain := s.Watch(&pb.WatchRequest{AfterRevision: 1})
+		time.Sleep(time.Second)
+		tooLarge := slices.ContainsFunc(plain.Messages(), func(m *pb.WatchResponse) bool { return m.SizeVT() > 1<<20 })
+		if tooLarge || len(plain.Changes()) != len(shards) {
+			t.Errorf("a plain watch has %d changes, of %d bytes, in %d messages", len(plain.Changes()), plain.Bytes(), len(plain.Messages()))
+		}
+	})
+}
+
+// A watcher may have a revision of the lost history, which this one has used again.
+func TestEveryWatcherListsAgainOnceALossIsAccepted(t *testing.T) {
+	atAFollower(t, func(t *testing.T, c *watchtest.Cluster, s *watchtest.Server) {
+		resume := &pb.WatchRequest{AfterRevision: c.Grant("a", "s"), Packed: true}
+		running := s.Watch(resume)
+		time.Sleep(time.Second)
+		s.Hub().Applied(&state.Update{Head: &wire.Head{Revision: 1 << 40, LossAcceptedAt: 1 << 40}})
+		late := s.Watch(resume)
+		time.Sleep(time.Second)
+		for _, w := range []*watchtest.Watcher{running, late} {
+			if pb.RefusalOf(w.Err()).GetReason() != pb.Reason_REVISION_GONE {
+				t.Errorf("one has the revisions %v, and the error %v", w.Revisions(), w.Err())
+			}
+		}
+	})
+}
+
+func TestOnlyAChangeOfHolderUnderItsPrefixWakesAWatcher(t *testing.T) {
+	atAFollower(t, func(t *testing.T, c *watchtest.Cluster, s *watchtest.Server) {
+		woken := s.Hub().BellOf("in/")
+		for _, shards := range [][]string{nil, {"in", "out"}, {"in/1"}} { // The first is only a write of metadata.
+			c.Grant("a", shards...)
+			if time.Sleep(time.Second); (len(woken) > 0) != slices.Contains(shards, "in/1") {
+				t.Errorf("a change to %v woke it %d times", shards, len(woken))
+			}
+		}
+	})
+}
+
+func TestWatchersPayForLookingThroughChangesThatAreNotForThem(t *testing.T) {
+	atAFollower(t, func(t *testing.T, c *watchtest.Cluster, s *watchtest.Server) {
+		const looks = 10
+		for range looks*watch.MaxLooks + 1 {
+			c.Grant("a", "out")
+			s.Hub().Seal()
+		}
+		s.Watch(&pb.WatchRequest{Prefix: "in/", AfterRevision: 1})
+		time.Sleep(100 * time.Millisecond)
+		if used := s.Hub().Budget.Used(budget.News); used < looks*watch.LookCost {
+			t.Errorf("it paid only %v", used)
 		}
 	})
 }

@@ -267,6 +267,9 @@ func (w *watcher) send(pieces []piece, own *pb.WatchResponse) error {
 		own.Server = &pb.Description{Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term}
 		w.described = own.Server
 	}
+	if w.packed {
+		own.SentAfterUs = uint64(time.Since(w.began).Microseconds())
+	}
 	parts := make([][]byte, 0, len(pieces)+1)
 	for _, p := range pieces {
 		parts = append(parts, p.bytes)

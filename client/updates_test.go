@@ -1,0 +1,116 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"tenure/client"
+	"tenure/internal/server/watch/watchtest"
+)
+
+// churn grants a shard twenty times a second for a minute. After each grant it calls look with the revision of three seconds before.
+func churn(c *watchtest.Cluster, look func(old uint64)) {
+	const step = 50 * time.Millisecond
+	revisions := make([]uint64, 3*time.Second/step)
+	for i := range time.Minute / step {
+		revisions = append(revisions, c.Grant("a", "in/1"))
+		time.Sleep(step)
+		look(revisions[i])
+	}
+}
+
+// Such a caller might reload a proxy for each update.
+func TestASlowCallerOfFollowSkipsAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := watchtest.NewCluster(t)
+		var token atomic.Uint64
+		go dialHubs(t, c).Follow(t.Context(), "", func(u *client.Update) error {
+			time.Sleep(time.Second)
+			return u.Each(func(_ string, route client.Route) { token.Store(route.Token) })
+		})
+		churn(c, func(old uint64) {
+			if token.Load() < old {
+				t.Fatalf("it has the token %d, and %d was granted three seconds ago", token.Load(), old)
+			}
+		})
+	})
+}
+
+// A narrowWire carries 500 bytes a second.
+type narrowWire struct{ net.Conn }
+
+func (w narrowWire) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b[:min(len(b), 20)])
+	time.Sleep(time.Duration(n) * 2 * time.Millisecond)
+	return n, err
+}
+
+func TestNewsThatWasLongOnItsWayIsNotTakenToBeCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := watchtest.NewCluster(t)
+		narrow := func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := c.Dial(ctx, address)
+			return narrowWire{conn}, err
+		}
+		router, err := dialThrough(t, narrow, "s1:1").Router(patient(t), "")
+		check(t, err)
+		defer router.Close()
+		var last atomic.Pointer[client.Update]
+		go dialThrough(t, narrow, "s1:1").Follow(t.Context(), "", func(u *client.Update) error {
+			last.Store(u)
+			return nil
+		})
+		time.Sleep(time.Minute)
+		if router.Age() > time.Second || !last.Load().Current {
+			t.Fatalf("while the wire keeps up the age is %v, and the last update is %+v", router.Age(), last.Load())
+		}
+		fellBehind := false
+		churn(c, func(old uint64) {
+			if _, revision := router.Routes(); revision < old {
+				if fellBehind = true; router.Age() < 2*time.Second {
+					t.Fatalf("a table that is three seconds old has an age of %v", router.Age())
+				}
+			}
+			if u := last.Load(); u.Revision < old && u.Current {
+				t.Fatal("an update that is three seconds old is called current")
+			}
+		})
+		if !fellBehind {
+			t.Error("the wire was too wide to show anything")
+		}
+		if time.Sleep(2 * time.Minute); router.Age() > time.Second {
+			t.Errorf("it has had time to catch up, and its age stays at %v", router.Age())
+		}
+	})
+}
+
+// In an outage a router tries every address that it knows, and a seed may have gone to another program since.
+func TestAnotherProgramAtAnOldAddressDoesNotEndARouter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, listener, other := watchtest.NewCluster(t), bufconn.Listen(1<<16), grpc.NewServer()
+		go other.Serve(listener)
+		defer other.Stop()
+		router, err := dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+			if address == "old:1" {
+				return listener.DialContext(ctx)
+			}
+			return c.Dial(ctx, address)
+		}, "s1:1", "old:1").Router(patient(t), "in/")
+		check(t, err)
+		defer router.Close()
+		for _, ailment := range []watchtest.Ailment{watchtest.CutOff, watchtest.Well} {
+			for _, s := range c.Servers {
+				s.Suffer(ailment)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		wantNewsWithin(t, time.Second, c, []*client.Router{router})
+	})
+}

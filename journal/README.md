@@ -366,3 +366,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-replaced-while-running](bug-pg-replaced-while-running.md) | the upgrade's steps let `tenure-postgres` be replaced while it ran, and the next failover left no primary | fixed |
 | [vouch-for-a-link](bug-vouch-for-a-link.md) | `vouch` said to delete the original, of which only a symbolic link had been copied | fixed |
 | [disk-fails-without-a-word](bug-disk-fails-without-a-word.md) | some failed syncs ended the server in a panic that did not say why | fixed |
+| [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that read slowly took an old map for a current one | fixed |
+| [one-server-ends-a-watch](bug-one-server-ends-a-watch.md) | a restarted follower, or another program at a seed's address, ended a watch for good | fixed |
+| [router-keeps-lost-history](bug-router-keeps-lost-history.md) | a router kept routes from lost history after the loss was accepted | fixed |
+| [list-starves](bug-list-starves.md) | a list never had its turn beside a crowd of routers that filled | fixed |

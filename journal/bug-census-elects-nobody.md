@@ -9,6 +9,9 @@
 | A server had its seat and still took no part. The simulator's usual search. | A census seated it before every majority had confirmed its disk, and then the last confirmer died. | It settles as a witnessed run does. Restarting its process had the same effect. |
 | Two of three that had never rebooted waited. Another run in those 1,500. | The leader heard of a new run in the gossip that brought the census, and proposed a `SEAT` before it answered. A census counts nobody beside such an entry, and the third server died before the next. | A leader resigns as soon as it is asked. |
 
+A fifth wait needed no census. Late gossip from before a reboot made the leader give a healthy server's seat back to its dead run, and another server was then lost. The simulator's slow runs found it.
+A replica that was heard before a later one must now go on being heard for a while before it is seated.
+
 **What is left.** A leader may still propose a `SEAT` while the question is on its way to it. The next census then needs every voter, so one that dies within that round trip is waited for.
 So is one that dies while every process that has answered a census is restarted, since the answers are kept only in memory.
 

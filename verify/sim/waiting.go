@@ -32,7 +32,7 @@ func (r *run) endWaiting() {
 }
 
 func (r *run) lacksWitnesses(set []*pb.Server) bool {
-	sure := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) || !s.Seated() })
+	sure := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) || !s.SeatedAmong(r.healed) })
 	return 2*len(sure) <= len(set)
 }
 
@@ -42,7 +42,7 @@ func (r *run) acceptRisk() {
 		return
 	}
 	for _, s := range r.healed {
-		if s.Up() && s.Intact(s.ID()) && !s.Seated() && len(s.Status().Description.Awaits) > 0 {
+		if s.Up() && s.Intact(s.ID()) && !s.SeatedAmong(r.healed) && len(s.Status().Description.Awaits) > 0 {
 			s.AcceptRisk()
 		}
 	}

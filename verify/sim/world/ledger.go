@@ -70,6 +70,7 @@ type Ledger struct {
 
 	configurations []*pb.Configuration // By number.
 	members        membership.State
+	seatedAt       map[uint64]uint64 // The entry that last changed each server's seat.
 	phase          Phase
 }
 
@@ -95,7 +96,7 @@ func newLedger(w *World) Ledger {
 
 func (l *Ledger) found(first *pb.Configuration) {
 	l.committed, l.configurations = []commitment{{}, {term: 1}}, []*pb.Configuration{nil, first}
-	l.members = membership.Founded(first)
+	l.members, l.seatedAt = membership.Founded(first), map[uint64]uint64{}
 }
 
 // Committed is the index of the last entry committed.
@@ -358,6 +359,11 @@ func (l *Ledger) advance(h *host, u *state.Update) {
 	l.revision = u.Head.Revision
 	if u.Membership != nil {
 		before := l.Change()
+		for _, seat := range u.Membership.Seats {
+			if seat.Run != l.members.Seat(seat.Server) {
+				l.seatedAt[seat.Server] = u.Membership.Seated.Index
+			}
+		}
 		l.members = membership.State{Membership: u.Membership}
 		// Only a repair that is still catching up yields to another change.
 		if c := l.Change(); before != nil && c != nil && c.Id != before.Id && !(before.Repair && before.Phase == pb.Change_CATCHING_UP) {

@@ -1,6 +1,8 @@
 package world
 
 import (
+	"slices"
+
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica"
@@ -33,6 +35,14 @@ func (s *Server) Witnessed() bool {
 // Seated reports whether the log has committed a seat to the run that the server is in, or would be in if it were started.
 func (s *Server) Seated() bool {
 	return (s.Up() || s.Witnessed()) && s.witness.Run == s.w.members.Seat(s.ID())
+}
+
+// SeatedAmong is Seated, if one of the servers knows that seat to be committed. Otherwise they count neither run, and rightly wait.
+func (s *Server) SeatedAmong(servers []*Server) bool {
+	index := s.w.seatedAt[s.ID()]
+	return s.Seated() && slices.ContainsFunc(servers, func(other *Server) bool {
+		return other.disk.Hard.GetCommit() >= index || other.Up() && other.Status().Description.AppliedIndex >= index
+	})
 }
 
 // testify comes between each sync and the news of it.

@@ -63,5 +63,5 @@ func (r *reshaper) wantedRun(s *pb.Server) uint64 {
 func (r *reshaper) hasLasted(id uint64) bool {
 	const maxDoublings = 5
 	commits := 1<<min(r.followers.reseated[id], maxDoublings) - 1
-	return r.Env.Since(r.Peers.Get(id).MetAt) >= time.Duration(commits)*r.Disks.UsualCommit()
+	return r.Env.Since(r.Peers.Get(id).MetAt) >= time.Duration(commits)*r.Disks.UsualCommit() && !r.Peers.Get(id).Belated()
 }

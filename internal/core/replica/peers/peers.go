@@ -54,6 +54,8 @@ type Peer struct {
 	Gossip *wire.Gossip
 	Knows  uint64 // Its newest configuration's number.
 
+	boots []uint64 // Its last few replicas, in the order in which each was first heard.
+
 	Heard bool
 	// When its last envelope came, and its last gossip.
 	HeardAt, GossipAt mono.Instant
@@ -159,7 +161,17 @@ func (t *Table) overtaken(p *Peer, e *wire.Envelope) bool {
 	return p.Gossip != nil && e.Clock < p.gossipClock && t.env.Since(p.GossipAt) < timing.Live
 }
 
+const maxBoots = 8
+
+// Belated reports whether what was last heard may be from a replica that has since ended. One that goes on being heard has been thawed.
+func (p *Peer) Belated() bool {
+	return len(p.boots) > 0 && p.Boot != p.boots[len(p.boots)-1] && p.GossipAt.Sub(p.MetAt) < timing.Live
+}
+
 func (t *Table) meet(p *Peer, boot uint64) {
+	if !slices.Contains(p.boots, boot) {
+		p.boots = append(p.boots[max(0, len(p.boots)+1-maxBoots):], boot)
+	}
 	p.Boot = boot
 	p.MetAt = t.env.Now
 	p.Gossip = nil

@@ -174,6 +174,8 @@ const (
 	Planned = pb.ReleaseRequest_PLANNED
 	// ReplicaDown means that the replica has stopped. If its [Config.Position] then fails, another is chosen at once, and not after 2 s.
 	ReplicaDown = pb.ReleaseRequest_REPLICA_DOWN
+	// NeverLed means that the promotion failed. Without it, one that took minutes to fail would pass for a lease that went well.
+	NeverLed = pb.ReleaseRequest_NEVER_LED
 )
 
 // ReleaseAs is [Lease.Release] with a reason.

@@ -324,6 +324,13 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [first-node-back-wins](bug-first-node-back-wins.md) | after the fleet was cut off, shards went to whichever replica came back first | fixed |
 | [far-behind-is-promoted](bug-far-behind-is-promoted.md) | a hiccup of the primary promoted a replica that was far behind | fixed |
 | [failing-nodes-take-turns](bug-failing-nodes-take-turns.md) | two broken replicas passed a shard back and forth | fixed |
+| [crashing-nodes-take-turns](bug-crashing-nodes-take-turns.md) | nodes that died of each promotion passed a shard back and forth | fixed |
+| [mended-replica-comes-last](bug-mended-replica-comes-last.md) | a replica that had recovered lost to one far behind | fixed |
+| [first-to-restart-wins](bug-first-to-restart-wins.md) | when all of a shard's nodes were restarted, the first to start won | fixed |
+| [one-decline-loses-writes](bug-one-decline-loses-writes.md) | one failed position hook promoted a replica that was far behind | fixed |
+| [hung-promotion-is-retried](bug-hung-promotion-is-retried.md) | a promotion that hung was tried five times, or for ever | fixed |
+| [max-lag-goes-stale](bug-max-lag-goes-stale.md) | `--max-lag` bounded nothing while the primary's position hook failed | fixed |
+| [pids-names-a-bystander](bug-pids-names-a-bystander.md) | `--pids` took whatever had started `hold` for the database | fixed |
 | [granted-again-at-once](bug-granted-again-at-once.md) | a failed promotion was granted again with no pause | fixed |
 | [rest-after-a-move](bug-rest-after-a-move.md) | for a second after a move `hold` declined, so a replica that was behind could win | fixed |
 | [watchdog-ends-its-siblings](bug-watchdog-ends-its-siblings.md) | when a `hold` of several shards was killed, the lease of one that was being promoted ran out, which could make two primaries | fixed |

@@ -16,3 +16,4 @@ To leave the segment for the next server would not do: its filter forbids the re
 
 **A false alarm.** A check that counted every file which no process maps still found 1 MiB in most runs. That file was 0.1 to 0.4 s old, and a running server listed it: it holds statistics, and is mapped only while there is a session.
 Leaving out what a running server lists, the old code leaves 160 MiB after three kills, and the new code none in four runs.
+New databases now get `min_dynamic_shared_memory = 4MB`, which keeps the statistics in the main segment, so an idle server has no such file. The plain check then found nothing in four runs of four.

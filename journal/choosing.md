@@ -58,5 +58,16 @@ The position only rises, or each of a run of failovers could lose another `max_l
 - `BenchmarkStorm/120000`, alternately on three crowded cores: 7.9, 6.4 and 7.7 µs a grant before, and 7.4, 7.5 and 9.2 µs after, with 3.6% more bytes. Before the offers shared one buffer there was also one more allocation for each grant.
 - A releaser that then declines, and gives no reason, delays its successor by 2 s. `hold` gives a reason when its monitor hook ends.
 - After a mass absence, a shard whose last holder is really dead waits 4.5 to 10 s longer.
-- Failures are forgotten at an election, and after three minutes. Promotions that each hang for longer than that can still take turns.
-- Nodes that all stop in good order have withdrawn, so without a `max_lag` the first to start again wins.
+- Failures are forgotten at an election, and after three minutes. Promotions that each hang for longer than that can still take turns, unless their nodes [say so](bug-hung-promotion-is-retried.md).
+- Nodes that all stop in good order have withdrawn, so without a `max_lag` the first to start again wins if [the next is 4.5 s later](bug-first-to-restart-wins.md).
+- A node that releases by plan after each promotion, as when its container is stopped each time, is never held to have failed.
+
+## The tests that changed with it
+
+Somebody who had not written the change compared them with their earlier forms.
+
+- Two stories had been narrowed. Nodes came back within two thirds of a short ttl, where it had been 2 s, and `servers-away` no longer scattered the standbys or lost the primary. Both are back.
+  The first then failed in seed 1 of `fleet-restarts`: the wait shrank with the heartbeat, though a short ttl makes no process start sooner. It no longer shrinks after restarts.
+- Two unit tests had been given equal positions, so nothing showed that a *further* node which never accepts is passed over. `TestTheFurthestIsPassedOverIfItNeverAccepts` does.
+- The simulator's bound of a ttl and 3 s contradicted the promised wait. In seed 4107 all servers restarted, and a silent candidate was rightly awaited for 4.5 s. A wait that fitted the bound with a lost bid or two would be under a second,
+  and real nodes return over 2.7 s. The bound stays, and now leaves out the time for which the leader says that it awaits a returning candidate of that shard, up to the promised 10 s.

@@ -45,6 +45,7 @@ const (
 const settings = `
 unix_socket_directories = ''
 wal_keep_size = 1GB        # A standby that is further behind than this is cloned.
+min_dynamic_shared_memory = 4MB # For statistics, which every session would otherwise map from a file in /dev/shm.
 include '../role.conf'     # Keep this last.
 `
 

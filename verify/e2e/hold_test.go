@@ -160,6 +160,14 @@ func TestHoldPromotesNoReplicaBeyondItsMaxLagUntilAnOperatorDoes(t *testing.T) {
 	b.prints("msg=leading")
 }
 
+func TestHoldDoesNotLeadUnderAMaxLagThatCannotBeMeasured(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 0, "--max-lag=100", "--position", "! test -e mute && echo 1000")
+	a.prints("msg=leading")
+	check(t, os.WriteFile(filepath.Join(c.dir, "mute"), nil, 0o600))
+	a.prints("stepping down.*--max-lag cannot be kept")
+}
+
 func TestAKilledHoldsWatchdogReleasesUnderTheNodesCertificate(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	holding := func(node string) *process {

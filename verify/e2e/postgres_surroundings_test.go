@@ -81,12 +81,13 @@ func TestAcceptancePostgresFreesTheDynamicMemoryOfAKilledServer(t *testing.T) {
 	_, primary := idle(t)
 	session := must(primary.connect(t.Context()))
 	defer session.Close(t.Context())
-	send(session, "set force_parallel_mode = on; select pg_sleep(600)")
+	// The query's text is shared too, and is too long for min_dynamic_shared_memory.
+	send(session, "set force_parallel_mode = on; select"+strings.Repeat(" ", 5<<20)+"pg_sleep(600)")
 	var files []string
 	eventually(t, "a parallel query to have memory of its own", func() bool {
 		maps := must(os.ReadFile(fmt.Sprintf("/proc/%d/maps", session.PgConn().PID())))
 		files = regexp.MustCompile(`/dev/shm/PostgreSQL\.\d+`).FindAllString(string(maps), -1)
-		return len(files) >= 3 // One lists the others, and one has statistics.
+		return len(files) >= 2 // One lists the others.
 	})
 	check(t, syscall.Kill(int(primary.column(postmasterID)[0]), syscall.SIGKILL))
 	eventually(t, fmt.Sprint(files, " to go"), func() bool {

@@ -20,8 +20,8 @@ import (
 
 const explained = "the status says why a shard is unled"
 
-// returnTime is how long a choice may wait for candidates that have been away, and the time to make it.
-const returnTime = 10*time.Second + world.Promptly
+// returnWait is how long a choice may wait for candidates that have been away, and returnTime adds the time to make it.
+const returnWait, returnTime = 10 * time.Second, 10*time.Second + world.Promptly
 
 type trial struct {
 	*run
@@ -39,6 +39,7 @@ var mishaps = []mishap{
 	{"fleet-cut-off", (*trial).cutOffFleet, nil},
 	{"fleet-restarts", (*trial).restartFleet, nil},
 	{"servers-away", (*trial).takeServersAway, nil},
+	{"servers-away-and-fleet-scattered", (*trial).scatterFleet, nil},
 	{"zone-lost", (*trial).loseZone, nil},
 	{"hiccup", (*trial).hiccup, nil},
 	{"some-fail", (*trial).failSome, nil},
@@ -97,12 +98,12 @@ func (t *trial) link(r *world.Replica, change func(from, to *world.Machine)) {
 	}
 }
 
-// bringBack has each replica return within two seconds, or less under a short ttl. Sometimes the primary never does.
+// bringBack has each replica return within two seconds. Sometimes the primary never does.
 func (t *trial) bringBack(back func(*world.Replica)) {
 	t.db.Replicas[0].Gone = t.Chance(0.3)
 	for _, r := range t.db.Replicas {
 		if !r.Gone {
-			t.After(t.between(0, min(t.ttl*2/3, 2*time.Second)), func() { back(r) })
+			t.After(t.between(0, 2*time.Second), func() { back(r) })
 		}
 	}
 	t.requirePrimary(2*time.Second + returnTime)
@@ -126,8 +127,8 @@ func (t *trial) restartFleet() {
 	t.bringBack(func(r *world.Replica) { t.start(r, r.Name, t.between(0, 2*time.Second)) })
 }
 
-// takeServersAway has the primary find the servers again after the others, so that a short lease runs out meanwhile.
-func (t *trial) takeServersAway() {
+// interruptServers takes all the servers away and brings them back. No replica can reach them yet.
+func (t *trial) interruptServers() {
 	leave, comeBack := (*world.Server).Kill, (*world.Server).Start
 	if t.Chance(0.5) {
 		leave, comeBack = (*world.Server).Pause, (*world.Server).Resume
@@ -142,6 +143,17 @@ func (t *trial) takeServersAway() {
 	for _, s := range t.Servers {
 		comeBack(s)
 	}
+}
+
+// scatterFleet has the nodes find the servers again one by one.
+func (t *trial) scatterFleet() {
+	t.interruptServers()
+	t.bringBack(func(r *world.Replica) { t.link(r, t.Mend) })
+}
+
+// takeServersAway has the primary find the servers again after the others, so that a short lease runs out meanwhile.
+func (t *trial) takeServersAway() {
+	t.interruptServers()
 	primary := t.db.Replicas[0]
 	for _, r := range t.db.Replicas[1:] {
 		t.link(r, t.Mend)

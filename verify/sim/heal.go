@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -60,19 +61,27 @@ func (r *run) requireProgress() {
 }
 
 func (r *run) require(promise string, limit time.Duration, done func() bool) {
-	limit += limit / world.Promptly * r.allowance()
-	if !r.RunUntil(limit, done) {
-		if leader := r.Leader(); leader != nil {
-			r.Logf(leader.Name, "reports %v", leader.Status().Cluster.Progress)
-		}
-		for _, s := range r.Servers {
-			if s.Up() {
-				d := s.Status().Description
-				r.Logf(s.Name, "is %v in term %d, has applied %d of %d, and awaits %v; seated: %t", d.Stage, d.Term, d.AppliedIndex, s.Disk().Last(), d.Awaits, s.Seated())
-			}
-		}
-		r.Violate(promise, "not within %v, in the phase %q of configuration %d, with %v healed", limit, r.Phase(), r.Config().Number, r.healed)
+	if !r.RunUntil(r.allowing(limit), done) {
+		r.miss(promise, limit)
 	}
+}
+
+func (r *run) allowing(limit time.Duration) time.Duration {
+	return limit + limit/world.Promptly*r.allowance()
+}
+
+// miss reports a promise that was not kept in time.
+func (r *run) miss(promise string, limit time.Duration) {
+	if leader := r.Leader(); leader != nil {
+		r.Logf(leader.Name, "reports %v", leader.Status().Cluster.Progress)
+	}
+	for _, s := range r.Servers {
+		if s.Up() {
+			d := s.Status().Description
+			r.Logf(s.Name, "is %v in term %d, has applied %d of %d, and awaits %v; seated: %t", d.Stage, d.Term, d.AppliedIndex, s.Disk().Last(), d.Awaits, s.Seated())
+		}
+	}
+	r.Violate(promise, "not within %v, in the phase %q of configuration %d, with %v healed", r.allowing(limit), r.Phase(), r.Config().Number, r.healed)
 }
 
 // calm makes each link sound or dead. A leader could keep its office on slow or lossy links, even for
@@ -230,7 +239,30 @@ func (r *run) requireHolders() {
 	}
 	look()
 	r.repeat(100*ms, look)
-	r.require(led, r.longestTTL()+vacancySlack, func() bool { return len(unled) == 0 })
+	began, limit := r.Now(), r.longestTTL()+vacancySlack
+	excused := map[string]time.Duration{}
+	overdue := func(shard string) bool { return r.Now()-began > r.allowing(limit)+min(excused[shard], returnWait) }
+	const step = 100 * ms
+	for r.Err() == nil && !r.RunUntil(step, func() bool { return len(unled) == 0 || slices.ContainsFunc(unled, overdue) }) {
+		for _, shard := range slices.Compact(slices.Sorted(slices.Values(unled))) {
+			r.ifAwaitingReturn(shard, func() { excused[shard] += step })
+		}
+	}
+	if len(unled) > 0 {
+		r.miss(led, limit)
+	}
+}
+
+// ifAwaitingReturn calls back if the leader says that it keeps the shard vacant for a candidate that may be coming back. That is promised to
+// take up to returnWait more. The trials of choosing.go check that it is not done when nobody else has been away.
+func (r *run) ifAwaitingReturn(shard string, then func()) {
+	if leader := r.Leader(); leader != nil {
+		leader.Call(pb.CallOf(&pb.GetLeaseRequest{Shard: shard}), func(a *pb.Answer) {
+			if strings.Contains(a.GetLease().GetWhyUnled(), "coming back") {
+				then()
+			}
+		})
+	}
 }
 
 // requireSteadiness brings back the servers that were removed, some of which have not heard. First it

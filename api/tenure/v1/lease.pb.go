@@ -31,6 +31,8 @@ const (
 	ReleaseRequest_PLANNED ReleaseRequest_Why = 1
 	// The replica has stopped, and will not be back in a moment. That is a failure, and the node is not waited for if it declines.
 	ReleaseRequest_REPLICA_DOWN ReleaseRequest_Why = 2
+	// The promotion failed, so the node did not lead under this lease. That counts with its earlier failures, however long the lease lasted.
+	ReleaseRequest_NEVER_LED ReleaseRequest_Why = 3
 )
 
 // Enum value maps for ReleaseRequest_Why.
@@ -39,11 +41,13 @@ var (
 		0: "WHY_UNSPECIFIED",
 		1: "PLANNED",
 		2: "REPLICA_DOWN",
+		3: "NEVER_LED",
 	}
 	ReleaseRequest_Why_value = map[string]int32{
 		"WHY_UNSPECIFIED": 0,
 		"PLANNED":         1,
 		"REPLICA_DOWN":    2,
+		"NEVER_LED":       3,
 	}
 )
 
@@ -1520,17 +1524,18 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"%\n" +
 	"\rRenewResponse\x12\x14\n" +
-	"\x05stale\x18\x01 \x03(\tR\x05stale\"\xde\x01\n" +
+	"\x05stale\x18\x01 \x03(\tR\x05stale\"\xed\x01\n" +
 	"\x0eReleaseRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12/\n" +
-	"\x03why\x18\x05 \x01(\x0e2\x1d.tenure.v1.ReleaseRequest.WhyR\x03why\"9\n" +
+	"\x03why\x18\x05 \x01(\x0e2\x1d.tenure.v1.ReleaseRequest.WhyR\x03why\"H\n" +
 	"\x03Why\x12\x13\n" +
 	"\x0fWHY_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\x10\n" +
-	"\fREPLICA_DOWN\x10\x02\"\x11\n" +
+	"\fREPLICA_DOWN\x10\x02\x12\r\n" +
+	"\tNEVER_LED\x10\x03\"\x11\n" +
 	"\x0fReleaseResponse\"A\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +

@@ -18,6 +18,8 @@ type keeper struct {
 	node *client.Node // Set before it stands.
 	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
 	busy, serving atomic.Bool
+	// unmeasured counts the times in a row that it has been asked while serving, as it is for a max_lag, and has given none.
+	unmeasured atomic.Int32
 
 	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.
 	alone atomic.Bool
@@ -138,7 +140,9 @@ func (k *keeper) position(ctx context.Context) (uint64, error) {
 	case err == nil && k.db.Position == "":
 		return 0, client.ErrNoPosition
 	case err == nil:
+		k.unmeasured.Store(0)
 	case k.serving.Load():
+		k.unmeasured.Add(1)
 		k.db.log().Warn("--max-lag is measured from an older position", "because", err)
 	default:
 		k.db.log().Warn("declining", "because", err)
@@ -148,13 +152,19 @@ func (k *keeper) position(ctx context.Context) (uint64, error) {
 
 // Why a lease is given up while it is still held.
 var (
-	errYield    = errors.New("an operator is moving the shard or draining the node")
-	errLeaving  = errors.New("tenure hold is ending")
-	errWatchdog = errors.New("the watchdog has ended, or is stopping the database")
-	errStray    = errors.New("an abandoned demotion has stirred, and may have taken effect")
-	errBusy     = errors.New("the demote or stop hook is late")
-	errMonitor  = errors.New("the monitor hook has ended")
+	errYield     = errors.New("an operator is moving the shard or draining the node")
+	errLeaving   = errors.New("tenure hold is ending")
+	errWatchdog  = errors.New("the watchdog has ended, or is stopping the database")
+	errStray     = errors.New("an abandoned demotion has stirred, and may have taken effect")
+	errBusy      = errors.New("the demote or stop hook is late")
+	errMonitor   = errors.New("the monitor hook has ended")
+	errUnbounded = errors.New("--max-lag cannot be kept, since the position hook keeps failing while the database leads")
 )
+
+// A failedPromotion is why a lease is given up under which the database has not led.
+type failedPromotion struct{ error }
+
+func (f failedPromotion) Unwrap() error { return f.error }
 
 // lead sees one lease through. It does not return, or release, while a promotion of ours may be in effect.
 func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
@@ -189,6 +199,8 @@ func releaseReason(why error) (reason client.ReleaseReason) {
 		return client.Planned
 	case errors.Is(why, errMonitor):
 		return client.ReplicaDown
+	case errors.As(why, new(failedPromotion)):
+		return client.NeverLed
 	}
 	return reason
 }
@@ -262,11 +274,14 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		withdrawing.Go(func() { k.withdrawWhenSettled(settling, lease, promoter) })
 		monitored, killMonitor := db.startMonitor(lease)
 		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
+		k.unmeasured.Store(0)
 		k.serving.Store(true)
-		why = serve(ctx, monitored, db, lease, dog, stirred)
+		why = k.serve(ctx, monitored, db, lease, dog, stirred)
 		k.serving.Store(false)
 		enough()
 		withdrawing.Wait()
+	} else {
+		why = failedPromotion{why}
 	}
 	db.log().Info("stepping down", "because", why)
 	k.stepDown(db, lease, promoter)
@@ -305,7 +320,7 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 }
 
 // serve returns when the database has to be demoted, with the reason. It is told when a stray last stirred before the promotion.
-func serve(ctx, monitored context.Context, db database, lease *client.Lease, dog *watchdog, stirred client.Instant) error {
+func (k *keeper) serve(ctx, monitored context.Context, db database, lease *client.Lease, dog *watchdog, stirred client.Instant) error {
 	leading, cancel := context.WithCancelCause(monitored)
 	defer cancel(nil)
 	go func() {
@@ -324,6 +339,9 @@ func serve(ctx, monitored context.Context, db database, lease *client.Lease, dog
 	for failures := 0; pause(leading, checkEvery) == nil; {
 		if _, latest := db.demotions.look(); latest != stirred {
 			return errStray
+		}
+		if k.unmeasured.Load() >= checkTries {
+			return errUnbounded
 		}
 		err := cmp.Or(dog.findPids(leading), db.check(leading))
 		if err == nil {

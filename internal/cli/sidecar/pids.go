@@ -24,16 +24,24 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
 	printed, err := db.ask(ctx, "pids", db.Pids)
-	if err == nil {
-		pids, err = parsePids(printed)
-	}
-	if slices.Equal(pids, []int{os.Getpid()}) { // A search of command lines finds ours, which has the hooks in it.
-		err = errors.New("it names only tenure hold itself")
+	switch named := slices.DeleteFunc(strings.Fields(printed), db.isBystander); {
+	case err != nil:
+	case len(named) == 0 && strings.TrimSpace(printed) != "":
+		err = errors.New("it names only tenure hold itself, or what has started that")
+	default:
+		pids, err = parsePids(strings.Join(named, " "))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the pids hook: %w", err)
 	}
 	return pids, nil
+}
+
+// isBystander is true of a process that has the pids hook in its command line: we, another tenure hold, or a sudo or an init that has
+// started one. A search of command lines finds those whatever it looks for, and to kill them would stop no database.
+func (db database) isBystander(pid string) bool {
+	line, _ := os.ReadFile("/proc/" + pid + "/cmdline") // parsePids judges what is no process.
+	return pid == strconv.Itoa(os.Getpid()) || strings.Contains(string(line), db.Pids)
 }
 
 // checkPids says why the database could not be promoted now for want of a process to kill, if there is a reason.

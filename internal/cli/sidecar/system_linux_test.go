@@ -79,6 +79,33 @@ func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
 	}
 }
 
+// The bystander is as sudo, or as a container's first process: it has hold's whole command line, and so the hook's pattern.
+func TestASearchOfCommandLinesNamesOnlyTheDatabase(t *testing.T) {
+	name := fmt.Sprint("database-", os.Getpid())
+	db := database{host: quietHost(), Hooks: Hooks{Pids: "grep -ls " + name + " /proc/[0-9]*/cmdline | cut -d/ -f3"}}
+	start := func(argument string) int {
+		cmd := exec.Command("sh", "-c", "echo; read _", argument)
+		_, inErr := cmd.StdinPipe()
+		begun, outErr := cmd.StdoutPipe()
+		if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
+		if _, err := begun.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+		return cmd.Process.Pid
+	}
+	start("--pids=" + db.Pids)
+	if pids, err := db.pids(t.Context()); err == nil {
+		t.Errorf("no database runs, and it has the processes %v", pids)
+	}
+	want := []int{start(name)}
+	if pids, err := db.pids(t.Context()); !slices.Equal(pids, want) {
+		t.Errorf("its processes are %v, want %v: %v", pids, want, err)
+	}
+}
+
 // The keeper is dead, and its successor has the post. The promote hook outlives the first stop, and may have handed on work
 // after it. No intent warns of that, and the successor only demotes.
 func TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold(t *testing.T) {

@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -19,6 +21,7 @@ const (
 	TooLate                   // It was revoked because its holder's answers came too late.
 	Released                  // With no reason given.
 	ReplicaDown               // It was released because the replica had stopped.
+	NeverLed                  // It was released because the promotion had failed.
 	HandedOver                // It was released by plan, or for a move.
 	Ousted                    // An operator revoked it.
 )
@@ -27,6 +30,8 @@ func (s *Shard) endingOf(r *pb.ReleaseRequest) Ending {
 	switch {
 	case r.Why == pb.ReleaseRequest_REPLICA_DOWN:
 		return ReplicaDown
+	case r.Why == pb.ReleaseRequest_NEVER_LED:
+		return NeverLed
 	case r.Why == pb.ReleaseRequest_PLANNED, s.Successor != 0:
 		return HandedOver
 	}
@@ -40,6 +45,13 @@ func (s *Shard) VacatedAt() mono.Instant { return s.ownDeadline }
 type Absence struct {
 	Ended  mono.Instant
 	Length time.Duration // By the true clock, since a Clock stands still while the servers are away.
+}
+
+// A Restart is a registration of a node that has had one before. A node that stops in good order, or is proven dead, stands for nothing,
+// so that it is missing shows only in the number of a shard's candidates.
+type Restart struct {
+	At      mono.Instant
+	Company int // The most candidates that any of its shards had, or the greatest int if this server never saw it stand. Zero if there was no restart.
 }
 
 // A fleet that has been away is all back within about this long, so absences that end within it are one event.
@@ -125,11 +137,20 @@ func (t *Table) noteReturn(now mono.Instant, n *Node) {
 // noteRestart takes a registration that is about to withdraw a node's candidacies.
 func (t *Table) noteRestart(now mono.Instant, n *Node) {
 	t.noteReturn(now, n)
+	n.Restart = Restart{now, cmp.Or(n.company, math.MaxInt)}
 	if !t.Restarting(now) {
 		clear(t.returns.restarting) // They do not mean to stand.
 	}
 	if len(n.Stands) > 0 {
 		t.returns.restarting[n.ID] = true
 		t.returns.restartedAt = now
+	}
+}
+
+// noteCompany takes a shard that has gained a candidate.
+func (t *Table) noteCompany(s *Shard) {
+	for _, c := range s.Candidates {
+		n := t.nodes[c.Node]
+		n.company = max(n.company, len(s.Candidates))
 	}
 }

@@ -70,6 +70,7 @@ func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) int32 {
 		s.Candidates = append(s.Candidates, Candidate{Node: n.ID, slot: int32(len(n.Stands))})
 		n.Stands = append(n.Stands, id)
 		t.candidacies++
+		t.noteCompany(s)
 	}
 	candidate := s.Candidate(n.ID)
 	candidate.Priority = c.Priority

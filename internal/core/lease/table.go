@@ -78,6 +78,8 @@ type Node struct {
 
 	Absence     Absence      // Its last.
 	missedSince mono.Instant // When it was last heard, if the log has given it up.
+	Restart     Restart      // Its last.
+	company     int          // The most candidates that any of its shards has had.
 }
 
 // A Shard is in the Table while it has a holder or a candidate, has been left (left.go) or has a known position (known.go).

@@ -27,8 +27,8 @@ type vacancy struct {
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned    bool
-	askedTwice bool         // A canvass has been repeated for a candidate that did not answer.
 	begunAt    mono.Instant // The present canvass. A decline may be as old as that.
+	askedTwice bool         // A canvass has been repeated for a candidate that did not answer.
 	// Why its last canvass led to no invitation, and the bids in that one. They are kept only to be shown.
 	obstacle obstacle
 	lastBids []bid
@@ -296,6 +296,7 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 		c.dismiss(v)
 		c.canvass(now, v) // At once, since the first has taken long.
 		return
+	case mayBeBehind && !v.askedTwice && len(v.lastBids) == 0 && c.mayHaveStumbled(now, v, s, t, best): // Only in the first canvass.
 	case now < t.by(best.node).pausedUntil():
 		v.obstacle = pausing
 	default:
@@ -313,6 +314,13 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 func (c *Chooser) mayHaveLostAnswer(now mono.Instant, v *vacancy, best *offer) bool {
 	return slices.ContainsFunc(v.bids, func(b bid) bool {
 		return (b.stage == unheard || b.stage == passedOver && b.position > best.position) && c.office.Live(now, c.office.Node(b.node))
+	})
+}
+
+// mayHaveStumbled reports whether a standby that is not known to be ill has declined, as it does if one look at its position fails or is slow.
+func (c *Chooser) mayHaveStumbled(now mono.Instant, v *vacancy, s *lease.Shard, t *trouble, best *offer) bool {
+	return !best.tookLastWrites(s) && slices.ContainsFunc(v.bids, func(b bid) bool {
+		return b.stage == out && !b.positioned && b.node != s.LastHolder && t.by(b.node).count == 0 && c.eligible(now, s, s.Candidate(b.node))
 	})
 }
 

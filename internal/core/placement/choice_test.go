@@ -87,7 +87,7 @@ func TestAHolderThatSaysWhyItReleasedIsNotWaitedFor(t *testing.T) {
 		f.releaseAs(why)
 		f.decline("n1", "a")
 		f.bid("a", 0, 5, 4)
-		if f.permits("a", "n2") == (why == pb.ReleaseRequest_WHY_UNSPECIFIED) {
+		if f.permits("a", "n2") == (why == pb.ReleaseRequest_WHY_UNSPECIFIED || why == pb.ReleaseRequest_NEVER_LED) {
 			t.Errorf("after %v: %v", why, f.explain())
 		}
 	}
@@ -258,5 +258,152 @@ func TestANodeThatHasRestartedIsAwaitedUntilItStands(t *testing.T) {
 	f.stand(&pb.Candidacy{Shard: "a"}, "n3")
 	if f.fill(5, 4, 9) != "n3" {
 		t.Error(f.explain())
+	}
+}
+
+// restart has a new process of the node stand for "a".
+func (f *fleet) restart(node string) {
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(f.office.Revision())}))
+	f.stand(&pb.Candidacy{Shard: "a"}, node)
+}
+
+func (f *fleet) withdraw(node string) {
+	f.apply(pb.CallOf(&pb.StandRequest{Node: node, Incarnation: f.incarnation(node), Withdrawn: []string{"a"}}))
+}
+
+func (f *fleet) proveDead(node string) {
+	f.apply(pb.CallOf(&pb.DeregisterRequest{Node: node, Incarnation: f.incarnation(node), Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}))
+}
+
+func TestNodesThatCrashAndAreRestartedDoNotTakeTurnsForEver(t *testing.T) {
+	for name, crash := range map[string]func(*fleet, string){
+		"a will is carried out":         (*fleet).proveDead,
+		"a watchdog gives up one shard": func(f *fleet, node string) { f.withdraw(node); f.release("a") },
+	} {
+		f := held(t)
+		for holder := "n1"; holder != "n3" && f.now.Sub(0) < time.Minute; {
+			crashed := holder
+			f.run(2 * time.Second)
+			crash(f, crashed)
+			holder = f.fill(9, 8, 1)
+			f.restart(crashed)
+		}
+		if f.explain().Holder != "n3" || f.chooser.Progress(f.now).Unled != 1 {
+			t.Errorf("%s: %v", name, f.explain())
+		}
+	}
+}
+
+func TestACandidateThatHadItsTriesHasAnotherOnceTheShardHasBeenLed(t *testing.T) {
+	for name, end := range map[string]func(*fleet){
+		"dies":       (*fleet).expire,
+		"hands over": func(f *fleet) { f.releaseAs(pb.ReleaseRequest_PLANNED) },
+		"fails":      func(f *fleet) { f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN) },
+	} {
+		f := held(t)
+		for holder := "n1"; holder == "n1"; holder = f.fill(9, 8, 1) {
+			f.release("a")
+		}
+		f.run(turnEvery)
+		end(f)
+		f.withdraw("n2")
+		if f.fill(9, 8, 1) != "n1" {
+			t.Errorf("its successor %s, and it is passed over: %v", name, f.explain())
+		} else if f.release("a"); f.fill(9, 8, 1) != "n3" {
+			t.Errorf("its successor %s, and it has more than one try: %v", name, f.explain())
+		}
+	}
+}
+
+func TestOnlyFailedPromotionsAddUpHoweverLongEachTakes(t *testing.T) {
+	for why, want := range map[pb.ReleaseRequest_Why]string{pb.ReleaseRequest_NEVER_LED: "n2", pb.ReleaseRequest_WHY_UNSPECIFIED: "n1"} {
+		f := held(t)
+		f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+		for tries := 1; f.fill(9, 8, 1) == "n1" && tries < maxStrikes; tries++ {
+			f.run(forgetAfter + troubleEvery)
+			f.releaseAs(why)
+		}
+		if f.explain().Holder != want {
+			t.Errorf("after %v: %v", why, f.explain())
+		}
+	}
+}
+
+func TestAfterAllCandidatesHaveStoppedTheFirstToStartDoesNotWin(t *testing.T) {
+	for _, away := range []time.Duration{tick, time.Minute} {
+		for _, want := range []string{"n1", "n3"} {
+			f := held(t)
+			for _, node := range []string{"n3", "n2", "n1"} {
+				f.withdraw(node)
+			}
+			f.releaseAs(pb.ReleaseRequest_PLANNED)
+			f.silent = []string{"n1", "n2", "n3"}
+			f.run(away)
+			f.silent = f.silent[:2]
+			f.restart("n3")
+			holder := f.fill(9, 8, 1)
+			if want == "n1" {
+				f.silent = nil
+				f.restart("n2")
+				f.restart("n1")
+			}
+			if holder != "" || f.fill(9, 8, 1) != want {
+				t.Errorf("after %v away, %q was chosen at first, and then: %v", away, holder, f.explain())
+			}
+		}
+	}
+}
+
+func TestARollingRestartWaitsForNobody(t *testing.T) {
+	f := held(t)
+	f.run(tick)
+	f.restart("n3")
+	f.restart("n2")
+	f.run(tick)
+	f.withdraw("n1")
+	f.releaseAs(pb.ReleaseRequest_PLANNED)
+	if f.fill(9, 8, 1) != "n2" || f.now.Sub(0) > 2*tick {
+		t.Errorf("after %v: %v", f.now.Sub(0), f.explain())
+	}
+}
+
+func TestAStandbyThatDeclinesIsAskedOnceMore(t *testing.T) {
+	for declines, want := range map[int]string{1: "n2", 2: "n3"} {
+		f := held(t)
+		f.proveDead("n1")
+		for range declines {
+			f.run(retryAfter + gatherTime + 2*tick)
+			f.decline("n2", "a")
+			f.bid("a", 9, 8, 1)
+		}
+		if f.fill(9, 8, 1) != want {
+			t.Errorf("after %d declines: %v", declines, f.explain())
+		}
+	}
+}
+
+func TestAPromotionThatHangsIsTriedTwice(t *testing.T) {
+	f := held(t)
+	for _, want := range []string{"n1", "n2"} {
+		f.run(time.Minute)
+		if f.releaseAs(pb.ReleaseRequest_NEVER_LED); f.fill(9, 8, 1) != want {
+			t.Fatalf("want %s: %v", want, f.explain())
+		}
+	}
+}
+
+func TestTheFurthestIsPassedOverIfItNeverAccepts(t *testing.T) {
+	for _, changesSessions := range []bool{false, true} {
+		f := canvassed(t)
+		for !slices.Contains(f.told, "n2 invite a") {
+			if f.now.Sub(0) > 4*time.Second || len(f.told) > 2*2*timesTold+3 { // It is invited in two canvasses.
+				t.Fatalf("after %v the notices are %v", f.now.Sub(0), f.told)
+			}
+			f.bid("a", 9, 8, 7)
+			if changesSessions {
+				f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
+			}
+			f.run(tick)
+		}
 	}
 }

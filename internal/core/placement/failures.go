@@ -11,7 +11,7 @@ import (
 // A lease that ends though nobody asked for that is a failure of its holder's. The furthest candidate is tried again after
 // one, ever more slowly, because any other would lose writes. But once it has had its tries, the others have theirs.
 //
-// The leader cannot see whether a promotion succeeded, so it goes by how long each lease lasted.
+// Unless the node says so, the leader cannot see whether a promotion succeeded, so it goes by how long each lease lasted.
 
 const (
 	// A candidate that has just failed, and declines, is asked again for this long.
@@ -34,6 +34,8 @@ const (
 
 	// A shard's failures are forgotten when it has had none for this long: three times the default for a promotion under `tenure hold`.
 	forgetAfter = 3 * time.Minute
+	// After a promotion that has failed they are kept for this long, in case the next lease is only a slower failure of the same kind.
+	longestPromotion = 2 * time.Hour
 	// Each troubled shard is looked at this often.
 	troubleEvery = 500 * time.Millisecond
 )
@@ -52,7 +54,8 @@ type trouble struct {
 	token     lease.Token   // The last that was seen to be granted...
 	changedAt mono.Instant  // ...and when that was, or when it ended.
 	failedAt  mono.Instant  // The last failure...
-	lastReign time.Duration // ...and how long that lease had lasted.
+	lastReign time.Duration // ...how long that lease had lasted...
+	neverLed  bool          // ...and whether its promotion had failed.
 }
 
 // failures are those of one candidate with one shard.
@@ -60,7 +63,7 @@ type failures struct {
 	node           lease.NodeID
 	count, strikes int
 	first, last    mono.Instant
-	mayPass        bool // The last was a release that gave no reason.
+	mayPass        bool // The last was a release that did not say that the replica is down.
 }
 
 // trouble returns the shard's record, or nil.
@@ -121,27 +124,44 @@ func (t *trouble) giveATurn(now mono.Instant, offers []offer) {
 
 // noteEnding takes a shard that has just fallen vacant, and the token that it had.
 func (c *Chooser) noteEnding(now mono.Instant, id lease.ShardID, token lease.Token) {
-	switch s, t := c.office.Shard(id), c.trouble(id); {
-	case c.failed(now, id, token):
-		c.noteFailure(now, id, token)
-	case t != nil && s.Ending == lease.HandedOver: // A holder has led for as long as was wanted, which ends the run of failures.
+	s, t, failed := c.office.Shard(id), c.trouble(id), c.failed(now, id, token)
+	switch {
+	case t == nil, s.Ending == lease.NeverLed:
+	case now.Sub(t.failedAt) >= forgetAfter:
+		t.failures = nil
+		t.total = 0
+	case s.Ending == lease.HandedOver: // A holder has led for as long as was wanted, which ends the run of failures.
 		t.failures = t.without(s.LastHolder)
 		t.total = 0
+		t.reprieve()
+	case !failed, t.by(s.LastHolder).count == 0 && now.Sub(t.changedAt) >= turnEvery:
+		t.reprieve()
+	}
+	if failed {
+		c.noteFailure(now, id, token)
+	}
+}
+
+// reprieve gives one more try to each candidate that has had its tries. Another has led since, so it may have been mended, and be the furthest.
+func (t *trouble) reprieve() {
+	for i := range t.failures {
+		t.failures[i].strikes = min(t.failures[i].strikes, maxStrikes-1)
 	}
 }
 
 // failed reports whether a vacant shard's last lease, which had the token, ended in a failure that is worth a record.
 func (c *Chooser) failed(now mono.Instant, id lease.ShardID, token lease.Token) bool {
 	switch s := c.office.Shard(id); {
-	case s.Candidate(s.LastHolder) == nil:
+	case s.Ending == lease.Unknown, s.Ending == lease.HandedOver, s.Ending == lease.Ousted:
 		return false
-	case s.Ending == lease.Lost: // If every candidate is silent, the fault is not the holder's.
+	case s.Ending == lease.Lost, s.Candidate(s.LastHolder) == nil: // Whoever releases for a dead node withdraws it too, and it may be restarted.
+		// If every candidate is silent, the fault is not the holder's.
 		return c.node(s.LastHolder).losses.repeated(now, token, c.office.Revision()) && c.hasOther(now, s)
 	case s.Ending == lease.Released:
 		askedToYield := c.office.Node(s.LastHolder).Drained && now >= c.respites[id].until && c.takers(now, s) > 0
 		return !askedToYield
 	default:
-		return s.Ending == lease.ReplicaDown || s.Ending == lease.TooLate
+		return true
 	}
 }
 
@@ -180,6 +200,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 	t.total++
 	t.failedAt = now
 	t.lastReign = now.Sub(t.changedAt)
+	t.neverLed = s.Ending == lease.NeverLed
 	t.changedAt = now
 
 	f := t.by(s.LastHolder)
@@ -190,9 +211,11 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 	f.strikes++
 	if t.lastReign < briefReign {
 		f.strikes++
+	} else if t.neverLed && t.lastReign >= turnEvery {
+		f.strikes += maxStrikes // The shard cannot wait for five such tries.
 	}
 	f.last = s.VacatedAt()
-	f.mayPass = s.Ending == lease.Released
+	f.mayPass = s.Ending == lease.Released || t.neverLed
 	t.failures = append(t.without(f.node), f)
 }
 
@@ -203,7 +226,7 @@ func (c *Chooser) noteReign(now mono.Instant, id lease.ShardID) {
 		t.token = s.Token
 		t.changedAt = now
 	}
-	if t != nil && s.Token != 0 && t.total >= restlessAfter && now.Sub(t.changedAt) < 2*t.lastReign+minSettling {
+	if t != nil && s.Token != 0 && t.total >= restlessAfter && now.Sub(t.changedAt) < min(2*t.lastReign+minSettling, forgetAfter) {
 		c.troubles.restless[id] = true
 	} else {
 		delete(c.troubles.restless, id)
@@ -212,7 +235,8 @@ func (c *Chooser) noteReign(now mono.Instant, id lease.ShardID) {
 
 func (c *Chooser) reviewTroubles(now mono.Instant) {
 	for id := range due(&c.troubles.rounds, now, sliceSize/8) {
-		if now.Sub(c.troubles.of[id].failedAt) < forgetAfter {
+		t := c.troubles.of[id]
+		if since := now.Sub(t.failedAt); since < forgetAfter || t.neverLed && c.office.Shard(id).Token != 0 && since < longestPromotion {
 			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
 		} else {
 			delete(c.troubles.of, id)

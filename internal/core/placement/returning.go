@@ -14,6 +14,7 @@ import (
 
 const (
 	// The wait lasts for redialTime and five heartbeats after the last of the shard's candidates came back, and at most for returnGap.
+	// After restarts it is always that, since a short ttl makes no process start sooner.
 	// It goes on while a crowd of other nodes is coming back, since a whole fleet's handshakes take a server seconds.
 	redialTime, returnGap = 2 * time.Second, 4500 * time.Millisecond
 	// It ends this long after the candidates themselves came back, and sooner after a short absence, which scatters nodes less.
@@ -26,19 +27,27 @@ const (
 
 // awaitsReturn reports whether a candidate that may be further than any of the offers is likely to be back in a moment.
 func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer) bool {
-	allBackBy, allWereAway, gap := mono.Instant(0), true, returnGap
+	allBackBy, allWereAway, gap, company := mono.Instant(0), true, returnGap, 0
 	for _, o := range offers {
-		if o.node == s.LastHolder && s.Continuous {
-			return false // The process that took the last writes is here.
+		if o.tookLastWrites(s) {
+			return false
 		}
 		n := c.office.Node(o.node)
 		allBackBy = max(allBackBy, n.Absence.Ended)
-		allWereAway = allWereAway && justOver(now, n.Absence)
-		gap = min(gap, redialTime+5*n.Interval())
+		if restartedSinceVacancy(now, s, n.Restart) {
+			allBackBy = max(allBackBy, n.Restart.At)
+			company = max(company, n.Restart.Company)
+		} else {
+			allWereAway = allWereAway && justOver(now, n.Absence)
+			gap = min(gap, redialTime+5*n.Interval())
+		}
 	}
 	outage := c.office.Outage()
 	if !allWereAway && !justOver(now, outage) || now.Sub(max(allBackBy, outage.Ended, c.office.CrowdReturnedAt())) >= gap {
 		return false
+	}
+	if allWereAway && len(s.Candidates) < company {
+		return true
 	}
 	return allWereAway && c.office.Restarting(now) || slices.ContainsFunc(s.Candidates, func(candidate lease.Candidate) bool {
 		n := c.office.Node(candidate.Node)
@@ -55,8 +64,16 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 	})
 }
 
+// tookLastWrites is true of the very process that held the shard last. No other is ahead of that.
+func (o *offer) tookLastWrites(s *lease.Shard) bool { return o.node == s.LastHolder && s.Continuous }
+
 func justOver(now mono.Instant, a lease.Absence) bool {
 	return a.Length > 0 && now.Sub(a.Ended) < min(2*a.Length, maxReturnWait)
+}
+
+// restartedSinceVacancy is true however quick the restart was. It is false in a rolling restart, where the others are back before the holder goes.
+func restartedSinceVacancy(now mono.Instant, s *lease.Shard, r lease.Restart) bool {
+	return r.Company > 0 && s.VacatedAt() <= r.At && now.Sub(r.At) < maxReturnWait
 }
 
 func offeredBy(offers []offer, n lease.NodeID) bool {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,7 +45,7 @@ func newAcceptor(c *cluster, name string) *acceptor {
 // register promises so few heartbeats that no fault here makes the node count as silent.
 func (a *acceptor) register() {
 	request := &pb.RegisterRequest{Node: a.name, RequestId: rand.Uint64(), HeartbeatInterval: durationpb.New(10 * time.Second)}
-	request.IfNoneSince = new(a.incarnation.Load())
+	request.IfNoneSince = new(uint64(math.MaxUint64))
 	a.incarnation.Store(ask[*pb.RegisterResponse](a.caller, request).GetIncarnation())
 }
 

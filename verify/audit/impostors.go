@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ func trespass(ctx context.Context, s scribe) {
 	asScribe := func() []proto.Message {
 		other := claim{forbiddenShard, s.name, 0, s.lease.incarnation}
 		return []proto.Message{other.accept(1<<40, forbiddenShard), other.acquire(0), s.entry(), s.lease.delete("v1", 0, nil),
-			s.lease.renew(), s.lease.heartbeat(), s.lease.release(), s.lease.deregister(), &pb.RegisterRequest{Node: s.name},
+			s.lease.renew(), s.lease.heartbeat(), s.lease.release(), s.lease.deregister(), &pb.RegisterRequest{Node: s.name, IfNoneSince: new(uint64(math.MaxUint64))},
 			&pb.StandRequest{Node: s.name, Incarnation: other.incarnation}, &pb.BidRequest{Node: s.name, Incarnation: other.incarnation}}
 	}
 	asOperator := []proto.Message{&pb.DrainRequest{Node: s.name}, &pb.MoveRequest{Shard: offeredShards[0], Node: "bidder0"},

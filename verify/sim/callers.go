@@ -86,7 +86,14 @@ func recent[T any](r *run, items []T) T {
 
 func (c *caller) register() {
 	call := pb.CallOf(&pb.RegisterRequest{Node: c.name, Address: fmt.Sprint(c.name, ":", c.Rand.IntN(3)), Zone: pick(c.run, "", "east"), RequestId: c.id()})
-	call.GetRegister().IfNoneSince = pick(c.run, nil, new(c.revision))
+	call.GetRegister().IfNoneSince = pick(c.run, new(uint64(math.MaxUint64)), new(c.revision)) // The first supersedes, however late it comes.
+	if c.Chance(0.25) {
+		c.sendRegistration(pb.CallOf(&pb.RegisterRequest{Node: c.name, RequestId: c.id()}))
+	}
+	c.sendRegistration(call)
+}
+
+func (c *caller) sendRegistration(call *pb.Call) {
 	for range pick(c.run, 1, 1, 2) {
 		c.server().Relay(call, func(a *pb.Answer) {
 			c.revision = max(c.revision, a.GetRevision())

@@ -79,7 +79,7 @@ func applyRequest(table *Table, request proto.Message) *pb.Answer {
 
 // hoard has a node stand for shards and accept them, until it is refused or has asked for twice its share.
 func hoard(table *Table, node string, ttl time.Duration) *Node {
-	incarnation := applyRequest(table, &pb.RegisterRequest{Node: node}).GetRegister().GetIncarnation()
+	incarnation := applyRequest(table, &pb.RegisterRequest{Node: node, IfNoneSince: new(uint64(math.MaxUint64))}).GetRegister().GetIncarnation()
 	for id := range uint64(2 * maxShare / pb.MaxShards) {
 		stand := &pb.StandRequest{Node: node, Incarnation: incarnation}
 		for i := range pb.MaxShards {

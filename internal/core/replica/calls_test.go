@@ -3,6 +3,7 @@ package replica_test
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -85,13 +86,7 @@ func (s *script) call(node string, c command) *pb.Call {
 	incarnation, args := s.incarnations[node], c.words[2:]
 	switch c.words[1] {
 	case "register": // [heartbeat=DURATION]
-		r := &pb.RegisterRequest{Node: node}
-		if leader := s.Leader(); leader != nil && c.options["every"] != "" { // It is load, and must be logged though no answer comes.
-			incarnation = max(incarnation, leader.Status().Description.Revision)
-		}
-		if incarnation != 0 {
-			r.IfNoneSince = &incarnation
-		}
+		r := &pb.RegisterRequest{Node: node, IfNoneSince: new(uint64(math.MaxUint64))} // It may be load, which must be logged.
 		if interval := c.options["heartbeat"]; interval != "" {
 			r.HeartbeatInterval = durationpb.New(s.duration(interval))
 		}

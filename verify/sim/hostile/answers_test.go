@@ -57,7 +57,7 @@ func TestACallIsAnsweredInTimeBesideAVoterThatFreezes(t *testing.T) {
 	for id := uint64(1); id <= 20; id++ {
 		for _, door := range []*world.Server{leader, others[1]} {
 			answered := false
-			door.Relay(pb.CallOf(&pb.RegisterRequest{Node: door.Name, RequestId: id}), func(*pb.Answer) { answered = true })
+			door.Relay(pb.CallOf(&pb.RegisterRequest{Node: door.Name, RequestId: id, IfNoneSince: new(uint64(math.MaxUint64))}), func(*pb.Answer) { answered = true })
 			if !c.RunUntil(world.Promptly, func() bool { return answered }) {
 				t.Fatalf("%s has neither answered nor refused in 2 s", door.Name)
 			}
@@ -77,7 +77,7 @@ func TestAServerThatRunsInSlicesAnswersInTime(t *testing.T) {
 	c.Run(time.Minute)
 	for id := uint64(1); id <= 10 && !bug.Shown(); id++ {
 		answered := false
-		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", RequestId: id}), func(*pb.Answer) { answered = true })
+		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", RequestId: id, IfNoneSince: new(uint64(math.MaxUint64))}), func(*pb.Answer) { answered = true })
 		if !c.RunUntil(world.Promptly+500*ms, func() bool { return answered }) {
 			bug.Errorf("it has been neither answered nor refused in 2 s and a freeze")
 		}

@@ -414,7 +414,7 @@ func TestAWriteOnSlowDisksSucceedsByRetryingAndTakesEffectOnce(t *testing.T) {
 		var id uint64
 		c.every(100*ms, func() {
 			id++
-			c.Servers[0].Relay(pb.CallOf(&pb.RegisterRequest{Node: "other", RequestId: id}), func(*pb.Answer) {})
+			c.Servers[0].Relay(pb.CallOf(&pb.RegisterRequest{Node: "other", RequestId: id, IfNoneSince: new(uint64(math.MaxUint64))}), func(*pb.Answer) {})
 		})
 		c.Run(20 * sync)
 		for i, pause := range []time.Duration{0, 250 * ms, time.Second} {

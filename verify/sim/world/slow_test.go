@@ -1,6 +1,7 @@
 package world_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func TestANewNodeIsServedHoweverSlowTheDisks(t *testing.T) {
 		var write func() // As the rest of a fleet would.
 		write = func() {
 			id++
-			w.Servers[0].Relay(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "other", RequestId: id}}}, func(*pb.Answer) {})
+			w.Servers[0].Relay(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "other", RequestId: id, IfNoneSince: new(uint64(math.MaxUint64))}}}, func(*pb.Answer) {})
 			w.After(100*time.Millisecond, write)
 		}
 		write()

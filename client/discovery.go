@@ -132,7 +132,7 @@ func SRV(name, resolver string) Source {
 
 func resolverAt(address string) lookup.Service {
 	if address == "" {
-		return lookup.Machine{}
+		return new(lookup.Machine)
 	}
 	if checkAddress(address) != nil {
 		address = net.JoinHostPort(strings.Trim(address, "[]"), "53")

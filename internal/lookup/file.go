@@ -32,6 +32,7 @@ func (r *Resolver) Save(path string, log *slog.Logger) (stop func()) {
 
 func (r *Resolver) save(ctx context.Context, path string, log *slog.Logger) {
 	var saved []byte
+	var failing bool
 	for {
 		select {
 		case <-r.learned:
@@ -43,11 +44,13 @@ func (r *Resolver) save(ctx context.Context, path string, log *slog.Logger) {
 			slices.Sort(ips) // Name servers shuffle them.
 		}
 		text, _ := json.Marshal(answers) // It has only strings.
-		if !bytes.Equal(text, saved) {
-			if err := replace(path, text); err != nil {
+		if failing || !bytes.Equal(text, saved) {
+			err := replace(path, text)
+			if err != nil && !failing {
 				log.Warn("cannot save the addresses that names lead to", "error", err)
 			}
 			saved = text
+			failing = err != nil
 		}
 	}
 }

@@ -29,7 +29,7 @@ const (
 
 // System is the machine's resolver, with the one memory that all dials of a process share. A sound name server answers
 // well within its patience, which is what a failover loses to one that does not.
-var System = New(Machine{}, 50*time.Millisecond)
+var System = New(new(Machine), 50*time.Millisecond)
 
 // A Service answers queries, as a [net.Resolver] does.
 type Service interface {
@@ -87,6 +87,9 @@ func (r *Resolver) Last(address string) ([]string, error) {
 func (r *Resolver) Own(address string) (*net.TCPAddr, error) {
 	found, err := r.withPort(address, func(q *question[string]) ([]string, error) {
 		<-q.begin()
+		if ips, err := q.last(); err == nil && !slices.ContainsFunc(ips, isOurs) { // It may be a wrong guess, and a server listens only once.
+			q.learn(q.query(context.WithValue(context.Background(), noGuess{}, true), q.name))
+		}
 		return q.last()
 	})
 	if len(found) == 0 {
@@ -94,6 +97,11 @@ func (r *Resolver) Own(address string) (*net.TCPAddr, error) {
 	}
 	isIPv4 := func(address string) bool { return address[0] != '[' }
 	return net.ResolveTCPAddr("tcp", found[max(0, slices.IndexFunc(found, isIPv4))])
+}
+
+func isOurs(ip string) bool {
+	socket, err := net.ListenPacket("udp", net.JoinHostPort(ip, "0"))
+	return err == nil && socket.Close() == nil
 }
 
 func (r *Resolver) withPort(address string, ipsOf func(*question[string]) ([]string, error)) ([]string, error) {

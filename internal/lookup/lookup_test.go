@@ -201,6 +201,55 @@ func TestMemoryIsBounded(t *testing.T) {
 	})
 }
 
+func TestASaveThatFailedIsTriedAgain(t *testing.T) {
+	inWorld(t, reply{ips: "10.0.0.1"}, func(t *testing.T, w *world) {
+		path := filepath.Join(t.TempDir(), "missing", "addresses.json")
+		defer w.Save(path, slog.New(slog.DiscardHandler))()
+		for range 2 {
+			w.reaches(t, "10.0.0.1:1", 0)
+			synctest.Wait()
+			if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := os.Stat(path); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A resolvConf is a Machine with these name servers.
+type resolvConf struct {
+	Machine
+	servers []reply
+}
+
+func (c *resolvConf) LookupHost(ctx context.Context, host string) ([]string, error) {
+	return inTurn(ctx, &c.Machine, host, func(ctx context.Context, skip int) ([]string, error) {
+		var server world
+		server.says(c.servers[skip])
+		return server.LookupHost(ctx, host)
+	})
+}
+
+func TestASlowNameServerOverrulesALaterOneThatDiffers(t *testing.T) {
+	public := reply{ips: "192.0.2.7"}
+	for _, slow := range []time.Duration{250 * time.Millisecond, 3 * time.Second} {
+		inWorld(t, dead, func(t *testing.T, w *world) {
+			w.Resolver = New(&resolvConf{servers: []reply{{slow, "10.0.0.1"}, public, public}}, patience)
+			w.reaches(t, "10.0.0.1:1", 2*slow+1300*time.Millisecond)
+			for range 3 {
+				time.Sleep(time.Minute)
+				w.reaches(t, "10.0.0.1:1", patience)
+			}
+			starting := New(&resolvConf{servers: []reply{{slow, "127.0.0.1"}, public, public}}, patience)
+			if own, err := starting.Own("s1.test:1"); own.String() != "127.0.0.1:1" {
+				t.Errorf("a server would listen on %v (error: %v)", own, err)
+			}
+		})
+	}
+}
+
 func TestALaterNameServerCanAnswerButNotDeny(t *testing.T) {
 	for _, c := range []struct {
 		servers []reply
@@ -213,11 +262,7 @@ func TestALaterNameServerCanAnswerButNotDeny(t *testing.T) {
 	} {
 		inWorld(t, dead, func(t *testing.T, _ *world) {
 			began := time.Now()
-			ips, err := inTurn(t.Context(), func(ctx context.Context, skip int) ([]string, error) {
-				var server world
-				server.says(c.servers[skip])
-				return server.LookupHost(ctx, "s1.test")
-			})
+			ips, err := (&resolvConf{servers: c.servers}).LookupHost(t.Context(), "s1.test")
 			if got := (reply{time.Since(began), strings.Join(ips, " ")}); got != c.want || err != nil {
 				t.Errorf("%v gave %v, %v", c.servers, got, err)
 			}

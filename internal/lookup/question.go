@@ -74,6 +74,14 @@ func (q *question[T]) insist() ([]T, error) {
 }
 
 func (q *question[T]) settle(records []T, err error) {
+	q.learn(records, err)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	close(q.done)
+	q.done = nil
+}
+
+func (q *question[T]) learn(records []T, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(records) > 0 {
@@ -85,8 +93,6 @@ func (q *question[T]) settle(records []T, err error) {
 	}
 	q.err = err
 	q.ended = time.Now()
-	close(q.done)
-	q.done = nil
 }
 
 // await waits for a look-up to end. If there is an earlier answer, it waits only until the look-up has lasted for the patience.

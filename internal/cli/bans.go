@@ -40,6 +40,9 @@ func (c *certsBan) Run(ctx context.Context, p *program, o *operator.Operator) (e
 	if err != nil {
 		return err
 	}
+	if c.OlderThan != "" {
+		p.say("The certificate in %s still works. If that is the stolen one, issue another and ban again.", c.OlderThan)
+	}
 	if p.Certs == "" {
 		p.say("warning: these servers serve plain text, so the ban has no effect until they are given certificates")
 	}

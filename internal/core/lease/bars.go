@@ -50,7 +50,7 @@ func (t *Table) bar(now mono.Instant, record *pb.BarredNode) {
 	if n := t.NodeNamed(record.Name); n != nil && !n.Deregistered {
 		t.endIncarnation(now, n)
 	}
-	if t.LoadBar(record) {
+	if !t.LossAccepted(record.SeenRevision) && t.LoadBar(record) { // An acceptance may have been ahead of it in the log.
 		t.changes.Bars = append(t.changes.Bars, BarChange{record.Name, record})
 	}
 }

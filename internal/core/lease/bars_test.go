@@ -70,3 +70,14 @@ func TestBarsAreBoundedAndCostOneCommandEach(t *testing.T) {
 		t.Errorf("%d commands have barred {%v}", table.Revision()-before, lost)
 	}
 }
+
+// The node first calls while the acceptance is on its way through the log.
+func TestABarThatFollowsTheAcceptanceOfItsLossRaisesNoAlarm(t *testing.T) {
+	o := barred(NewTable(&wire.Head{}), 500)
+	cmd, _ := o.AcceptanceOfLoss(&pb.AcceptLossRequest{}, time.Unix(2e9, 0))
+	o.Apply(0, cmd)
+	o.Apply(0, &wire.Command{Kind: &wire.Command_Bar{Bar: &pb.BarredNode{Name: "late", SeenRevision: 400}}})
+	if lost := o.LostHistory(); lost != nil {
+		t.Errorf("{%v} are barred", lost)
+	}
+}

@@ -77,7 +77,7 @@ func (d *desk) remind() {
 
 func (d *desk) serve(c *requests.Call) {
 	if refusal := d.fence.refuseHeartbeat(c.Call); refusal != nil {
-		d.Requests.Refuse(c, refusal)
+		d.Requests.AnswerAsItIs(c, refusal.Answer()) // Ours must not take the place of a stamp that we have yet to check.
 		return
 	}
 	if c.Kind.Is(pb.DrawsNotices) {

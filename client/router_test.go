@@ -270,3 +270,29 @@ func TestANewListIsNotWholeUntilItIsAsNewAsTheOldMap(t *testing.T) {
 		t.Errorf("it gave the revisions %v", given)
 	}
 }
+
+func TestARouterThatIsAheadOfItsClusterListsAgain(t *testing.T) {
+	t.Parallel()
+	withRouters(t, 3, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		kept := c.Grant("kept", "in/2")
+		c.Grant("lost", watchtest.Shards("in/", 30)...)
+		time.Sleep(time.Second)
+		c.PutBack(kept)
+		time.Sleep(5 * time.Second)
+		wantNewsWithin(t, time.Second, c, routers)
+	})
+}
+
+// One that resumed only after the fork had passed its revision has a wrong map, and nothing tells it from the others.
+func TestEveryRouterListsAgainWhenALossIsAccepted(t *testing.T) {
+	t.Parallel()
+	withRouters(t, 3, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		before := total(c, (*watchtest.Server).Lists)
+		c.AcceptLoss()
+		time.Sleep(5 * time.Second)
+		wantNewsWithin(t, time.Second, c, routers)
+		if lists := total(c, (*watchtest.Server).Lists) - before; lists != len(routers) {
+			t.Errorf("%d routers have asked for %d lists", len(routers), lists)
+		}
+	})
+}

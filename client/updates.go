@@ -66,7 +66,8 @@ const (
 // The changes that come while each is running are handed to its next call together, so it may take seconds without falling further behind.
 //
 // Any server will do, and callers spread themselves over those that do not lead. When one fails or falls silent, Follow goes on at another
-// from the revision that it has reached. It lists again only if no server has the changes since then.
+// from the revision that it has reached. It lists again only if no server has the changes since then. Revisions never fall, unless the
+// cluster has lost history, and then a new list begins.
 //
 // It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal.
 func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) error) error {
@@ -110,7 +111,7 @@ type following struct {
 	source  *tap                // The one that is listened to, if any. It is the last to have begun to speak.
 	hedge   *time.Timer
 	reached uint64 // The last revision that each was given, or zero while a list is unfinished.
-	highest uint64 // Of all that it has been given. It is given none lower.
+	highest uint64 // Of all that it has been given. It is given none lower, unless the cluster has lost that history.
 
 	// A round asks each server once. It ends when one has served for a while, or all have failed.
 	tried   map[string]bool
@@ -251,6 +252,10 @@ func (f *following) listing() bool { return f.source != nil && (f.source.anew ||
 func (f *following) lose(h hearing) error {
 	f.close(h.tap)
 	gone := errors.Is(h.err, ErrRevisionGone)
+	if pb.RefusalOf(h.err).GetHistoryLost() {
+		gone = true
+		f.highest = 0
+	}
 	if !h.again && !gone {
 		return h.err
 	}

@@ -53,12 +53,17 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 	}
 	var lostToken uint64
 	var stamp string
+	var router *client.Router
 	c.losing(func() {
 		c.holding("held", 1)
 		eventually(t, "a promotion", func() bool { return hooks("held promote") > 0 })
 		node := must(client.Join(within(t, patience), restarting))
 		lostToken = must(node.Acquire(within(t, patience), "x")).Token()
 		node.Drop()
+		conn := must(client.Dial(c.reach(certs.Reader, "router")))
+		t.Cleanup(func() { conn.Close() })
+		router = must(conn.Router(within(t, patience), ""))
+		t.Cleanup(router.Close)
 		stamp = curl{t: t}.ask(c, "node/register", object{"node": "plain", "request_id": 1}).header.Get(pb.StampHeader)
 	})
 	bystander, lease := c.holder("bystander", time.Minute)
@@ -89,6 +94,10 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 		t.Errorf("token %d has not leapt past the lost history", token)
 	}
 	eventually(t, "hold to promote again", func() bool { return hooks("held promote") > promotions })
+	must(router.Await(within(t, patience), "y", 0))
+	if route, held := router.Lookup("x"); held {
+		t.Errorf("the router still has %v, from the lost history", route)
+	}
 	stillHeld(t, lease)
 	check(t, bystander.Err())
 	c.bars(0)

@@ -151,6 +151,7 @@ type Refusal struct {
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// With NO_QUORUM: the caller was told of history that the cluster lacks, and is refused until an operator
 	// accepts the loss. With STALE_INCARNATION: an operator has, and the node may register again. See Call.stamp.
+	// With INVALID, to a watch: the cluster has not reached that revision, so list again.
 	HistoryLost   bool `protobuf:"varint,7,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -67,7 +67,9 @@ func (h *Hub) Serve(ctx context.Context, r *pb.WatchRequest, stream Stream) erro
 	case err != nil:
 		return err
 	case w.revision > opening.revision:
-		return pb.Refuse(pb.Reason_INVALID, "revision %d is in the future; the cluster is at %d", w.revision, opening.revision)
+		refusal := pb.Refuse(pb.Reason_INVALID, "revision %d is in the future; the cluster is at %d", w.revision, opening.revision)
+		refusal.HistoryLost = true
+		return refusal
 	case w.revision == 0:
 		w.least = opening.revision // The first map that it is given has all that was acknowledged before it asked.
 		if err := w.list(); err != nil {

@@ -117,6 +117,34 @@ func (c *Cluster) Grant(node string, shards ...string) uint64 {
 		u.Holders = append(u.Holders, change)
 		u.Shards = append(u.Shards, &wire.Shard{Name: shard, Token: change.Token, Holder: node, Address: change.Address, TtlNs: int64(change.TTL)})
 	}
+	return c.commit(u)
+}
+
+// PutBack restarts every server without the history that followed a revision.
+func (c *Cluster) PutBack(revision uint64) {
+	c.mu.Lock()
+	c.log = slices.DeleteFunc(c.log, func(u *state.Update) bool { return u.Head.Revision > revision })
+	for _, s := range c.Servers {
+		s.stop()
+		s.store = records{}
+		s.applied = 0
+	}
+	c.mu.Unlock()
+	for _, s := range c.Servers {
+		s.Restart()
+	}
+}
+
+// AcceptLoss makes the revision leap, as an operator's acceptance of lost history does.
+func (c *Cluster) AcceptLoss() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leapt := c.revision() + 1<<40
+	c.commit(&state.Update{Head: &wire.Head{Revision: leapt, LossAcceptedAt: leapt}})
+}
+
+func (c *Cluster) commit(u *state.Update) uint64 {
+	u.Head.LossAcceptedAt = max(u.Head.LossAcceptedAt, c.log[len(c.log)-1].Head.LossAcceptedAt)
 	c.log = append(c.log, u)
 	for _, s := range c.Servers {
 		s.apply()

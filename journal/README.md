@@ -124,6 +124,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
 | [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
 | [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | fixed |
+| [edges-of-a-bar](bug-edges-of-a-bar.md) | a node could lose its evidence of a fork, or be barred for a loss that had been accepted | fixed |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | fixed, as far as it can be |
 | [hold-reaps-nothing](bug-hold-reaps-nothing.md) | as a container's first process, `hold` left zombies | fixed |
 | [pg-full-house](bug-pg-full-house.md) | a full `max_connections` made a sound primary fail over again and again | fixed |
@@ -156,6 +157,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |
 | [slow-look-up](bug-slow-look-up.md) | name servers that were slow or down cut nodes off, and kept a cluster from electing a leader | fixed |
 | [cannot-dial-ipv6](bug-cannot-dial-ipv6.md) | voters that listened on IPv4 could not dial a newcomer on IPv6 | fixed |
 | [hosts-file-goes-stale](bug-hosts-file-goes-stale.md) | `publish --hosts-file` kept the servers' old IP addresses | fixed |

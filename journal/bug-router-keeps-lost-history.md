@@ -1,13 +1,18 @@
-# router-keeps-lost-history: a router keeps routes from history that was lost, even once the loss is accepted
+# router-keeps-lost-history: after a fork, routers kept a wrong map for good
 
-**Fixed from `accept-loss` on.** Found by reading.
+**Fixed,** except for the time until the operator accepts the loss.
 
-**How it shows.** A router is at revision 1,000. The servers go back to 900, and pass 1,000 again before it next reaches one. It resumes, keeps the lost grants, and never hears of those that took their revisions.
-It is told that it is current. `tenure cluster accept-loss` changed nothing in that, so a route stayed wrong until its shard next changed hands.
+**How it showed.** Three real servers were put back to copies of their disks under a `Router`. It resumed its watch, was told that its revision was in the future, and stopped. `Lookup` went on giving the
+holders of the lost history, also after `tenure cluster accept-loss` had let the nodes back in. A router that resumes only once the fork has passed its revision gets no error at all. It misses the fork's changes
+below that revision, and is told that it is current.
 
-**The cure.** An accepted loss is a floor for watches, as a restore is. Every watch from before it ends with `REVISION_GONE`, and routers list again.
+**The cause.** A watcher is only a revision, and [a fork uses revisions again](stamps.md).
 
-**What is left.** Until the loss is accepted such a router is wrong, as tokens and holders may be. A stamp in each message would show that sooner, but a server would have to keep one for each revision that it may send. A router that calls
-while the cluster is still behind it ends with `INVALID`, and has to be restarted.
+| option | verdict |
+|---|---|
+| Mark the refusal of a future revision with `history_lost`, and have `Follow` list again | built. It cures the first case at once. The reason stays `INVALID`, as older callers expect |
+| Refuse every revision from before an accepted loss as `REVISION_GONE`, as is done after a restore | built. It cures the second case, also for older watchers, and costs each router one list |
+| Have a router that is ahead wait for the cluster | not built. It would turn the first case into the second |
+| Put a stamp in each message of a watch | not built. It would cure the second case before the operator acts, but a follower would need the leader's word on each stamp |
 
-**The test** is `TestEveryWatcherListsAgainOnceALossIsAccepted`.
+**The tests** are `TestARouterThatIsAheadOfItsClusterListsAgain`, `TestEveryWatcherListsAgainOnceALossIsAccepted` and `TestEveryRouterListsAgainWhenALossIsAccepted`, and on real processes `TestNodesThatKnowOfLostHistoryWaitForTheOperator`.

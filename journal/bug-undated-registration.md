@@ -33,3 +33,7 @@ which the next process supersedes.
 
 **The tests** are `TestADelayedRegistrationWithNoDateSupersedesNobody` and `TestARegistrationWithNoDateIsReplayedAsItWasApplied`. The simulator's callers send undated registrations, and its specification has the rule.
 The planted bug is `undated-registration-supersedes`. Tests that registered a name twice in order to supersede it, or to fill the log, now give a date.
+
+**Some were missed at first,** and went on passing with less to do. A count of refused registrations, by test, found them: 6,969 in `TestAWriteOnSlowDisksSucceedsByRetryingAndTakesEffectOnce`, 4,946 in
+`TestANewNodeIsServedHoweverSlowTheDisks`, 3,240 in the replica's scripts, 76 in `TestACallIsAnsweredInTimeBesideAVoterThatFreezes`, and the second incarnation of `TestOneNodeHasOnlyItsShareOfTheTable`. A call can be counted twice.
+Their load never reached a disk. They now give the greatest date, which does what no date did. So do half of the simulator's registrations, and its undated ones come on top.

@@ -158,6 +158,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |
+| [hand-over-awaits-a-seat](bug-hand-over-awaits-a-seat.md) | a reshape stalled if the successor needed a voter that had rebooted | fixed |
 | [slow-look-up](bug-slow-look-up.md) | name servers that were slow or down cut nodes off, and kept a cluster from electing a leader | fixed |
 | [cannot-dial-ipv6](bug-cannot-dial-ipv6.md) | voters that listened on IPv4 could not dial a newcomer on IPv6 | fixed |
 | [hosts-file-goes-stale](bug-hosts-file-goes-stale.md) | `publish --hosts-file` kept the servers' old IP addresses | fixed |

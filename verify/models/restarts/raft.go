@@ -194,7 +194,7 @@ func (m *model) offerProposals(w *world, i int, v view, offer func(step)) {
 	if m.reshaped != 0 && v.applied.phase == before || v.applied.phase == joint && m.reshaped.has(serverOf(i)) {
 		offer(step{verb: reshapes, who: i})
 	}
-	if v.applied.phase != joint {
+	if v.applied.phase != joint || !m.reshaped.has(serverOf(i)) {
 		m.offerSeats(w, i, v, offer)
 	}
 }

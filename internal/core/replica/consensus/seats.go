@@ -86,10 +86,16 @@ func grantsVote(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVoteRe
 // forgetProgress has a leader start afresh with each run that has just been seated, which may hold less than the one before.
 // The library can do that only by way of a smaller configuration. That commits nothing, since nothing follows a SEAT until it is applied.
 //
-// A leader that a census elected has dealt with no other runs, and it alone seats any while the configuration is joint.
+// A leader that a census elected has dealt with no other runs. While the configuration is joint there is no smaller one, and only a new term will do.
 func (n *Node) forgetProgress(before membership.State) {
 	now := n.peers.Members()
-	if !n.Leads() || now.Config().Joint || !n.census.Over(before) {
+	if !n.Leads() || !n.census.Over(before) || now.Seated == before.Seated {
+		return
+	}
+	if now.Config().Joint {
+		if now.Seated.GetTerm() == n.role.Term { // Or we have counted neither run since we were elected.
+			n.StepDown()
+		}
 		return
 	}
 	for _, s := range now.Config().Servers {

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/wire"
@@ -35,7 +37,7 @@ func (r *reshaper) dueSeats() *wire.Step {
 		return members.Reseat(func(s *pb.Server) uint64 { return r.Raft.Seat(s.Id) })
 	}
 	config := members.Config()
-	if config.Joint { // Whoever could commit the seats can commit the steps that end this.
+	if config.Joint && !r.lacksSuccessor() { // Any other leader that could commit the seats can end this without them.
 		return nil
 	}
 	step := members.Reseat(r.wantedRun)
@@ -44,6 +46,12 @@ func (r *reshaper) dueSeats() *wire.Step {
 		return nil
 	}
 	return step
+}
+
+// lacksSuccessor reports whether we must hand over, and nobody could be elected in our place.
+func (r *reshaper) lacksSuccessor() bool {
+	members := r.State.Members
+	return members.Change().GetPhase() == pb.Change_HANDING_OVER && members.Config().Server(r.Env.ID).GetLeaving() && r.transfer.successor(raft.None) == raft.None
 }
 
 // wantedRun does not wait for a run to catch up. Raft is safe with a voter that is behind, and until it has its seat, the cluster

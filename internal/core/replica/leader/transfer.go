@@ -95,7 +95,7 @@ func (t *transferrer) maySucceed(id uint64) bool {
 	if t.Peers.Get(id).Gossip.Applied.GetIndex() < t.State.Members.Entry.GetIndex() || t.Disks.Outclassed(id) || t.Peers.Choked(id) && !t.Peers.Choked(t.Env.ID) {
 		return false
 	}
-	return membership.IsQuorum(config, func(other uint64) bool { return t.Peers.Linked(id, other) })
+	return membership.IsQuorum(config, func(other uint64) bool { return t.Peers.Linked(id, other) && t.Raft.Counts(other) })
 }
 
 func (t *transferrer) start(to uint64, why string) {

@@ -167,9 +167,10 @@ func TestAWitnessDoesNotVouchForADiskFromEarlierInTheSameRun(t *testing.T) {
 }
 
 func TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded() // After an election the first disk would be set aside for its term alone.
 	c.settles(c.servers...)
-	holder, moved, laggard := c.servers[0], c.servers[1], c.servers[2]
+	holder, others := c.roles()
+	moved, laggard := others[0], others[1]
 	moved.kill()
 	firstDir, firstEnv := moved.dir, c.env
 	moved.dir, c.env = moved.snapshot(), append(slices.Clip(c.env), "TENURE_WITNESS_DIR="+c.memory())

@@ -154,7 +154,7 @@ func (s scrape) server(r Reading) {
 	s.gauge("sessions", "Open sessions, and unary calls that are waiting for an answer.", float64(r.Sessions))
 	s.gauge("watchers", "Open watches, those of routers included.", float64(r.Watchers))
 	for class, used := range map[string]time.Duration{"news": r.NewsTime, "bulk": r.BulkTime} {
-		s.counter("watch_budget_milliseconds_total", "Use of the budget for watchers, lists and backups, which is 1,000 a second.", uint64(used.Milliseconds()), "class", class)
+		s.seconds("watch_budget_seconds_total", "Use of the budget for watchers, lists and backups, which is one a second.", used, "class", class)
 	}
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused because their nodes were told of history that the cluster lacks.", r.Counts.Ahead)

@@ -1,6 +1,10 @@
 package metrics
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 // newHistogram has buckets that double from 125 µs to 2.048 s, which is just past the longest that a call
 // may take.
@@ -27,6 +31,10 @@ func (s scrape) flag(name, help string, set bool, labels ...string) {
 
 func (s scrape) counter(name, help string, value uint64, labels ...string) {
 	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
+}
+
+func (s scrape) seconds(name, help string, total time.Duration, labels ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, total.Seconds())
 }
 
 func (s scrape) summary(name, help string, count uint64, sum float64, labels ...string) {

@@ -55,13 +55,14 @@ func (l *Life) Awaited() []string {
 	case !l.opening.adrift || l.seated() && !slices.ContainsFunc(l.peers.All(), l.deniesSeat):
 		return nil
 	}
+	if missing := l.voters(func(id uint64) bool { return !l.couldAnswer(id) && !l.excused(id) }); missing != nil {
+		return missing
+	}
 	census := l.standing.census
 	if expected := l.expectedCensus(); !l.hasAsked(expected) {
 		census = expected
 	}
-	return l.voters(func(id uint64) bool {
-		return !l.couldAnswer(id) && !l.excused(id) || census.Exceeds(id, l.raft.End()) && !l.standing.old || census.Answers[id].GetOld()
-	})
+	return l.voters(func(id uint64) bool { return census.Exceeds(id, l.raft.End()) || census.Answers[id].GetOld() })
 }
 
 // deniesSeat reports whether a server that may know better than we do gives this run no seat.

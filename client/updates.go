@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -75,6 +76,7 @@ func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) err
 	defer cancel()
 	defer c.keepFollowing()
 	f := &following{conn: c, ctx: ctx, prefix: prefix, each: each, heard: make(chan hearing, aheadMessages), taps: map[string]*tap{}, tried: map[string]bool{}}
+	f.lacks = map[string]bool{}
 	f.ahead = semaphore.NewWeighted(aheadBytes)
 	f.hedge = time.NewTimer(0)
 	move := time.NewTicker(moveEvery/2 + rand.N(moveEvery))
@@ -112,6 +114,8 @@ type following struct {
 	hedge   *time.Timer
 	reached uint64 // The last revision that each was given, or zero while a list is unfinished.
 	highest uint64 // Of all that it has been given. It is given none lower, unless the cluster has lost that history.
+
+	lacks map[string]bool // The servers that have said that the changes after reached are gone.
 
 	// A round asks each server once. It ends when one has served for a while, or all have failed.
 	tried   map[string]bool
@@ -175,6 +179,8 @@ func (f *following) hear(h hearing) error {
 		return nil
 	case h.message == nil:
 		return f.lose(h)
+	case h.anew && f.reached != 0 && isEmpty(h.message): // The list waits for its turn, and another server may yet have the changes.
+		return nil
 	}
 	for _, other := range f.taps {
 		if other != h.tap && (h.tap != f.source || !other.better) {
@@ -191,9 +197,11 @@ func (f *following) hear(h hearing) error {
 	return f.handOn(h.tap, h.message, h.sent)
 }
 
+func isEmpty(m *pb.WatchResponse) bool { return m.Revision == 0 && len(m.Pages)+len(m.Holders) == 0 }
+
 // handOn gives each a list as it comes, and gathers changes once they lead to a revision.
 func (f *following) handOn(from *tap, message *pb.WatchResponse, sent time.Time) error {
-	if message.Revision == 0 && len(message.Pages)+len(message.Holders) == 0 {
+	if isEmpty(message) {
 		return nil
 	}
 	from.held = append(from.held, message)
@@ -217,6 +225,7 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse, sent time.Time)
 	f.highest = max(f.highest, u.Revision)
 	f.relist = false
 	f.gone = false
+	clear(f.lacks)
 	f.gather(u)
 	if listing {
 		return f.deliver()
@@ -261,6 +270,7 @@ func (f *following) lose(h hearing) error {
 	}
 	f.tried[h.address] = true
 	f.gone = f.gone || gone
+	f.lacks[h.address] = gone
 	f.trouble = h.err
 	if !h.better || f.source == nil {
 		f.hedge.Reset(0)
@@ -288,31 +298,33 @@ func (f *following) askAnother() error {
 	if f.listing() { // A page may be long on a slow link, and another server would begin the list again.
 		return nil
 	}
+	awaitsList := f.reached != 0 && slices.ContainsFunc(slices.Collect(maps.Values(f.taps)), func(t *tap) bool { return t.anew })
 	for _, address := range f.conn.sources() {
-		if !f.tried[address] && f.taps[address] == nil {
+		if useless := awaitsList && f.lacks[address]; !useless && !f.tried[address] && f.taps[address] == nil {
 			f.tried[address] = true
 			f.open(address)
 			f.hedge.Reset(askAgain)
 			return nil
 		}
 	}
-	if f.source == nil && (f.gone || len(f.taps) == 0) {
+	if f.source == nil && (f.gone || awaitsList || len(f.taps) == 0) {
 		return f.endRound()
 	}
 	return nil
 }
 
 func (f *following) endRound() error {
-	if f.gone {
+	if f.gone || len(f.taps) > 0 {
 		f.relist = true
 	} else if _, err := f.conn.search(f.ctx, f.conn.addresses()); errors.Is(err, ErrSupplanted) { // The search also asks the outside source.
 		return err
 	} else if err != nil && f.ctx.Err() == nil {
 		f.trouble = err
 	}
-	pause(f.ctx, retryDelay(f.rounds, nil)-time.Since(f.began))
+	rest := max(0, retryDelay(f.rounds, nil)-max(0, time.Since(f.began))) // The last rest may have been cut short.
 	f.beginRound(f.rounds + 1)
-	f.hedge.Reset(0)
+	f.began = f.began.Add(rest)
+	f.hedge.Reset(rest)
 	return nil
 }
 
@@ -328,7 +340,7 @@ func (f *following) tryBetter() {
 
 func (f *following) open(address string) *tap {
 	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Packed: true}
-	if f.relist {
+	if f.relist && f.lacks[address] {
 		request.AfterRevision = 0
 	}
 	ctx, cancel := context.WithCancel(f.ctx)

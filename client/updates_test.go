@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"tenure/client"
+	"tenure/internal/server/budget"
 	"tenure/internal/server/watch/watchtest"
 )
 
@@ -112,5 +113,20 @@ func TestAnotherProgramAtAnOldAddressDoesNotEndARouter(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 		wantNewsWithin(t, time.Second, c, []*client.Router{router})
+	})
+}
+
+// A newcomer lacks the changes, and a crowded server may keep a list waiting for minutes.
+func TestARouterThatWaitsForANewListGoesOnAskingForItsChanges(t *testing.T) {
+	withRouters(t, 1, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		for _, s := range c.Servers {
+			s.Suffer(watchtest.CutOff)
+			go s.Hub().Budget.Work(budget.Bulk, func() { <-t.Context().Done() })
+		}
+		c.Grant("missed", "in/2")
+		c.Servers[2].Restart()
+		time.Sleep(10 * time.Second)
+		c.Servers[1].Suffer(watchtest.Well)
+		wantNewsWithin(t, 3*time.Second, c, routers)
 	})
 }

@@ -380,3 +380,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [one-server-ends-a-watch](bug-one-server-ends-a-watch.md) | a restarted follower, or another program at a seed's address, ended a watch for good | fixed |
 | [router-keeps-lost-history](bug-router-keeps-lost-history.md) | a router kept routes from lost history after the loss was accepted | fixed |
 | [list-starves](bug-list-starves.md) | a list never had its turn beside a crowd of routers that filled | fixed |
+| [router-waits-for-a-needless-list](bug-router-waits-for-a-needless-list.md) | a router waited for a new list, though a server had its changes | fixed |

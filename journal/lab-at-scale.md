@@ -104,7 +104,7 @@ No run of 15,000 nodes or more has yet been valid.
 | a quarter of the first, on two cores, with no server replaced | 0.04% | valid; Tenure failed its limits |
 
 Both runs of 15,000 were often late while a server was being replaced, when the fleet has only 8 cores. A quiet machine must show whether those are enough.
-In the second, 1,283 routers heard nothing more after the first 30 s, and we did not find out why.
+In the second, 1,283 routers heard nothing more after the first 30 s. [One possible cause](bug-router-waits-for-a-needless-list.md) is fixed.
 
 A surge to 150,000 reads a second was void at both proportional sizes: 37,500 on two cores, and 25,000 on two cores beside routers. It needs at least 12 cores of this
 machine, or a cheaper path through the client's sessions.

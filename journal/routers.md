@@ -104,3 +104,15 @@ thousand routers need to decode 22 million changes. That is the likely cause, an
 The same workload, cut down to 100 nodes, 10,000 shards and 250 routers, passed with TLS on three cores: no lease was lost, and no router was over 0.48 s late.
 
 A `Conn.Watch` and a `Router` that were built at `6f57596e` followed new servers through two crashes of the leader and two transfers. The watch had all 1,872 changes in order, and the router's table agreed with it.
+
+## Lists and backups, against `6f57596e`
+
+Two clusters shared three cores of a busy machine, and each command ran five times at each, alternately.
+
+| | `6f57596e` | with the budget |
+|---|---|---|
+| `lease list` of 10 shards | 21 to 22 ms | 22 to 26 ms |
+| `backup` of 10 shards | 23 to 33 ms | 24 to 33 ms |
+| `backup` of 120,000 shards and 200 MB | 1.35 to 1.45 s | 1.36 to 1.44 s |
+| `lease list` of those shards | 0.87 to 0.92 s | 1.06 to 1.19 s |
+| the same without the 200 MB, at a quieter time, once it fetched each page while it printed the last | 0.64 to 0.68 s | 0.53 to 0.65 s |

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 )
@@ -92,16 +94,19 @@ func listLeases(ctx context.Context, o *operator.Operator, prefix string) ([]*pb
 
 type pageOfList interface{ GetNext() string }
 
+// eachPage fetches the next page while each has the last.
 func eachPage[Page pageOfList](fetch func(after string) (Page, error), each func(Page) error) error {
+	var last errgroup.Group
 	for after := ""; ; {
 		page, err := fetch(after)
-		if err != nil {
+		if err = cmp.Or(last.Wait(), err); err != nil {
 			return err
 		}
 		after = page.GetNext()
-		if err := each(page); err != nil || after == "" {
-			return err
+		if after == "" {
+			return each(page)
 		}
+		last.Go(func() error { return each(page) })
 	}
 }
 

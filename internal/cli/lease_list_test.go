@@ -12,7 +12,7 @@ import (
 	"tenure/internal/cli/operator"
 )
 
-// pagedLeases notes how much had been printed when the last page was asked for.
+// pagedLeases notes how much had been printed when the last page with leases was asked for.
 type pagedLeases struct {
 	pb.LeaseServiceClient
 	pages   [][]*pb.Lease
@@ -21,8 +21,10 @@ type pagedLeases struct {
 }
 
 func (p *pagedLeases) List(_ context.Context, r *pb.ListLeasesRequest, _ ...grpc.CallOption) (*pb.ListLeasesResponse, error) {
-	p.printed = p.out.Len()
 	i, _ := strconv.Atoi(r.After)
+	if len(p.pages[i]) > 0 {
+		p.printed = p.out.Len()
+	}
 	page := &pb.ListLeasesResponse{Leases: p.pages[i]}
 	if i+1 < len(p.pages) {
 		page.Next = strconv.Itoa(i + 1)

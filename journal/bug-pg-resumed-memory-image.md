@@ -80,3 +80,13 @@ The test first read its mark's bytes before they were flushed. All three nodes t
 One gap was reasoned and not run. A TCP connection that outlasts the resume drops the primary's bytes as duplicates, but might accept those beyond what it has had. TLS rejects such a splice.
 
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.
+
+## A stall that probably was none
+
+`TestAcceptancePostgres` once failed on a crowded machine with its data on a shared disk, and the primary's log was silent for 21 s. That was taken for commits that waited for the mark. But PostgreSQL logs the stand-in only when it
+comes back from a rest, so steady commits leave the same silence. No mark failed, and the stand-in rested just after the application had stopped. The test wants 200 commits from one client in what the failover leaves of 30 s.
+With a standby away each takes three syncs in a row, so syncs of 35 ms are enough to fail it, and the servers were reported to be 35 ms behind.
+
+This is inferred from the logs. An attempt to repeat it with syncs slowed by `strace` was void, since the harness did not see a traced server freeze. CI keeps this test's data in memory, so its limits are unchanged. It now logs how many commits it has seen.
+
+The check for lost WAL raised no false alarm in 180 rounds of segment switches, checkpoints, records of up to 6 MB and killed senders, with nine crashes of standbys and two failovers.

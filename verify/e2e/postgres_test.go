@@ -240,10 +240,14 @@ func (d *database) keepWriting(ctx context.Context, n *postgres, replicated bool
 // primaryAfter waits until a primary with a later token has committed a good many rows.
 func (d *database) primaryAfter(token uint64) (last write) {
 	d.t.Helper()
+	rows := 0
+	defer func() {
+		d.t.Logf("%d commits under a token after %d, the last at %s", rows, token, last.acked.Format(time.StampMilli))
+	}() // Which tells a slow disk from a stall.
 	eventually(d.t, fmt.Sprint("commits under a token after ", token), func() bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		rows := 0
+		rows = 0
 		for _, w := range d.writes {
 			if w.replicated && w.token > token {
 				rows, last = rows+1, w

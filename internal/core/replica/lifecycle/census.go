@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/latency"
+	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
@@ -39,12 +41,14 @@ const (
 // SetAdrift takes the election's word.
 func (l *Life) SetAdrift(adrift bool) { l.opening.adrift = adrift }
 
-// hearCensus takes one from gossip, which may be nil.
-func (l *Life) hearCensus(heard *wire.Census) {
-	s := &l.standing
+// hearCensus takes any that gossip has.
+func (l *Life) hearCensus(g *wire.Gossip) {
+	s, heard := &l.standing, g.Census
 	asked, isAsked := heard.GetAsked()[l.env.ID]
 	switch ours := heard.GetAnswers()[l.env.ID]; {
 	case !isAsked, l.state != nil && membership.Census{Census: heard}.Over(l.state.Members):
+	case l.seated() && asked == l.env.Run && !slices.Contains(g.Hears, l.env.ID):
+		// It was sent while we were frozen, and may have been over for long. If not it will come again.
 	case asked == l.env.Run:
 		s.question = heard
 		l.resigned() // At once, or a leader would seat the runs that have answered, in an entry that the census does not know.
@@ -133,7 +137,8 @@ func (l *Life) openCensus() {
 // are a majority, they get the time that their disks need to elect a leader and to commit a seat.
 func (l *Life) weighCensus() {
 	o, wanted := &l.opening, false
-	seatWanted := l.SeatWanted()
+	knowsBetter := func(p *peers.Peer) bool { return p.Gossip.GetApplied().GetIndex() > l.raft.Last() && l.deniesSeat(p) }
+	seatWanted := l.SeatWanted() || o.adrift && slices.ContainsFunc(l.peers.All(), knowsBetter)
 	if o.adriftSince = min(o.adriftSince, l.env.Now); !seatWanted || !o.adrift {
 		o.adriftSince = mono.Never
 	}

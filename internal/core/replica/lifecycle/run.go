@@ -30,7 +30,7 @@ func (l *Life) seated() bool { return l.raft != nil && l.raft.Outlook().Seat(l.e
 
 // hearOfRun takes what gossip says of our run.
 func (l *Life) hearOfRun(g *wire.Gossip) {
-	l.hearCensus(g.Census)
+	l.hearCensus(g)
 	if l.raft == nil {
 		return
 	}

@@ -160,3 +160,16 @@ jump between 1,500 and 4,300 a second in a small trial. Each step is now measure
 
 `no-window`, in which a node ignores its credit's window, broke a rule only in a rare squeeze, and every change to the core draws those afresh. At `ff1a1f1` the first was the 83rd, so the forty that CI runs on the real code would not notice it.
 For a while its hunt was allowed 200. The search now has a rule for it, "a node keeps to its window", and the hunt has forty again. The rule judges writes, whose request ids show from outside when each began. Reads pass the same gate, and the story `credit` covers both.
+
+## The first second of a squeeze
+
+Squeeze 36 had nodes send 1.41 times their calm rate at `6f57596e`, and 1.52 after changes elsewhere had drawn it afresh. The limit is 1.5. Until a session's average round trip has risen, each late answer starts a trial.
+
+| change | squeeze 36 | squeezes 1 to 12, mean; worst |
+|---|---|---|
+| none | 1.52 | 1.18; 1.43 |
+| a session's gap added to its trial, or no early probes under a gap | 1.52; no server had asked for a gap | |
+| a trial is lost by the slow session's own patience | 1.45 | 1.19; 1.45 |
+| the average rises by a quarter of each difference, and falls by an eighth (chosen) | 1.39 | 1.16; 1.44 |
+
+The gain over all squeezes is within their noise, so the margin under that limit is still thin.

@@ -60,7 +60,8 @@ type roundTrips struct {
 }
 
 func (t *roundTrips) add(took time.Duration) {
-	t.average += (min(took, maxRoundTrip) - t.average) / 8
+	change := min(took, maxRoundTrip) - t.average
+	t.average += max(change/4, change/8) // It rises sooner, since until it has, each late answer starts a trial.
 	t.last, t.beforeLast = took, t.last
 	t.answers++
 }

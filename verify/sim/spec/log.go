@@ -152,7 +152,10 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 func (s *Spec) late(st *state, r *pb.RegisterRequest) bool {
 	earlier, forgotten := s.registeredIn(st, r.Node)
 	if i := slices.IndexFunc(earlier, func(e registration) bool { return e.id == r.RequestId }); i >= 0 {
-		return i < len(earlier)-rememberedRegistrations
+		old := i < len(earlier)-rememberedRegistrations
+		if !old || !earlier[i].dated { // Otherwise only its date can tell, and that may lie in the future.
+			return old
+		}
 	}
 	if slices.ContainsFunc(forgotten, func(e registration) bool { return e.id == r.RequestId && !e.dated }) {
 		return true

@@ -62,11 +62,11 @@ func NewAuthority(dir string) (*Authority, error) {
 
 // OpenAuthority opens the authority in dir.
 func OpenAuthority(dir string) (*Authority, error) {
-	trusted, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	trusted, err := readPEM(filepath.Join(dir, AuthorityFile))
 	if err != nil {
 		return nil, fmt.Errorf("authority in %s: %w", dir, err)
 	}
-	own, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, authorityKeyFile))
+	own, err := readKeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, authorityKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("authority in %s: %w", dir, err)
 	}
@@ -164,7 +164,7 @@ type Issued struct {
 
 // Inspect reads the certificate in dir, and does not check its signature or its dates.
 func Inspect(dir string) (Issued, error) {
-	text, err := os.ReadFile(filepath.Join(dir, CertFile))
+	text, err := readPEM(filepath.Join(dir, CertFile))
 	if err != nil {
 		return Issued{}, err
 	}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -178,11 +177,11 @@ func canSignHandshake(own *tls.Certificate) error {
 }
 
 func readCredentials(dir string) (*credentials, error) {
-	authorities, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	authorities, err := readPEM(filepath.Join(dir, AuthorityFile))
 	if err != nil {
 		return nil, err
 	}
-	own, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
+	own, err := readKeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ code that it patched was deleted the same hour. The stories are in `migration_is
 ## The choice
 
 [The design](../docs/design/restarts.md) has the rule. `runs.go`, `handover.go`, `recovery.go`, `holding.go` and `binding.go` are gone, with the outsiders and repeated questions of the old census,
-the witness's notes, and the disk's hundred runs. These were the choices on the way; all but the last three were settled by reasoning, and not by building both.
+the witness's notes, and the disk's hundred runs. [The model](restarts-model.md) checks it. These were the choices on the way; they were settled by reasoning or by the model, and not by building both.
 
 **The run as Raft's id, or as a filter in front of the library.** As an id, a seat changes by two configuration changes. Those panic the library while it is joint, and a census has to build a new `RawNode`.
 As a filter, the library goes on counting servers, and a message that names the wrong run is dropped. To drop a message is always safe, so with honest disks no mistake about seats can lose anything.

@@ -20,15 +20,6 @@ const maxTickGap = 4 * timing.Tick
 func (t *Table) Woke(gap time.Duration) {
 	t.ran += min(gap, maxTickGap)
 	t.tickedAt = t.env.Now
-	if gap >= timing.Live {
-		t.staleUntil = t.env.Now.Add(timing.Live)
-	}
-}
-
-// Fresh reports whether a server has lately gossiped by the real clock. After a pause of ours, what we read may be of any age.
-func (t *Table) Fresh(p *Peer) bool {
-	awake := t.env.Since(t.tickedAt) < timing.Live && t.env.Now >= t.staleUntil
-	return awake && p.Gossip != nil && t.env.Since(p.GossipAt) < timing.Live
 }
 
 // Ran is for how long this replica has been running. Silences are measured on this clock.

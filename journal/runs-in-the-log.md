@@ -70,3 +70,11 @@ Data that was set aside as damaged or old still excuses its server. A copy no lo
 - The first start from format 7 needs every voter.
 
 It no longer waits for a server that has just been removed, or after a restart during a reshape.
+
+`main-job.yaml` was run three times each, in turn, on 32 cores: `6f57596e`, and `b335ef5e`, which also has stamps, prefixes and the watchers' budget. All six passed, with no lease lost. The worst run of each met contention on the host.
+
+| | `6f57596e` | `b335ef5e` |
+|---|---|---|
+| servers' cores | 4.96, 4.61, 4.43 | 4.87, 4.55, 5.43 |
+| renewals' p99, ms | 31, 18, 14 | 24, 18, 62 |
+| longest wait, ms | 560, 551, 557 | 571, 560, 557 |

@@ -51,6 +51,7 @@ Data that was set aside as damaged or old still excuses its server. A copy no lo
 
 - **Rival censuses would sort themselves out.** Two servers opened the same one in the same millisecond, and did not merge the answers, since each knew its own census only by its own answer. Each then saw runs that it had not asked, and opened another,
   every millisecond, for ever. 97 of 1,500 seeds had no service within 2 s. Equal questions now merge, and a server waits a turn before it asks again.
+  Two servers that had just been removed then did the same in step with each other, in one seed of 3,700, since both had the first turn. Only voters now ask.
 - **Only a server that has applied the newest configuration should ask.** After a power cut all of them can have heard of a configuration, and have it in their logs, with none knowing that it is committed. That was 17 of those 97.
 - **A census is so cheap that any failed election may open one.** A server that rebooted every half second then ended each election among disks of 0.9 s: 13 terms in 7 s, and 34 in another cluster. A reboot beside one slow follower deposed the leader every time,
   since the unseated server's quick disk counted in the leader's allowance. Each server now gives the seated runs eight of their syncs, and only seated disks count as quick.

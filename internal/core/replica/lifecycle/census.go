@@ -172,6 +172,9 @@ func (l *Life) censusNeeded() bool {
 	if !l.opening.wanted || l.raft.Outlook().Logged.Config().Number < l.peers.Known().Number || l.peers.JustWoken() {
 		return false
 	}
+	if l.peers.Applied().Server(l.env.ID).GetRole() != pb.Voter { // Only voters have turns.
+		return false
+	}
 	wants := func(id uint64) bool {
 		return id == l.env.ID || l.peers.InTouch(id) && l.peers.Get(id).Gossip.GetWantsCensus()
 	}

@@ -37,3 +37,5 @@ The planted bug is `undated-registration-supersedes`. Tests that registered a na
 **Some were missed at first,** and went on passing with less to do. A count of refused registrations, by test, found them: 6,969 in `TestAWriteOnSlowDisksSucceedsByRetryingAndTakesEffectOnce`, 4,946 in
 `TestANewNodeIsServedHoweverSlowTheDisks`, 3,240 in the replica's scripts, 76 in `TestACallIsAnsweredInTimeBesideAVoterThatFreezes`, and the second incarnation of `TestOneNodeHasOnlyItsShareOfTheTable`. A call can be counted twice.
 Their load never reached a disk. They now give the greatest date, which does what no date did. So do half of the simulator's registrations, and its undated ones come on top.
+
+**A date in the future** stopped no late copy, and its id was not kept either, so one registration took effect twice in the simulator. Its id is now kept like an undated one's.

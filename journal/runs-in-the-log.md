@@ -59,7 +59,8 @@ Data that was set aside as damaged or old still excuses its server. A copy no lo
 - **One `SEAT` in every five commits does no harm.** With syncs of 1.5 s and a server that rebooted every 1.2 s, some writes were late behind each of 65, and the cluster never had a calm stretch. A run that follows a short one must now last
   for 1, 3, 7 and up to 31 commits before it is seated.
 - **To answer can do no harm.** A frozen server woke to the question of a census that was over, and gave up a seat that was needed. It then counted itself by that census, and so wanted no other. A seated run now answers only a server that hears it,
-  and a server believes one that has applied more than its whole log.
+  and a server believes one that has applied more than its whole log. Three of 10,000 seeds then still waited: the question had been sent just before the freeze, a learner's return had a census repeated after a voter had died,
+  or a voter was too far behind to see that one was wanted.
 - **A committed `SEAT` is known to be so.** The commit index is stored only with entries. In an idle cluster two followers that restarted without their leader counted neither run. An empty entry now follows each.
 - **A witnessed majority may take part on each other's word.** Two servers that move together and move back are such a majority. They now give the rest 250 ms to speak, which a restart beside a dead server pays.
 

@@ -54,10 +54,10 @@ func (n *Node) begunBy(r *pb.RegisterRequest) Incarnation {
 }
 
 // remembering returns what the node's record keeps of its registrations, once the request has begun an incarnation.
-func (n *Node) remembering(r *pb.RegisterRequest, incarnation uint64) (recent []*wire.Node_Registration, retired []uint64) {
+func (n *Node) remembering(r *pb.RegisterRequest, incarnation uint64, dated bool) (recent []*wire.Node_Registration, retired []uint64) {
 	recent, retired = n.Registrations, n.RetiredRequestIds
 	if r.RequestId != 0 {
-		recent = append(recent, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: incarnation, Dated: r.IfNoneSince != nil})
+		recent = append(recent, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: incarnation, Dated: dated})
 	}
 	if len(recent) <= rememberedRegistrations {
 		return recent, retired
@@ -83,7 +83,8 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.withdrawAll(n)
 
-	recent, retired := n.remembering(r, t.Revision())
+	dated := r.IfNoneSince != nil && (*r.IfNoneSince < t.Revision() || t.rules < rulesOf8) // A date in the future would stop no late copy.
+	recent, retired := n.remembering(r, t.Revision(), dated)
 	if t.former() {
 		retired = nil
 	}

@@ -137,7 +137,7 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 		return refusedAs(pb.Reason_TOO_OLD)
 	}
 	if r.RequestId != 0 {
-		s.registrations[r.Node] = append(s.registrations[r.Node], registration{r.RequestId, st.revision, r.IfNoneSince != nil})
+		s.registrations[r.Node] = append(s.registrations[r.Node], registration{r.RequestId, st.revision, r.IfNoneSince != nil && *r.IfNoneSince < st.revision})
 	}
 	was, known := st.nodes[r.Node]
 	if !known {
@@ -152,10 +152,7 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 func (s *Spec) late(st *state, r *pb.RegisterRequest) bool {
 	earlier, forgotten := s.registeredIn(st, r.Node)
 	if i := slices.IndexFunc(earlier, func(e registration) bool { return e.id == r.RequestId }); i >= 0 {
-		old := i < len(earlier)-rememberedRegistrations
-		if !old || !earlier[i].dated { // Otherwise only its date can tell, and that may lie in the future.
-			return old
-		}
+		return i < len(earlier)-rememberedRegistrations
 	}
 	if slices.ContainsFunc(forgotten, func(e registration) bool { return e.id == r.RequestId && !e.dated }) {
 		return true

@@ -47,7 +47,7 @@ func (l *Life) hearCensus(g *wire.Gossip) {
 	asked, isAsked := heard.GetAsked()[l.env.ID]
 	switch ours := heard.GetAnswers()[l.env.ID]; {
 	case !isAsked, l.state != nil && membership.Census{Census: heard}.Over(l.state.Members):
-	case l.seated() && asked == l.env.Run && !slices.Contains(g.Hears, l.env.ID):
+	case l.seated() && asked == l.env.Run && (!slices.Contains(g.Hears, l.env.ID) || l.peers.Thawing() && l.disks.OwnPause() == 0):
 		// It was sent while we were frozen, and may have been over for long. If not it will come again.
 	case asked == l.env.Run:
 		s.question = heard
@@ -137,7 +137,9 @@ func (l *Life) openCensus() {
 // are a majority, they get the time that their disks need to elect a leader and to commit a seat.
 func (l *Life) weighCensus() {
 	o, wanted := &l.opening, false
-	knowsBetter := func(p *peers.Peer) bool { return p.Gossip.GetApplied().GetIndex() > l.raft.Last() && l.deniesSeat(p) }
+	knowsBetter := func(p *peers.Peer) bool {
+		return p.Gossip.GetApplied().GetIndex() > l.raft.Last() && (l.deniesSeat(p) || p.Gossip.WantsCensus && l.peers.InTouch(p.ID))
+	}
 	seatWanted := l.SeatWanted() || o.adrift && slices.ContainsFunc(l.peers.All(), knowsBetter)
 	if o.adriftSince = min(o.adriftSince, l.env.Now); !seatWanted || !o.adrift {
 		o.adriftSince = mono.Never
@@ -222,6 +224,9 @@ func (l *Life) hasAsked(another membership.Census) bool {
 		return false
 	}
 	for id := range another.Answers {
+		if l.raft.Outlook().Logged.Config().Server(id).GetRole() == pb.Learner { // No census is worth repeating for it.
+			continue
+		}
 		run := another.Asked[id]
 		latest, asked := c.GetAsked()[id]
 		if answer := c.GetAnswers()[id]; !asked || run != latest && (answer == nil || run != answer.Run) {

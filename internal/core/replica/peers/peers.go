@@ -33,11 +33,12 @@ type Table struct {
 	peers  map[uint64]*Peer
 	others []*Peer // Those but this server, in order of id.
 
-	timeout   time.Duration
-	doublings int
-	lateness  time.Duration
-	ran       time.Duration
-	tickedAt  mono.Instant
+	timeout    time.Duration
+	doublings  int
+	lateness   time.Duration
+	ran        time.Duration
+	thawsUntil mono.Instant
+	tickedAt   mono.Instant
 
 	outgoing  []*Peer // Those with an envelope begun.
 	gossipDue bool

@@ -20,6 +20,14 @@ const maxTickGap = 4 * timing.Tick
 func (t *Table) Woke(gap time.Duration) {
 	t.ran += min(gap, maxTickGap)
 	t.tickedAt = t.env.Now
+	if gap >= timing.Live {
+		t.thawsUntil = t.env.Now.Add(2 * timing.Gossip)
+	}
+}
+
+// Thawing reports whether we have only just woken from a long pause, so that what we read may be of any age.
+func (t *Table) Thawing() bool {
+	return t.env.Since(t.tickedAt) >= timing.Live || t.env.Now < t.thawsUntil
 }
 
 // Ran is for how long this replica has been running. Silences are measured on this clock.

@@ -94,7 +94,8 @@ Both labs ran a sixth of `main-job.yaml` in turn, three times each, against the 
 
 ## What is still short
 
-No run of 15,000 nodes or more has yet been valid.
+On a quiet machine, one run of `large-fleet.yaml` with 15,000 nodes at `0106707e` was valid, and took five minutes. Tenure lost no lease, and had one election. Its 5,010 routers filled in 5.2 s, and were at most 0.92 s late.
+It failed four limits: 17.6 s unled, a rejoin of 11.9 s, a p99.9 of 909 ms for renewals, and 12,763 requests given up when the zone returned. The runs on a busy machine were void:
 
 | run | late | |
 |---|---|---|
@@ -103,7 +104,7 @@ No run of 15,000 nodes or more has yet been valid.
 | 20,000 nodes with no routers, through a surge of reads, a pause and a lost zone | 30% | other programs had about half of the fleet's cores |
 | a quarter of the first, on two cores, with no server replaced | 0.04% | valid; Tenure failed its limits |
 
-Both runs of 15,000 were often late while a server was being replaced, when the fleet has only 8 cores. A quiet machine must show whether those are enough.
+Both runs of 15,000 were often late while a server was being replaced, when the fleet has only 8 cores. On the quiet machine those were enough.
 In the second, 1,283 routers heard nothing more after the first 30 s. [One possible cause](bug-router-waits-for-a-needless-list.md) is fixed.
 
 A surge to 150,000 reads a second was void at both proportional sizes: 37,500 on two cores, and 25,000 on two cores beside routers. It needs at least 12 cores of this

@@ -63,7 +63,7 @@ func newBenchServer(b *testing.B) *benchServer {
 func (s *benchServer) keep(updates ...*state.Update) {
 	for _, u := range updates {
 		for _, c := range u.Holders {
-			u.Shards = append(u.Shards, &wire.Shard{Name: c.Shard, Token: c.Token, Holder: c.Holder, Address: c.Address, TtlNs: int64(c.TTL), Incarnation: 1, RequestId: 1, MovedAt: 1})
+			u.Shards = append(u.Shards, lease.RecordOf(&wire.Shard{Name: c.Shard, Token: c.Token, Holder: c.Holder, Address: c.Address, TtlNs: int64(c.TTL), Incarnation: 1, RequestId: 1, MovedAt: 1}))
 		}
 	}
 	disktest.Must(s.b, s.writeState(state.NewStorer(), updates))

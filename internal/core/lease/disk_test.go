@@ -36,7 +36,10 @@ func (d disk) store(c Changes) {
 		d.nodes[n.Name] = n
 	}
 	for _, s := range c.Shards {
-		d.shards[s.Name] = s
+		d.shards[s.Name] = &wire.Shard{}
+		if err := d.shards[s.Name].UnmarshalVT(s.Encoded); err != nil {
+			panic(err)
+		}
 	}
 	for _, name := range c.Removed {
 		delete(d.shards, name)

@@ -127,9 +127,6 @@ func (t *Table) release(now mono.Instant, r *pb.ReleaseRequest) *pb.Refusal {
 }
 
 func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
-	if t.changes.Vacated == nil {
-		t.changes.Vacated = map[ShardID]Token{}
-	}
 	s := t.editShard(id)
 	n := t.nodes[s.Holder]
 	if how == Lost && !s.revoked && !t.former() {
@@ -141,7 +138,7 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	case s.revoked:
 		how = Ousted
 	}
-	t.changes.Vacated[id] = s.Token
+	t.touched[s.touched-1].Ended = s.Token
 	continuous := s.grantedTo(n)
 	if s.grantedTo(n) && s.request > n.SpentAcquire {
 		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.

@@ -102,7 +102,7 @@ type shardIndex struct {
 	lastID  ShardID
 	free    []ShardID
 	names   *names
-	touched []ShardID
+	touched []Touch
 
 	prefetched int // Never read. Without it the compiler would drop what prefetch does.
 }
@@ -154,9 +154,9 @@ func (x *shardIndex) editShard(id ShardID) *Shard {
 
 func (x *shardIndex) touch(id ShardID) *Shard {
 	s := x.Shard(id)
-	if !s.touched {
-		s.touched = true
-		x.touched = append(x.touched, id)
+	if s.touched == 0 {
+		x.touched = append(x.touched, Touch{Shard: id})
+		s.touched = int32(len(x.touched))
 	}
 	return s
 }

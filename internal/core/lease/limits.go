@@ -56,7 +56,7 @@ func (t *Table) roomForShards(added int) *pb.Refusal {
 	excess := t.names.count + added - t.limits.shards
 	// An unused shard stays until TakeChanges, which servers call at different points in the log. It must not count.
 	for i := 0; excess > 0 && i < len(t.touched); i++ {
-		if t.Shard(t.touched[i]).unused() {
+		if t.Shard(t.touched[i].Shard).unused() {
 			excess--
 		}
 	}

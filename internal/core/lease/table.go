@@ -27,7 +27,6 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -104,7 +103,7 @@ type Shard struct {
 	late        bool  // It was revoked for its holder's lateness. Not replicated.
 	slot        int32 // Its place in the holder's Held.
 	dirty       bool  // Its record has changed...
-	touched     bool  // ...or at least its candidates have.
+	touched     int32 // ...or at least its candidates have, if this is its place among the touched, from one.
 
 	Ending     Ending
 	Continuous bool // The last holder has stood for it ever since, as one process.
@@ -149,39 +148,7 @@ type Table struct {
 	office     *Office // Nil unless this server leads.
 	dirtyPages []page
 	changes    Changes
-}
-
-// Changes is what commands have done to a Table since it was last asked.
-type Changes struct {
-	// The records to store, and the shards whose records to delete. An empty page is deleted too.
-	Nodes   []*wire.Node
-	Shards  []*wire.Shard
-	Pages   []*wire.CandidacyPage
-	Removed []string
-	// The nodes whose records to delete, in order, and before any is stored.
-	Forgotten []Forgetting
-	// What is kept of those, in order. An empty record is deleted.
-	Remains []*wire.Forgotten
-	// In order.
-	Bars []BarChange
-	// Every change of holder, in order.
-	Holders []HolderChange
-	// The shards that have changed in any way. Of those, the ones that lost a holder, and the token that ended.
-	Touched []ShardID
-	Vacated map[ShardID]Token
-}
-
-// A HolderChange is a grant, or with no Token the end of a lease. It is flat, and its strings are the table's
-// own. As messages, a storm's changes would be most of the garbage collector's work.
-type HolderChange struct {
-	Revision, Token        uint64
-	TTL                    time.Duration
-	Shard, Holder, Address string
-}
-
-// Lease describes the shard as the change left it.
-func (c HolderChange) Lease() *pb.Lease {
-	return Describe(&wire.Shard{Name: c.Shard, Holder: c.Holder, Token: c.Token, TtlNs: int64(c.TTL), Address: c.Address})
+	scratch    wire.Shard // Spares each record an allocation.
 }
 
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, and LoadForgotten fill it.
@@ -254,7 +221,8 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 
 // Lease describes a shard to a caller.
 func (t *Table) Lease(shard string) *pb.Lease {
-	record := t.record(t.ShardNamed(shard))
+	record := &wire.Shard{}
+	t.record(t.ShardNamed(shard), record)
 	record.Name = shard
 	return Describe(record)
 }
@@ -325,36 +293,3 @@ func (s *Shard) grantedTo(n *Node) bool {
 }
 
 func (n *Node) newest() Incarnation { return Incarnation(n.Incarnation) }
-
-// TakeChanges returns what has changed since the last call, as values that the caller may keep.
-func (t *Table) TakeChanges() Changes {
-	c := t.changes
-	c.Shards = make([]*wire.Shard, 0, len(t.touched))
-	c.Nodes = t.takeNodes()
-	for _, id := range t.touched {
-		s := t.Shard(id)
-		switch {
-		case s.unused():
-			c.Removed = append(c.Removed, s.Name)
-			t.removeShard(id)
-		case s.dirty:
-			c.Shards = append(c.Shards, t.record(id))
-		}
-		s.dirty = false
-		s.touched = false
-	}
-	c.Pages = append(c.Pages, t.takePages()...)
-	c.Touched = slices.Clone(t.touched)
-	t.changes = Changes{}
-	t.touched = t.touched[:0]
-	return c
-}
-
-func (t *Table) record(id ShardID) *wire.Shard {
-	s := t.Shard(id)
-	return &wire.Shard{
-		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
-		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
-		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
-	}
-}

@@ -86,9 +86,8 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
-	for _, id := range changes.Touched {
-		ended, vacated := changes.Vacated[id]
-		c.review(now, id, vacated, ended)
+	for _, touch := range changes.Touched {
+		c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
 	}
 }
 

@@ -95,8 +95,7 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 	}
 	for _, shard := range c.Shards {
 		s.key = append(append(s.key[:0], shardPrefix...), shard.Name...)
-		s.value = wire.Append(s.value[:0], shard)
-		w.Set(s.key, s.value)
+		w.Set(s.key, shard.Encoded)
 	}
 	for _, name := range c.Removed {
 		w.Delete([]byte(shardPrefix + name))

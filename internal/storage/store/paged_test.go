@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
@@ -29,7 +30,7 @@ func TestPagesThatAreCutShortMissNothingAndRepeatNothing(t *testing.T) {
 				u.Changes.Removed = append(u.Changes.Removed, name)
 				delete(live, name)
 			} else {
-				u.Changes.Shards = append(u.Changes.Shards, &wire.Shard{Name: name})
+				u.Changes.Shards = append(u.Changes.Shards, lease.RecordOf(&wire.Shard{Name: name}))
 				live[name] = true
 			}
 			u.Writes = append(u.Writes, state.Write{Call: call, Revision: 1})

@@ -115,7 +115,7 @@ func (c *Cluster) Grant(node string, shards ...string) uint64 {
 			change = lease.HolderChange{Revision: u.Head.Revision, Shard: shard, Token: u.Head.Revision, Holder: node, Address: node + ":5432", TTL: time.Second}
 		}
 		u.Holders = append(u.Holders, change)
-		u.Shards = append(u.Shards, &wire.Shard{Name: shard, Token: change.Token, Holder: node, Address: change.Address, TtlNs: int64(change.TTL)})
+		u.Shards = append(u.Shards, lease.RecordOf(&wire.Shard{Name: shard, Token: change.Token, Holder: node, Address: change.Address, TtlNs: int64(change.TTL)}))
 	}
 	return c.commit(u)
 }

@@ -1,0 +1,100 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// Changes is what commands have done to a Table since it was last asked.
+type Changes struct {
+	// The records to store, and the shards whose records to delete. An empty page is deleted too.
+	Nodes   []*wire.Node
+	Shards  []ShardRecord
+	Pages   []*wire.CandidacyPage
+	Removed []string
+	// The nodes whose records to delete, in order, and before any is stored.
+	Forgotten []Forgetting
+	// What is kept of those, in order. An empty record is deleted.
+	Remains []*wire.Forgotten
+	// In order.
+	Bars []BarChange
+	// Every change of holder, in order.
+	Holders []HolderChange
+	// The shards that have changed in any way.
+	Touched []Touch
+}
+
+// A ShardRecord is a wire.Shard, encoded. Those of one Changes share a buffer.
+type ShardRecord struct {
+	Name    string
+	Encoded []byte
+}
+
+// RecordOf encodes a record by itself.
+func RecordOf(s *wire.Shard) ShardRecord { return ShardRecord{s.Name, wire.Encode(s)} }
+
+// A Touch is a shard that has changed. If it has lost a holder, Ended is the last token that it lost.
+type Touch struct {
+	Shard ShardID
+	Ended Token
+}
+
+// A HolderChange is a grant, or with no Token the end of a lease. It is flat, and its strings are the table's
+// own. As messages, a storm's changes would be most of the garbage collector's work.
+type HolderChange struct {
+	Revision, Token        uint64
+	TTL                    time.Duration
+	Shard, Holder, Address string
+}
+
+// Lease describes the shard as the change left it.
+func (c HolderChange) Lease() *pb.Lease {
+	return Describe(&wire.Shard{Name: c.Shard, Holder: c.Holder, Token: c.Token, TtlNs: int64(c.TTL), Address: c.Address})
+}
+
+// usualRecord is about how many bytes a shard's record takes.
+const usualRecord = 64
+
+// TakeChanges returns what has changed since the last call, as values that the caller may keep.
+func (t *Table) TakeChanges() Changes {
+	c := t.changes
+	c.Shards = make([]ShardRecord, 0, len(t.touched))
+	c.Nodes = t.takeNodes()
+	var encoded []byte
+	for i, touch := range t.touched {
+		s := t.Shard(touch.Shard)
+		switch {
+		case s.unused():
+			c.Removed = append(c.Removed, s.Name)
+			t.removeShard(touch.Shard)
+		case s.dirty:
+			t.record(touch.Shard, &t.scratch)
+			if size := t.scratch.SizeVT(); size > cap(encoded) {
+				encoded = make([]byte, 0, size+usualRecord*(len(t.touched)-1-i))
+			}
+			record := wire.Append(encoded, &t.scratch)
+			c.Shards = append(c.Shards, ShardRecord{s.Name, slices.Clip(record)})
+			encoded = record[len(record):]
+		}
+		s.dirty = false
+		s.touched = 0
+	}
+	c.Pages = append(c.Pages, t.takePages()...)
+	c.Touched = slices.Clone(t.touched)
+	t.changes = Changes{}
+	t.touched = t.touched[:0]
+	return c
+}
+
+// record sets every field of r.
+func (t *Table) record(id ShardID, r *wire.Shard) {
+	s := t.Shard(id)
+	*r = wire.Shard{
+		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
+		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
+		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
+	}
+}

@@ -60,6 +60,9 @@ func (o *Office) Accepting(n *Node) bool { return o.backlog.asking[n.Name] > 0 }
 // It must not miss a copy of an accept while any lease that the first won lasts, or the copy would win what the first did not.
 // Once such a lease has ended, the log sees to that (Node.SpentAcquire).
 func (o *Office) Repeats(call *pb.Call) bool {
+	if call.GetAccept() == nil && call.GetStand() == nil {
+		return false
+	}
 	id := bulkIDOf(call)
 	n, _ := o.Current(id.node, id.incarnation)
 	switch shards := call.GetAccept().GetShards(); {

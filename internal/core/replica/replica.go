@@ -227,8 +227,8 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 	var writes []*requests.Call
 	for _, e := range entries {
 		before := r.state.Members
-		calls := r.lead.Applying(e)
-		answers := r.state.ApplyEntry(e, calls != nil)
+		batch, calls := r.lead.Applying(e)
+		answers := r.state.ApplyEntry(e, batch)
 		if r.state.Members != before {
 			r.reconfigure(before)
 		}

@@ -140,12 +140,17 @@ func loadAll[T any, P record[T]](r Reader, prefix string, load func(P) bool) err
 // Apply applies the next entry. It returns what lease.Table.Apply said of each command, except that a
 // write's answer always comes from the Storer; awaited says whether to ask it for them.
 func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.Answer, error) {
-	if e.GetIndex() != m.Applied.Index+1 {
-		panic(fmt.Sprintf("entry %d applied after %d", e.GetIndex(), m.Applied.Index))
-	}
 	batch, err := BatchIn(e)
 	if err != nil {
 		return nil, err
+	}
+	return m.ApplyBatch(now, e, batch, awaited)
+}
+
+// ApplyBatch is Apply for whoever has the entry's batch already, as its proposer does.
+func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch, awaited bool) ([]*pb.Answer, error) {
+	if e.GetIndex() != m.Applied.Index+1 {
+		panic(fmt.Sprintf("entry %d applied after %d", e.GetIndex(), m.Applied.Index))
 	}
 	m.Lineage.Extend(e, batch.Rules, m.Applied.Term)
 	m.stamp = nil

@@ -16,6 +16,7 @@ import (
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 )
 
 const (
@@ -80,9 +81,15 @@ func (a *Applier) Tired() bool { return a.appliedBytes >= maxApplyBytes }
 // HasRoom reports whether more may be applied now.
 func (a *Applier) HasRoom() bool { return a.unstoredBytes < maxUnstoredBytes && !a.Tired() }
 
-// ApplyEntry returns the answer to each command that is not a write.
-func (a *Applier) ApplyEntry(e *raftpb.Entry, awaited bool) []*pb.Answer {
-	answers, err := a.Memory.Apply(a.LeaseTime(), e, awaited)
+// ApplyEntry returns the answer to each command that is not a write. It takes the entry's batch if this server has
+// proposed that in its present term, and so awaits the answers to its writes.
+func (a *Applier) ApplyEntry(e *raftpb.Entry, proposed *wire.Batch) (answers []*pb.Answer) {
+	var err error
+	if proposed != nil {
+		answers, err = a.ApplyBatch(a.LeaseTime(), e, proposed, true)
+	} else {
+		answers, err = a.Apply(a.LeaseTime(), e, false)
+	}
 	if err != nil {
 		panic(fmt.Sprintf("apply entry %d: %v", e.GetIndex(), err))
 	}

@@ -206,10 +206,10 @@ func (t *Term) Confirmed(index uint64) {
 	t.readIndex.confirm(index, t.desk.needNotCatchUp, t.desk.decide)
 }
 
-// Applying returns the calls behind an entry that is about to be applied, if we proposed it. The Term may be nil.
-func (t *Term) Applying(e *raftpb.Entry) []*requests.Call {
+// Applying returns the batch in an entry that is about to be applied, and the calls behind it, if we proposed it. The Term may be nil.
+func (t *Term) Applying(e *raftpb.Entry) (*wire.Batch, []*requests.Call) {
 	if !t.InOffice() {
-		return nil
+		return nil, nil
 	}
 	return t.proposals.take(e)
 }

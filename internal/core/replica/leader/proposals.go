@@ -35,6 +35,7 @@ type proposals struct {
 type entry struct {
 	index      uint64
 	proposedAt mono.Instant
+	batch      *wire.Batch      // As it was encoded, so nothing in it may change. Nil if the entry is no commands of the office's.
 	calls      []*requests.Call // One for each command; nil where nobody waits.
 	bytes      int
 }
@@ -81,9 +82,10 @@ func (p *proposals) flush(office *lease.Office) {
 	}
 	for commands := office.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
-		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)], Rules: wire.Rules, Proposer: p.Env.Boot})
-		p.Raft.Propose(batch)
-		p.record(calls, len(batch))
+		batch := &wire.Batch{Commands: commands[:len(calls)], Rules: wire.Rules, Proposer: p.Env.Boot}
+		encoded := wire.Encode(batch)
+		p.Raft.Propose(encoded)
+		p.record(batch, calls, len(encoded))
 		commands = commands[len(calls):]
 		if fromCrowd(calls) {
 			p.gatherUntil = p.Env.Now.Add(gatherWrites)
@@ -142,30 +144,30 @@ func (p *proposals) step(step *wire.Step) {
 	} else {
 		p.Raft.ProposeStep(step)
 	}
-	p.record(nil, 0)
+	p.record(nil, nil, 0)
 }
 
 // empty proposes an entry that does nothing, and returns its index.
 func (p *proposals) empty() uint64 {
 	p.Raft.Propose(nil)
-	p.record(nil, 0)
+	p.record(nil, nil, 0)
 	return p.entries[len(p.entries)-1].index
 }
 
-func (p *proposals) record(calls []*requests.Call, bytes int) {
+func (p *proposals) record(batch *wire.Batch, calls []*requests.Call, bytes int) {
 	index := p.State.Applied.Index + uint64(len(p.entries)) + 1
-	p.entries = append(p.entries, entry{index, p.Env.Now, calls, bytes})
+	p.entries = append(p.entries, entry{index, p.Env.Now, batch, calls, bytes})
 	p.backlogBytes += bytes
 }
 
-// take returns the calls behind an entry that is about to be applied. In office, every entry is ours.
-func (p *proposals) take(e *raftpb.Entry) []*requests.Call {
+// take returns the batch in an entry that is about to be applied, and the calls behind it. In office, every entry is ours.
+func (p *proposals) take(e *raftpb.Entry) (*wire.Batch, []*requests.Call) {
 	if p.none() || p.entries[0].index != e.GetIndex() || e.GetTerm() != p.term {
 		panic(fmt.Sprintf("the leader of term %d did not propose entry %d of term %d", p.term, e.GetIndex(), e.GetTerm()))
 	}
 	taken := queue.Shift(&p.entries)
 	p.backlogBytes -= taken.bytes
-	return taken.calls
+	return taken.batch, taken.calls
 }
 
 // calls returns every call that is in an entry or waiting for one, and empties the office's queue.

@@ -158,6 +158,16 @@ func (b *Box[T]) Shrink(room int) {
 	}
 }
 
+// Oldest returns the item that Take would give first, and leaves it.
+func (b *Box[T]) Oldest() (item T, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.letters) == 0 {
+		return item, false
+	}
+	return b.letters[0].item, true
+}
+
 // Len returns how many items wait.
 func (b *Box[T]) Len() int {
 	b.mu.Lock()

@@ -263,6 +263,8 @@ func (h *host) tick(stoppingSince mono.Instant) {
 	h.replica.Downloading(h.download.progress())
 	h.links.TakePulses(h.replica.Pulsed)
 	h.replica.Late(h.links.Lateness())
+	reading, writing := h.poller.Lag()
+	h.replica.Queued(reading + h.inbox.renewalsWait(now) + writing)
 	h.replica.Tick(now)
 	h.links.ExpectPauses(h.replica.OwnPause())
 	h.sessions.credit.Store(h.replica.Credit())

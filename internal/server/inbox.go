@@ -71,6 +71,14 @@ func (in *inbox) sweep(now mono.Instant) {
 	}
 }
 
+// renewalsWait is for how long the oldest renewal has waited.
+func (in *inbox) renewalsWait(now mono.Instant) time.Duration {
+	if a, ok := in.classes[pb.Renewals].Oldest(); ok {
+		return max(0, now.Sub(a.Arrived))
+	}
+	return 0
+}
+
 func (in *inbox) ring() { in.wake.Ring() }
 
 func retryHint() time.Duration { return policy.RetryHint() }

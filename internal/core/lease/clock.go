@@ -29,3 +29,23 @@ func (c *Clock) Served(now mono.Instant) Absence {
 	c.reading, c.servedAt = c.Read(now), now
 	return Absence{c.reading, stopped}
 }
+
+// Behind takes for how long the oldest renewal at any server has gone unanswered. A server's own queue is no evidence against a node.
+func (o *Office) Behind(by time.Duration) { o.behind = by }
+
+// heardThrough is the instant as of which a node is found silent, and its leases to have run out. It is never later than now, so
+// it only puts those off. A node that the log has given up on was silent while we kept up, and its leases end on time.
+func (o *Office) heardThrough(now mono.Instant, n *Node) mono.Instant {
+	if !n.expected() {
+		return now
+	}
+	return now.Add(-o.behind)
+}
+
+// onceHeard is when heardThrough will reach an instant, if we fall no further behind.
+func (o *Office) onceHeard(n *Node, at mono.Instant) mono.Instant {
+	if !n.expected() || at == mono.Never {
+		return at
+	}
+	return at.Add(o.behind)
+}

@@ -42,6 +42,7 @@ type Office struct {
 
 	unheard      []unheard
 	nodesAtFirst int
+	behind       time.Duration // See Behind.
 
 	agenda agenda
 	// The expiries that are not yet applied, by node, and how many leases they name.
@@ -161,7 +162,7 @@ func add[K comparable](counts map[K]int, key K, by int) {
 // Live reports whether the node has been heard from lately, and can hear us. A new leader gives every node that is not
 // suspected the benefit of the doubt.
 func (o *Office) Live(now mono.Instant, n *Node) bool {
-	return n.expected() && !n.silent(now) && !o.Late(now, n)
+	return n.expected() && !n.silent(o.heardThrough(now, n)) && !o.Late(now, n)
 }
 
 // Draining reports whether the node is drained, or will be by the time that what is proposed now is applied.

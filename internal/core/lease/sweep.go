@@ -93,8 +93,9 @@ func (t *Table) reschedule(n *Node) {
 func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	for swept := 0; swept < maxSwept && o.expiringLeases < maxExpiring && o.agenda.due(now); {
 		n := o.agenda[0]
-		if now > n.nextLook() && o.expiring[n.Name] == 0 {
-			o.proposeExpiry(now, n)
+		heard := o.heardThrough(now, n)
+		if heard > n.nextLook() && o.expiring[n.Name] == 0 {
+			o.proposeExpiry(heard, n)
 			swept += len(n.Held)
 		}
 		if n.visit.remind && !slowLog {
@@ -104,13 +105,13 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 		n.visit.remind, n.visit.awaited = false, false
 		switch {
 		case !n.expected(), o.inFlux(n.Name, n.Incarnation):
-		case !n.silent(now):
+		case !n.silent(heard):
 			o.proposeClear(n)
 		case !slowLog && o.forewarn(n):
 			o.proposeSuspect(now, n)
 			swept += len(n.Held)
 		}
-		o.agenda.move(n, max(now, n.nextVisit()))
+		o.agenda.move(n, max(now, o.onceHeard(n, n.nextVisit())))
 	}
 }
 

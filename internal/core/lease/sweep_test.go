@@ -101,3 +101,19 @@ func TestAMassExpiryIsPacedByTheLog(t *testing.T) {
 		t.Errorf("%d nodes took %d commands", fleetNodes, commands)
 	}
 }
+
+func TestALeaderThatIsBehindActsAgainstNobody(t *testing.T) {
+	table, _ := fleet(fleetNodes)
+	o := table.TakeOffice(0)
+	now := mono.Instant(0).Add(2 * fleetTTL)
+	o.Behind(2*fleetTTL - fleetBeat)
+	o.Sweep(now, false)
+	if proposed := o.TakeProposals(); len(proposed) > 0 || !o.Live(now, o.NodeNamed("node0")) {
+		t.Fatalf("with every heartbeat since the first still queued, %d commands are proposed, or a node is not live", len(proposed))
+	}
+	now = now.Add(fleetTTL)
+	o.Sweep(now, false)
+	if proposed := o.TakeProposals(); len(proposed) != fleetNodes || o.Live(now, o.NodeNamed("node0")) {
+		t.Fatalf("once the queue has shown that all are silent, %d are warned, or a node is live", len(proposed))
+	}
+}

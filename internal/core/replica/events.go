@@ -22,6 +22,9 @@ func (r *Replica) Submit(now mono.Instant, req Request) {
 // Lagging takes how long calls are waiting in the host: in its sockets, its inbox or its outboxes. The host calls it at each intake.
 func (r *Replica) Lagging(by time.Duration) { r.requests.Lagging(by) }
 
+// Queued takes how long renewals spend in the host at present. The host tells of it before each Tick.
+func (r *Replica) Queued(inHost time.Duration) { r.requests.Queued(inHost) }
+
 // Credit is what the host should put in each delivery.
 func (r *Replica) Credit() *pb.Credit { return r.requests.Load().Credit }
 

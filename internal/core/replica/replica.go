@@ -265,6 +265,7 @@ func (r *Replica) reconfigure(before membership.State) {
 func (r *Replica) tell(p *peers.Peer, g *wire.Gossip) {
 	r.life.Tell(p, g)
 	r.disks.Tell(g)
+	r.requests.Tell(g)
 	g.Room = r.post.Room
 	if r.election != nil {
 		r.election.Tell(p, g)

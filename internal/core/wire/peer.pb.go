@@ -320,6 +320,8 @@ type Gossip struct {
 	PreVote uint64 `protobuf:"varint,42,opt,name=pre_vote,json=preVote,proto3" json:"pre_vote,omitempty"`
 	// The order in which servers are backed, the lowest first. One that has never been accused is left out.
 	Turns map[uint64]uint64 `protobuf:"bytes,43,rep,name=turns,proto3" json:"turns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For how long the oldest renewal that has reached it has gone unanswered.
+	BehindNanos int64 `protobuf:"varint,120,opt,name=behind_nanos,json=behindNanos,proto3" json:"behind_nanos,omitempty"`
 	// The rest comes only from a leader. How long its oldest work has waited, and how long a write usually takes:
 	WaitNanos        int64 `protobuf:"varint,44,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
 	UsualCommitNanos int64 `protobuf:"varint,31,opt,name=usual_commit_nanos,json=usualCommitNanos,proto3" json:"usual_commit_nanos,omitempty"`
@@ -619,6 +621,13 @@ func (x *Gossip) GetTurns() map[uint64]uint64 {
 		return x.Turns
 	}
 	return nil
+}
+
+func (x *Gossip) GetBehindNanos() int64 {
+	if x != nil {
+		return x.BehindNanos
+	}
+	return 0
 }
 
 func (x *Gossip) GetWaitNanos() int64 {
@@ -1371,7 +1380,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
-	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\xc8\x0e\n" +
+	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\xeb\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1416,7 +1425,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"outOfReach\x12/\n" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12\x19\n" +
 	"\bpre_vote\x18* \x01(\x04R\apreVote\x124\n" +
-	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12\x1d\n" +
+	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12!\n" +
+	"\fbehind_nanos\x18x \x01(\x03R\vbehindNanos\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18, \x01(\x03R\twaitNanos\x12,\n" +
 	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +

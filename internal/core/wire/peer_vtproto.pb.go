@@ -211,6 +211,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BehindNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindNanos))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.KeepsUp {
 		i--
 		if m.KeepsUp {
@@ -1558,6 +1565,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.KeepsUp {
 		n += 3
+	}
+	if m.BehindNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BehindNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3476,6 +3486,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsUp = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BehindNanos", wireType)
+			}
+			m.BehindNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BehindNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -147,6 +147,7 @@ func (h *host) tick() {
 	}
 	h.tickedAt = h.w.now
 	if !h.Timeless {
+		h.replica.Queued(h.lag() + h.intake.renewalsWait(h.Clock()))
 		h.replica.Tick(h.Clock())
 	}
 	if h.w.now >= h.choresAt {

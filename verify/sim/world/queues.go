@@ -2,6 +2,8 @@ package world
 
 import (
 	"slices"
+	"time"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/mono"
@@ -56,6 +58,13 @@ func (in *intake) sweep(now mono.Instant) {
 			return abandoned
 		})
 	}
+}
+
+func (in *intake) renewalsWait(now mono.Instant) time.Duration {
+	if waiting := in.classes[pb.Renewals]; len(waiting) > 0 {
+		return now.Sub(waiting[0].Arrived)
+	}
+	return 0
 }
 
 func (in *intake) empty() bool { return in.weight == [pb.Classes]int{} }

@@ -55,6 +55,7 @@ func (d *desk) tick(slowLog bool) {
 	if d.Requests.Load().Credit != nil {
 		d.office.ForgiveLateness()
 	}
+	d.office.Behind(d.Requests.Behind())
 	d.remind()
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())

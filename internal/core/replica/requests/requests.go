@@ -109,6 +109,7 @@ type Table struct {
 	writes  [][]*Call        // Likewise, for each update on its way.
 	relay   relay
 	load    load
+	hearing hearing
 
 	overtime overtime
 }
@@ -148,6 +149,9 @@ func (t *Table) admit(c *Call, arrived mono.Instant) {
 		return
 	}
 	t.byAge = append(t.byAge, c)
+	if c.Kind.Class == pb.Renewals {
+		t.hearing.open = append(t.hearing.open, c)
+	}
 	if putOff := t.stagger(c); !putOff {
 		t.route(c)
 	}

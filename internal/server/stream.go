@@ -69,7 +69,7 @@ func (c *stream) credit() *pb.Credit {
 
 // Next returns the next *pb.Delivery, or nil.
 func (c *stream) Next() (proto.Message, error) {
-	d := &pb.Delivery{Credit: c.credit()}
+	d := &pb.Delivery{Credit: c.credit(), Crowded: c.callers.Crowded()}
 	if view := c.sessions.view.Load(); view != c.shown {
 		d.View = view
 		c.shown = view

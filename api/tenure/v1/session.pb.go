@@ -1065,7 +1065,9 @@ type Delivery struct {
 	// Sent first, and soon after it changes.
 	View *View `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
 	// How much the caller may send until the next delivery. Absent while there is no limit.
-	Credit        *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The server has room for few more connections. A caller that has another session that answers should end this one.
+	Crowded       bool `protobuf:"varint,100,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1128,13 @@ func (x *Delivery) GetCredit() *Credit {
 		return x.Credit
 	}
 	return nil
+}
+
+func (x *Delivery) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // Credit is how a server that is behind asks for less, at no cost to itself. A caller that ignores it is refused as
@@ -1356,12 +1365,13 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"acceptLoss\x12-\n" +
 	"\x04bans\x182 \x01(\v2\x17.tenure.v1.BansResponseH\x00R\x04bansB\n" +
 	"\n" +
-	"\bresponse\"\xb4\x01\n" +
+	"\bresponse\"\xce\x01\n" +
 	"\bDelivery\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.tenure.v1.AnswerR\aanswers\x12+\n" +
 	"\anotices\x18\x02 \x03(\v2\x11.tenure.v1.NoticeR\anotices\x12#\n" +
 	"\x04view\x18\x03 \x01(\v2\x0f.tenure.v1.ViewR\x04view\x12)\n" +
-	"\x06credit\x18\x04 \x01(\v2\x11.tenure.v1.CreditR\x06credit\"7\n" +
+	"\x06credit\x18\x04 \x01(\v2\x11.tenure.v1.CreditR\x06credit\x12\x18\n" +
+	"\acrowded\x18d \x01(\bR\acrowded\"7\n" +
 	"\x06Credit\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\rR\x06window\x12\x15\n" +
 	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\"\xc2\x01\n" +

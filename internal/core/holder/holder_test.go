@@ -31,19 +31,47 @@ func warmedUp(t testing.TB, seed uint64, cfg Config) *world {
 
 const fleet = 400
 
-func TestNodesAreSharedEvenlyAmongFollowers(t *testing.T) {
-	direct, relayed := map[string]int{}, map[string]int{}
+// homesOf counts a fleet's sessions by server, after each node has been through a story.
+func homesOf(t *testing.T, story func(w *world)) map[string]int {
+	sessions := map[string]int{}
 	for seed := range uint64(fleet) {
 		w := warmedUp(t, seed, Config{})
-		if sessions := w.sessions(); len(sessions) != 2 {
-			t.Fatalf("seed %d has sessions %v", seed, sessions)
+		story(w)
+		for _, server := range w.sessions() {
+			sessions[server]++
 		}
-		ofLeases, ofOthers := w.carriers()
-		direct[ofLeases]++
-		relayed[ofOthers]++
 	}
-	if direct["s1"] != fleet || min(relayed["s2"], relayed["s3"]) < fleet*4/10 {
-		t.Errorf("leases go by %v and other calls by %v", direct, relayed)
+	return sessions
+}
+
+func TestEveryServerHasTheSameShareOfSessions(t *testing.T) {
+	sessions := homesOf(t, func(w *world) {
+		w.configure(2, "s1", "s2", "s3", "s4", "s5")
+		w.advance(15 * time.Second)
+		dials := len(w.dials)
+		w.elect("s4")
+		if w.advance(15 * time.Second); len(w.dials) > dials || len(w.sessions()) != 2 {
+			t.Fatalf("after an election the node dialed %v, and has sessions %v", w.dials[dials:], w.sessions())
+		}
+	})
+	for _, n := range sessions {
+		if even := 2 * fleet / 5; len(sessions) != 5 || n < even*8/10 || n > even*12/10 {
+			t.Fatalf("the sessions are at %v", sessions)
+		}
+	}
+}
+
+func TestCrowdedServersKeepOnlyOneSessionOfEachNode(t *testing.T) {
+	sessions := homesOf(t, func(w *world) {
+		w.states["s3"] = down
+		w.crowded = map[string]bool{"s1": true, "s2": true}
+		w.advance(time.Minute)
+		if dials := slices.DeleteFunc(w.dials, func(d dialed) bool { return d.address == "s3" }); len(dials) > 5 {
+			t.Fatalf("in a minute the node dialed %v", dials)
+		}
+	})
+	if sessions["s1"]+sessions["s2"] != fleet {
+		t.Errorf("the sessions are at %v", sessions)
 	}
 }
 
@@ -62,7 +90,7 @@ func TestLosingTheLeaderCausesNoStormOfHandshakes(t *testing.T) {
 				perHalfSecond[d.at.Sub(w.began)/(500*time.Millisecond)]++
 			}
 		}
-		if got := w.sessions(); !slices.Equal(got, []string{"s2", "s3"}) {
+		if got := w.sessions(); !slices.Equal(slices.Sorted(slices.Values(got)), []string{"s2", "s3"}) {
 			t.Fatalf("seed %d ends with sessions %v", seed, got)
 		}
 	}

@@ -36,6 +36,8 @@ type world struct {
 
 	credit *pb.Credit // In every delivery.
 
+	crowded map[string]bool // By server.
+
 	showsBeats bool
 
 	links []*link
@@ -292,7 +294,7 @@ func (w *world) serve(l *link) bool {
 	if state == silent || state == mute {
 		return false
 	}
-	d := &pb.Delivery{Credit: w.credit}
+	d := &pb.Delivery{Credit: w.credit, Crowded: w.crowded[l.Address]}
 	view := w.view(l.Address)
 	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent); brief != l.view {
 		w.node.Reached(w.now, l.Session)

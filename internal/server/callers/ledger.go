@@ -55,6 +55,7 @@ type Ledger struct {
 	held     atomic.Int64 // Bytes, by all connections.
 	callers  atomic.Int64 // Those that have a name and a connection.
 	shedding atomic.Bool
+	count    atomic.Int64 // The length of conns.
 
 	pauses, evictions atomic.Uint64
 	warnings          rate.Sometimes
@@ -83,6 +84,7 @@ func (l *Ledger) Enter(conn net.Conn) *Conn {
 	l.accepted++
 	c.number = l.accepted
 	l.conns[c] = struct{}{}
+	l.count.Store(int64(len(l.conns)))
 	crowded := len(l.conns) > l.limits.Connections
 	l.mu.Unlock()
 	c.Hold(connectionBytes)
@@ -90,6 +92,11 @@ func (l *Ledger) Enter(conn net.Conn) *Conn {
 		l.shed(l.limits.Connections, func(*Conn) int { return 1 })
 	}
 	return c
+}
+
+// Crowded reports whether the last eighth of the connections is in use. Those are for callers that have no other server.
+func (l *Ledger) Crowded() bool {
+	return int(l.count.Load()) > l.limits.Connections-l.limits.Connections/8
 }
 
 // join puts a connection in a caller's account. It reports false if it has been closed.
@@ -141,6 +148,7 @@ func (l *Ledger) remove(c *Conn) {
 	defer l.mu.Unlock()
 	_, open := l.conns[c]
 	delete(l.conns, c)
+	l.count.Store(int64(len(l.conns)))
 	if a := c.account.Load(); open && a.key.named() {
 		l.leave(a)
 	}

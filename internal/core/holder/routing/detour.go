@@ -32,9 +32,10 @@ const (
 
 // A detour is about servers' links to one leader, and so ends with the term.
 type detour struct {
-	termBegan mono.Instant // What a probe waited before this is put down to the election.
-	around    []avoided    // Were it only the last, going round a second stuck follower would lead back to the first.
-	starvedAt mono.Instant // Since when the follower that relays has been starved alone, or zero.
+	termBegan   mono.Instant // What a probe waited before this is put down to the election.
+	around      []avoided    // Were it only the last, going round a second stuck follower would lead back to the first.
+	seeksLeader bool         // A follower has kept a probe, and the other session may be to another such.
+	starvedAt   mono.Instant // Since when the follower that relays has been starved alone, or zero.
 }
 
 type avoided struct {
@@ -87,6 +88,8 @@ func (r *Router) tendDetour(now mono.Instant) {
 	case s.sounding.probe != nil:
 		if leaderless && s.sounding.hastens != 0 && r.alarm.Due(now, s.sounding.hastens) {
 			s.sounding.hastens = 0
+			d.seeksLeader = true
+			r.need = r.needs()
 			r.dialAt = now
 		}
 		if other != nil {
@@ -101,10 +104,10 @@ func (r *Router) tendDetour(now mono.Instant) {
 	}
 }
 
-// mayHasten reports whether the node is waiting for its turn to dial the leader, and no server shows a sign that handshakes would hurt.
+// mayHasten reports whether the node has no session to the leader, and no server shows a sign that handshakes would hurt.
 func (r *Router) mayHasten(s *session) bool {
 	leader := r.config.Server(r.leader)
-	return r.need == needBetter && leader != nil && r.lacks(leader) && s.healthy() && !r.squeezed()
+	return leader != nil && !leader.Leaving && !r.avoids(leader.Id) && r.count(r.leads) == 0 && s.healthy() && !r.squeezed()
 }
 
 // compareSoundings is for a follower that owes the answer to a probe.

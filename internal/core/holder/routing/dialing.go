@@ -57,13 +57,14 @@ type Dial struct {
 // rest is hearsay, of which there can be any amount, and hearsay never keeps a node from a known place.
 // It does not get two turns running while one is free, nor a handshake to itself, nor every session.
 type place struct {
-	address  string
-	member   *pb.Server // Who the newest configuration says is there.
-	known    bool
-	server   uint64       // Who last answered there.
-	learned  mono.Instant // When it was first heard of.
-	failures int          // Since a server there last served.
-	retryAt  mono.Instant // It is left alone until then.
+	address      string
+	member       *pb.Server // Who the newest configuration says is there.
+	known        bool
+	server       uint64       // Who last answered there.
+	learned      mono.Instant // When it was first heard of.
+	failures     int          // Since a server there last served.
+	retryAt      mono.Instant // It is left alone until then.
+	crowdedUntil mono.Instant // Until then it is dialed only for want of any other session.
 }
 
 // A need is a reason to open a session.
@@ -169,7 +170,6 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		r.leader = view.Leader
 		r.term = view.Term
 	}
-	r.chooseFollower()
 	if !view.Serving {
 		r.calls.Hedge(s.stream)
 		if r.need == needAny {
@@ -183,6 +183,7 @@ func (r *Router) adopt(now mono.Instant, config *pb.Configuration) {
 	r.clusterID = config.ClusterId
 	r.config = config
 	r.out.Save = config
+	r.chooseHomes()
 	r.listPlaces(now)
 	for _, s := range r.open {
 		if s.member = config.Server(s.view.GetServer()); s.member == nil {
@@ -218,8 +219,7 @@ func (s *session) stays() bool {
 
 // lacks reports whether a server should carry a route's calls, and there is no session to it.
 func (r *Router) lacks(server *pb.Server) bool {
-	wanted := server.Id == r.follower || server.Id == r.leader && !server.Leaving
-	return wanted && !r.avoids(server.Id) && r.count(func(s *session) bool { return s.view.GetServer() == server.Id }) == 0
+	return r.wants(server.Id) && !r.avoids(server.Id) && r.count(func(s *session) bool { return s.view.GetServer() == server.Id }) == 0
 }
 
 func (r *Router) needs() need {
@@ -309,22 +309,17 @@ func (r *Router) dialGap() time.Duration {
 	return r.between(minJitter, maxJitter) + 2*r.slowest()
 }
 
-// pickPlace returns the most promising address that is free to be dialed. Chance decides between
-// equals, which spreads the fleet evenly.
+// pickPlace returns the most promising address that is free to be dialed.
 func (r *Router) pickPlace(now mono.Instant, knownOnly bool) (best *place) {
-	equals := 0
 	for _, p := range r.places {
 		if knownOnly && !p.known || !r.suits(p) || r.count(func(s *session) bool { return s.at(p) }) > 0 || !r.alarm.Due(now, p.retryAt) {
 			continue
 		}
+		if r.need == needBetter && !r.alarm.Due(now, p.crowdedUntil) {
+			continue
+		}
 		if best == nil || r.prefers(p, best) {
 			best = p
-			equals = 1
-		} else if !r.prefers(best, p) {
-			equals++
-			if r.rng.IntN(equals) == 0 {
-				best = p
-			}
 		}
 	}
 	return best
@@ -354,8 +349,10 @@ func (r *Router) prefers(p, q *place) bool {
 		return r.beyondCut(p)
 	case r.need == needAny && p.learned != q.learned && (p.member == nil || q.member == nil):
 		return p.learned > q.learned // A source has news.
+	case r.standing(p.member) != r.standing(q.member):
+		return r.standing(p.member) > r.standing(q.member)
 	}
-	return r.standing(p.member) > r.standing(q.member)
+	return r.affinity(p.address) > r.affinity(q.address)
 }
 
 // beyondCut reports whether a server that has lost quorum cannot hear the one at p. If there is a majority, it is there.
@@ -372,9 +369,9 @@ func (r *Router) standing(server *pb.Server) int {
 		return 1
 	case server.Leaving:
 		return 2
-	case r.need != needRefuge && server.Id == r.leader: // It is worth a session in any case, and does not fail with a follower.
+	case server.Id == r.leader && (r.detour.seeksLeader || r.need == needAny && r.count((*session).serving) > 0): // It does not fail with a follower.
 		return 5
-	case r.need == needBetter && server.Id == r.follower:
+	case r.wants(server.Id):
 		return 4
 	}
 	return 3
@@ -401,7 +398,7 @@ func (r *Router) prune() {
 		case s.member == nil:
 		case healthy < 2 || healthy == 2 && s.healthy():
 			continue
-		case r.leads(s), s.stays() && r.count((*session).stays) == 1:
+		case r.wants(s.view.Server) && s.healthy(), s.stays() && r.count((*session).stays) == 1:
 			continue
 		}
 		if worst == nil || r.worth(s) < r.worth(worst) {

@@ -1,5 +1,5 @@
-// Package routing says which server a node's calls go to. A node keeps two sessions. Calls about its leases go
-// straight to the leader, so that a follower's failure does not delay them.
+// Package routing says which server a node's calls go to. A node keeps two sessions (homes.go). Calls about its leases go
+// straight to the leader if one of them is to it.
 // Reads and writes go to a follower, which relays them in batches, so that their packets cannot fill the leader's link.
 // Either session carries everything when the other is suspected (health.go) or stuck (detour.go). Sessions are opened as
 // they are needed (dialing.go), and all at once for a lease that is about to lapse (rescue.go).
@@ -9,7 +9,6 @@ package routing
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -23,7 +22,7 @@ type Config struct {
 	ClusterID   string
 	Known       *pb.Configuration // The last one saved, if any.
 	TTL, Margin time.Duration
-	// Lot is drawn at random, to tell this node's choice of follower from others'.
+	// Lot is drawn at random, to tell this node's choice of servers from others'.
 	Lot uint64
 }
 
@@ -75,7 +74,7 @@ type Router struct {
 	carrier [routes]*session
 
 	leader, term uint64 // From the view with the highest term.
-	follower     uint64 // The one that should relay for this node, or zero.
+	homes        [homes]uint64
 	basePatience time.Duration
 	ledAt        mono.Instant // When an answer last showed that there is a leader.
 	wakeAt       mono.Instant // When the node should next run, at the latest...
@@ -104,6 +103,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table 
 	if known := cfg.Known; known != nil && (r.clusterID == "" || r.clusterID == known.ClusterId) {
 		r.clusterID = known.ClusterId
 		r.config = known
+		r.chooseHomes()
 	}
 	r.listPlaces(now)
 	return r
@@ -114,6 +114,7 @@ func (r *Router) Route(now mono.Instant) {
 	r.noticePause(now)
 	r.judgeWaits(now)
 	r.tendDetour(now)
+	r.makeRoom(now)
 	r.chooseCarriers(now)
 	r.tendRescue(now)
 	r.prune()
@@ -137,7 +138,11 @@ func (r *Router) rank(s *session, way route) int {
 		return 2
 	case r.avoids(s.view.Server):
 		return 2
-	case way == direct && r.leads(s), way == relayed && s.view.Server == r.follower:
+	case way == direct && r.leads(s) && r.wants(r.leader):
+		return 7
+	case !r.leads(s) && s.view.Server == r.homes[0]:
+		return 6
+	case !r.leads(s) && s.view.Server == r.homes[1]:
 		return 5
 	case !r.leads(s) && settled(s.member):
 		return 4
@@ -147,21 +152,6 @@ func (r *Router) rank(s *session, way route) int {
 
 func (r *Router) leads(s *session) bool { return s.view != nil && s.view.Server == r.leader }
 func settled(server *pb.Server) bool    { return server.Role == pb.Voter && !server.Leaving }
-
-// chooseFollower shares the fleet evenly among the followers. If nodes stayed with whichever served, a follower's
-// absence would gather them all at another for good, and the leader's loss would then leave that one to carry everything.
-func (r *Router) chooseFollower() {
-	var followers []uint64
-	for _, server := range slices.Backward(r.config.GetServers()) {
-		if settled(server) && server.Id != r.leader {
-			followers = append(followers, server.Id)
-		}
-	}
-	r.follower = 0
-	if len(followers) > 0 {
-		r.follower = followers[r.cfg.Lot%uint64(len(followers))]
-	}
-}
 
 // chooseCarriers gives each route to the session that ranks highest, and with it the calls that others owe.
 func (r *Router) chooseCarriers(now mono.Instant) {

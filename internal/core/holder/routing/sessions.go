@@ -18,6 +18,7 @@ type session struct {
 	view       *pb.View   // Nil until it is established.
 	member     *pb.Server // Its server in the newest configuration, if it is there.
 
+	crowded    bool // Its server has just said so.
 	suspected  bool // See health.go.
 	slow       bool // It has answered since it was suspected, but too late to be trusted again.
 	roundTrips roundTrips
@@ -84,6 +85,7 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 		return false
 	}
 	s.stream.Credited(d.Credit)
+	s.crowded = d.Crowded
 	if led {
 		s.stream.Heard(now)
 	}

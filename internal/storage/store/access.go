@@ -133,42 +133,29 @@ func (v *View) release() error {
 // A writer is the state.Writer of one update.
 type writer struct {
 	store   *Store
-	changes []change
-	// The last value of each key among the first so many changes. Most updates are never read, and are spared it.
-	latest  map[string][]byte
-	indexed int
+	changes changes
 }
 
-func (w *writer) Set(key, value []byte) {
-	w.changes = append(w.changes, change{string(key), append([]byte{}, value...)})
-}
-
-func (w *writer) Delete(key []byte) { w.changes = append(w.changes, change{key: string(key)}) }
+func (w *writer) Set(key, value []byte) { w.changes.put(key, value, uint32(len(value))) }
+func (w *writer) Delete(key []byte)     { w.changes.put(key, nil, deleteMark) }
 
 func (w *writer) Get(key []byte) ([]byte, bool, error) {
-	if w.latest == nil {
-		w.latest = map[string][]byte{}
-	}
-	for _, c := range w.changes[w.indexed:] {
-		w.latest[c.key] = c.value
-	}
-	w.indexed = len(w.changes)
-	if value, changed := w.latest[string(key)]; changed {
-		return bytes.Clone(value), value != nil, nil
+	w.changes.index() // Most updates are never read, and are spared it.
+	if c := w.changes.last(key); c != nil {
+		return c.copyOfValue(), !c.deletes(), nil
 	}
 	return w.store.Get(key)
 }
 
-func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) (err error) {
 	if err := w.store.buffer.drain(); err != nil {
 		return err
 	}
 	batch := w.store.db.NewIndexedBatch()
 	defer batch.Close()
-	for _, c := range w.changes {
-		if err := c.addTo(batch); err != nil {
-			return err
-		}
+	w.changes.each(0, func(_ place, c change) { err = errors.Join(err, c.addTo(batch)) })
+	if err != nil {
+		return err
 	}
 	return reader{w.store, batch}.Scan(from, to, visit)
 }

@@ -3,37 +3,27 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// bufferBytes is half a second of Harrowgate's writes, counted as they would fill a memory table.
-const (
-	bufferBytes   = 4 << 20
-	bytesOfAnyKey = 48
-)
+// A buffer is full when its changes weigh as much as so many memory tables. That holds the expiries and the grants of a third of the largest fleet.
+const bufferTables = 4
 
-// A change gives a key a value, or with a nil value deletes it.
-type change struct {
-	key   string
-	value []byte
-}
-
-func (c change) addTo(batch *pebble.Batch) error {
-	if c.value == nil {
-		return batch.Delete([]byte(c.key), nil)
+// weight counts a long value thrice. Pebble's work goes by the number of keys, so memory buys less when it holds those.
+func (c change) weight() int {
+	if len(c.value()) >= minSeparatedValue {
+		return 3 * len(c)
 	}
-	return batch.Set([]byte(c.key), c.value, nil)
+	return len(c)
 }
 
 // A buffer combines the latest updates on their way to Pebble.
 //
 // Each write to a memory table is a search of a skip list, at a cache miss for every step, and most are soon overwritten:
-// the head, a node's receipts, a hot key. Here an overwrite costs one lookup, and what is left goes to Pebble in
-// the order of its keys, where each search starts from the last. It goes as one batch of whole updates, so what a
+// the head, a node's receipts, a hot key, a vacancy. Here an overwrite costs one lookup, and what is left goes to Pebble in
+// the order of its keys. Pebble flushes so large a batch as it is, without a memory table. It is a batch of whole updates, so what a
 // crash leaves is still the state after one of them.
 type buffer struct {
 	db   *pebble.DB
@@ -43,24 +33,21 @@ type buffer struct {
 	committing sync.Mutex
 
 	mu     sync.RWMutex
-	open   map[string][]byte
-	bytes  int               // Of all that was added to open, overwritten or not.
-	sealed map[string][]byte // Older than open, and newer than Pebble's.
-	err    error             // A commit has failed, and so none may follow it.
-}
-
-func newBuffer(db *pebble.DB, size int) *buffer {
-	return &buffer{db: db, size: size, open: map[string][]byte{}}
+	open   changes
+	weight int     // Of all that was added to open, overwritten or not.
+	sealed changes // Older than open, and newer than Pebble's.
+	err    error   // A commit has failed, and so none may follow it.
 }
 
 // add makes an update visible, all at once. It waits only if Pebble is a whole buffer behind.
-func (b *buffer) add(update []change) error {
+func (b *buffer) add(update *changes) error {
 	b.mu.Lock()
-	for _, c := range update {
-		b.open[c.key] = c.value
-		b.bytes += bytesOfAnyKey + len(c.key) + len(c.value)
-	}
-	full, err := b.bytes >= b.size, b.err
+	update.each(0, func(_ place, c change) {
+		copy(b.open.extend(len(c)), c)
+		b.weight += c.weight()
+	})
+	b.open.index()
+	full, err := b.weight >= b.size, b.err
 	b.mu.Unlock()
 	if full && b.seal() {
 		go b.commit()
@@ -70,19 +57,30 @@ func (b *buffer) add(update []change) error {
 
 // get reports whether the key has a change that Pebble may lack. The value is then the caller's, or nil.
 func (b *buffer) get(key []byte) (value []byte, changed bool) {
-	value, changed = b.peek(key)
-	return bytes.Clone(value), changed
+	changed = b.peek(key, func(c change) { value = c.copyOfValue() })
+	return value, changed
 }
 
-// peek is get, but the value is still the buffer's, which never changes one.
-func (b *buffer) peek(key []byte) (value []byte, changed bool) {
+// copyOfValue is nil only for a delete.
+func (c change) copyOfValue() []byte {
+	if c.deletes() {
+		return nil
+	}
+	return bytes.Clone(c.value())
+}
+
+// peek shows the key's last change, if Pebble may lack it. The change is good only during the call.
+func (b *buffer) peek(key []byte, see func(change)) (changed bool) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	value, changed = b.open[string(key)]
-	if !changed {
-		value, changed = b.sealed[string(key)]
+	c := b.open.last(key)
+	if c == nil {
+		c = b.sealed.last(key)
 	}
-	return value, changed
+	if c != nil {
+		see(c)
+	}
+	return c != nil
 }
 
 // drain returns once Pebble has every update so far.
@@ -100,39 +98,38 @@ func (b *buffer) seal() bool {
 	b.committing.Lock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.open) == 0 || b.err != nil {
+	if b.open.keys == 0 || b.err != nil {
 		b.committing.Unlock()
 		return false
 	}
 	b.sealed = b.open
-	b.open = make(map[string][]byte, len(b.sealed))
-	b.bytes = 0
+	b.open = changes{}
+	b.weight = 0
 	return true
 }
 
 func (b *buffer) commit() {
 	defer b.committing.Unlock()
-	err := commitInOrder(b.db, b.sealed)
+	err := commitInOrder(b.db, &b.sealed)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err != nil {
 		b.err = fmt.Errorf("update the state: %w", err)
 		return
 	}
-	b.sealed = nil
+	b.sealed.clear()
 }
 
-func commitInOrder(db *pebble.DB, values map[string][]byte) error {
+func commitInOrder(db *pebble.DB, cs *changes) error {
+	items := cs.inOrder()
 	size := 0
-	for key, value := range values {
-		size += len(key) + len(value) + 8
+	for _, item := range items {
+		size += len(cs.at(item.at))
 	}
 	batch := db.NewBatchWithSize(size + 64)
 	defer batch.Close()
-	keys := slices.AppendSeq(make([]string, 0, len(values)), maps.Keys(values))
-	slices.Sort(keys)
-	for _, key := range keys {
-		if err := (change{key, values[key]}).addTo(batch); err != nil {
+	for _, item := range items {
+		if err := cs.at(item.at).addTo(batch); err != nil {
 			return err
 		}
 	}

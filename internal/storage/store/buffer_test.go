@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 func TestTheStoreReadsLikeAMapWhereverAChangeHasGot(t *testing.T) {
 	s := create(t)
 	defer s.Close()
+	s.buffer.size = 12 << 20
 	rng := rand.New(rand.NewPCG(1, 1))
 	want := map[string][]byte{}
 	check := func(r state.Reader, key string) {
@@ -57,6 +59,7 @@ func TestNoReadIsOlderThanAnUpdateThatHasReturned(t *testing.T) {
 	const updates = 2000
 	s := create(t)
 	defer s.Close()
+	s.buffer.size = 12 << 20
 	key := []byte("k")
 	var stored atomic.Uint64
 	var readers sync.WaitGroup
@@ -79,10 +82,44 @@ func TestNoReadIsOlderThanAnUpdateThatHasReturned(t *testing.T) {
 	for stored.Load() < updates {
 		must(t, s.Update(func(w state.Writer) error {
 			w.Set(key, binary.AppendUvarint(nil, stored.Load()+1))
-			w.Set([]byte("padding"), make([]byte, bufferBytes/64))
+			w.Set([]byte("padding"), make([]byte, s.buffer.size/3/64))
 			return nil
 		}))
 		stored.Add(1)
 	}
 	readers.Wait()
+}
+
+// Pebble would sort a batch that was out of order, so only this shows that the sort is right.
+func TestTheLastChangeToEachKeyComesOutInOrder(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var cs changes
+	want := map[string]string{}
+	for i := range 100_000 {
+		key := []byte("a long shared prefix"[:rng.IntN(3)*10])
+		for range rng.IntN(12) {
+			key = append(key, "\x00\x01a\xff"[rng.IntN(4)])
+		}
+		value := fmt.Appendf(nil, "%0*d", rng.IntN(100), i)
+		if i%10_000 == 0 { // Changes that just fill a chunk, or nearly, or need their own.
+			value = make([]byte, chunkBytes-changeHeader-len(key)+i/10_000%3-1)
+		}
+		cs.put(key, value, uint32(len(value)))
+		want[string(key)] = string(value)
+		if i%10_000 == 0 || rng.IntN(50) == 0 {
+			cs.index()
+		}
+	}
+	cs.index()
+	var keys []string
+	for _, item := range cs.inOrder() {
+		c := cs.at(item.at)
+		keys = append(keys, string(c.key()))
+		if string(c.value()) != want[string(c.key())] {
+			t.Fatalf("%q does not have its last value", c.key())
+		}
+	}
+	if !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
+		t.Fatalf("%d keys of %d came out, or in the wrong order", len(keys), len(want))
+	}
 }

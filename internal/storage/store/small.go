@@ -33,8 +33,8 @@ func (s smallStore) Get(key []byte) (value []byte, found bool, err error) {
 }
 
 func (s *Store) sizeOf(key []byte) (size int, err error) {
-	if value, changed := s.buffer.peek(key); changed {
-		return len(value), nil
+	if s.buffer.peek(key, func(c change) { size = len(c.value()) }) {
+		return size, nil
 	}
 	err = s.use(func() error {
 		it, err := s.db.NewIter(&pebble.IterOptions{})

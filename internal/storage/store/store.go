@@ -38,8 +38,6 @@ type Store struct {
 	buffer   *buffer
 	readOnly bool
 
-	lastChanges int // How many the last update made, which is a good guess for the next.
-
 	synced  atomic.Uint64
 	dirty   atomic.Bool
 	flushed chan struct{}
@@ -95,7 +93,7 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
 	s.db = db
-	s.buffer = newBuffer(db, cmp.Or(d.BufferBytes, bufferBytes))
+	s.buffer = &buffer{db: db, size: cmp.Or(d.BufferBytes, bufferTables*int(d.Shares().MemTable))}
 	s.readOnly = o.ReadOnly
 	if err := s.findSynced(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the state: %w", err), db.Close())
@@ -169,13 +167,13 @@ func (s *Store) Update(write func(state.Writer) error) error {
 		return fmt.Errorf("update the state: %w", pebble.ErrReadOnly)
 	}
 	return s.use(func() error {
-		w := &writer{store: s, changes: make([]change, 0, s.lastChanges)}
+		w := &writer{store: s}
+		defer w.changes.clear()
 		if err := write(w); err != nil {
 			return err
 		}
-		s.lastChanges = len(w.changes)
 		defer s.dirty.Store(true) // Only afterwards, or a flush could clear it and miss this update.
-		return s.buffer.add(w.changes)
+		return s.buffer.add(&w.changes)
 	})
 }
 

@@ -155,11 +155,18 @@ func TestACheckpointHasEveryUpdateAndNoLaterOne(t *testing.T) {
 }
 
 func TestACrashLeavesAWholeUpdateNoOlderThanSynced(t *testing.T) {
+	t.Run("through memory tables", func(t *testing.T) { crashWithBuffer(t, 8<<10) })
+	t.Run("in batches too large for those", func(t *testing.T) { crashWithBuffer(t, 64<<10) })
+}
+
+func crashWithBuffer(t *testing.T, bytes int) {
 	var synced []uint64
 	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
 		o := options(disk.Disk{})
-		o.MemTableSize, o.MaxManifestFileSize = 32<<10, 1
-		d.BufferBytes = 8 << 10 // Two updates, so that memory tables fill and flush by themselves too.
+		o.MaxManifestFileSize = 1
+		d.Budget = disk.UsualBudget
+		d.Budget.MemTable = 32 << 10 // So that they fill and flush by themselves too.
+		d.BufferBytes = bytes
 		s, err := open(d, "state", o)
 		must(t, err)
 		for index := range uint64(40) {

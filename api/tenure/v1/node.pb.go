@@ -115,8 +115,10 @@ func (x *RegisterRequest) GetIfNoneSince() uint64 {
 }
 
 type RegisterResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// How many candidacies of earlier incarnations the cluster has kept. They count for nothing. See StandRequest.as_before.
+	Kept          uint32 `protobuf:"varint,130,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (*RegisterResponse) Descriptor() ([]byte, []int) {
 func (x *RegisterResponse) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RegisterResponse) GetKept() uint32 {
+	if x != nil {
+		return x.Kept
 	}
 	return 0
 }
@@ -671,7 +680,15 @@ type StandRequest struct {
 	Withdrawn   []string     `protobuf:"bytes,4,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Optional; rises within an incarnation. A request below the last one applied is TOO_OLD, so send
 	// one at a time.
-	RequestId     uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Optional, in place of candidacies and withdrawn: stand for the candidacies that have this digest. The cluster looks for them
+	// only at the front of those that it has kept, which are in the order in which the node last stood for them. So a process that makes
+	// its predecessor's calls again, or one call for them all, finds them. If they are not there the call is a CONFLICT: name them,
+	// under the same request id or a later one.
+	//
+	// It gains a return that costs the log a few bytes. It is off because it takes a hash function. Turn it on in a fleet of
+	// thousands of nodes, as the Go client does. See journal/kept-candidacies.md.
+	AsBefore      *CandidacyDigest `protobuf:"bytes,130,opt,name=as_before,json=asBefore,proto3" json:"as_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +758,68 @@ func (x *StandRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *StandRequest) GetAsBefore() *CandidacyDigest {
+	if x != nil {
+		return x.AsBefore
+	}
+	return nil
+}
+
+type CandidacyDigest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 4,096.
+	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The sum, modulo 2^64, of each candidacy's XXH64 with a seed of 0. That is taken of its priority in 4 bytes; a byte that has 1 for unfit
+	// and 2 for a max_lag; the max_lag, or zero, in 8 bytes; and the shard's name. Numbers are little-endian.
+	Sum           uint64 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CandidacyDigest) Reset() {
+	*x = CandidacyDigest{}
+	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CandidacyDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CandidacyDigest) ProtoMessage() {}
+
+func (x *CandidacyDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CandidacyDigest.ProtoReflect.Descriptor instead.
+func (*CandidacyDigest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CandidacyDigest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *CandidacyDigest) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 type StandResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -749,7 +828,7 @@ type StandResponse struct {
 
 func (x *StandResponse) Reset() {
 	*x = StandResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +840,7 @@ func (x *StandResponse) String() string {
 func (*StandResponse) ProtoMessage() {}
 
 func (x *StandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +853,7 @@ func (x *StandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandResponse.ProtoReflect.Descriptor instead.
 func (*StandResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 // A Notice comes from the leader, on the session that carried the node's latest heartbeat, or if that was
@@ -795,7 +874,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +886,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +899,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Notice) GetCanvass() []string {
@@ -865,7 +944,7 @@ type BidRequest struct {
 
 func (x *BidRequest) Reset() {
 	*x = BidRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +956,7 @@ func (x *BidRequest) String() string {
 func (*BidRequest) ProtoMessage() {}
 
 func (x *BidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +969,7 @@ func (x *BidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidRequest.ProtoReflect.Descriptor instead.
 func (*BidRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BidRequest) GetNode() string {
@@ -922,7 +1001,7 @@ type BidResponse struct {
 
 func (x *BidResponse) Reset() {
 	*x = BidResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1013,7 @@ func (x *BidResponse) String() string {
 func (*BidResponse) ProtoMessage() {}
 
 func (x *BidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1026,7 @@ func (x *BidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidResponse.ProtoReflect.Descriptor instead.
 func (*BidResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 // Pages work as in ListLeasesRequest.
@@ -962,7 +1041,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1053,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1066,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListNodesRequest) GetPrefix() string {
@@ -1021,7 +1100,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1112,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1125,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -1076,7 +1155,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[15]
+	mi := &file_tenure_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1167,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[15]
+	mi := &file_tenure_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1180,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1139,7 +1218,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[16]
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1230,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[16]
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1243,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainResponse) GetLeases() uint32 {
@@ -1198,7 +1277,7 @@ type HeartbeatResponse_Orphan struct {
 
 func (x *HeartbeatResponse_Orphan) Reset() {
 	*x = HeartbeatResponse_Orphan{}
-	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1289,7 @@ func (x *HeartbeatResponse_Orphan) String() string {
 func (*HeartbeatResponse_Orphan) ProtoMessage() {}
 
 func (x *HeartbeatResponse_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1337,7 @@ type BidRequest_Bid struct {
 
 func (x *BidRequest_Bid) Reset() {
 	*x = BidRequest_Bid{}
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1349,7 @@ func (x *BidRequest_Bid) String() string {
 func (*BidRequest_Bid) ProtoMessage() {}
 
 func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1362,7 @@ func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidRequest_Bid.ProtoReflect.Descriptor instead.
 func (*BidRequest_Bid) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11, 0}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *BidRequest_Bid) GetShard() string {
@@ -1331,7 +1410,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1422,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1435,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{14, 0}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *ListNodesResponse_Node) GetName() string {
@@ -1428,9 +1507,10 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12H\n" +
 	"\x12heartbeat_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x11heartbeatInterval\x12'\n" +
 	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
-	"\x0e_if_none_since\"4\n" +
+	"\x0e_if_none_since\"I\n" +
 	"\x10RegisterResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x9e\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x13\n" +
+	"\x04kept\x18\x82\x01 \x01(\rR\x04kept\"\x9e\x01\n" +
 	"\x11DeregisterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
@@ -1473,14 +1553,18 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x05unfit\x18\x03 \x01(\bR\x05unfit\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\xb9\x01\n" +
+	"\b_max_lag\"\xf3\x01\n" +
 	"\fStandRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x126\n" +
 	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\x12\x1c\n" +
 	"\twithdrawn\x18\x04 \x03(\tR\twithdrawn\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x04R\trequestId\"\x0f\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\x128\n" +
+	"\tas_before\x18\x82\x01 \x01(\v2\x1a.tenure.v1.CandidacyDigestR\basBefore\"9\n" +
+	"\x0fCandidacyDigest\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x0f\n" +
 	"\rStandResponse\"l\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
@@ -1545,7 +1629,7 @@ func file_tenure_v1_node_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_node_proto_rawDescData
 }
 
-var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tenure_v1_node_proto_goTypes = []any{
 	(*RegisterRequest)(nil),          // 0: tenure.v1.RegisterRequest
 	(*RegisterResponse)(nil),         // 1: tenure.v1.RegisterResponse
@@ -1556,46 +1640,48 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*HeartbeatResponse)(nil),        // 6: tenure.v1.HeartbeatResponse
 	(*Candidacy)(nil),                // 7: tenure.v1.Candidacy
 	(*StandRequest)(nil),             // 8: tenure.v1.StandRequest
-	(*StandResponse)(nil),            // 9: tenure.v1.StandResponse
-	(*Notice)(nil),                   // 10: tenure.v1.Notice
-	(*BidRequest)(nil),               // 11: tenure.v1.BidRequest
-	(*BidResponse)(nil),              // 12: tenure.v1.BidResponse
-	(*ListNodesRequest)(nil),         // 13: tenure.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 14: tenure.v1.ListNodesResponse
-	(*DrainRequest)(nil),             // 15: tenure.v1.DrainRequest
-	(*DrainResponse)(nil),            // 16: tenure.v1.DrainResponse
-	(*HeartbeatResponse_Orphan)(nil), // 17: tenure.v1.HeartbeatResponse.Orphan
-	(*BidRequest_Bid)(nil),           // 18: tenure.v1.BidRequest.Bid
-	(*ListNodesResponse_Node)(nil),   // 19: tenure.v1.ListNodesResponse.Node
-	(*durationpb.Duration)(nil),      // 20: google.protobuf.Duration
+	(*CandidacyDigest)(nil),          // 9: tenure.v1.CandidacyDigest
+	(*StandResponse)(nil),            // 10: tenure.v1.StandResponse
+	(*Notice)(nil),                   // 11: tenure.v1.Notice
+	(*BidRequest)(nil),               // 12: tenure.v1.BidRequest
+	(*BidResponse)(nil),              // 13: tenure.v1.BidResponse
+	(*ListNodesRequest)(nil),         // 14: tenure.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 15: tenure.v1.ListNodesResponse
+	(*DrainRequest)(nil),             // 16: tenure.v1.DrainRequest
+	(*DrainResponse)(nil),            // 17: tenure.v1.DrainResponse
+	(*HeartbeatResponse_Orphan)(nil), // 18: tenure.v1.HeartbeatResponse.Orphan
+	(*BidRequest_Bid)(nil),           // 19: tenure.v1.BidRequest.Bid
+	(*ListNodesResponse_Node)(nil),   // 20: tenure.v1.ListNodesResponse.Node
+	(*durationpb.Duration)(nil),      // 21: google.protobuf.Duration
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
-	20, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
+	21, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
 	5,  // 1: tenure.v1.HeartbeatRequest.complete:type_name -> tenure.v1.TokenRange
-	17, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
-	10, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
+	18, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
+	11, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
 	7,  // 4: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
-	18, // 5: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	19, // 6: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 7: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 8: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 9: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	8,  // 10: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	11, // 11: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	13, // 12: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	15, // 13: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	1,  // 14: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 15: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 16: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	9,  // 17: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	12, // 18: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	14, // 19: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	16, // 20: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 5: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
+	19, // 6: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	20, // 7: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 8: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 9: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 10: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 11: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	12, // 12: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	14, // 13: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	16, // 14: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	1,  // 15: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 16: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 17: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 18: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	13, // 19: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	15, // 20: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	17, // 21: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }
@@ -1610,14 +1696,14 @@ func file_tenure_v1_node_proto_init() {
 	}
 	file_tenure_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
-	file_tenure_v1_node_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tenure_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_node_proto_rawDesc), len(file_tenure_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,7 +39,7 @@ const (
 	Reason_STALE_INCARNATION Reason = 7
 	Reason_CHANGE_IN_FLIGHT  Reason = 8
 	Reason_NOT_FOUND         Reason = 9
-	// An if_revision or if_config did not match.
+	// An if_revision, if_config or as_before did not match.
 	Reason_CONFLICT Reason = 10
 	// Nobody may use the shard, but it is not for the asking: it has live candidates, its lease is revoked,
 	// the node is drained or late, or the cluster was restored less than the longest ttl ago. To a

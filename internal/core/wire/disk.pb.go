@@ -890,7 +890,9 @@ type Evict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// All that is known of those goes too, as it does of any that has no lease and has ended already.
-	Forget        bool `protobuf:"varint,2,opt,name=forget,proto3" json:"forget,omitempty"`
+	Forget bool `protobuf:"varint,2,opt,name=forget,proto3" json:"forget,omitempty"`
+	// Only the nodes' kept candidacies go, and the nodes may be live.
+	OnlyKept      bool `protobuf:"varint,130,opt,name=only_kept,json=onlyKept,proto3" json:"only_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +937,13 @@ func (x *Evict) GetNodes() []string {
 func (x *Evict) GetForget() bool {
 	if x != nil {
 		return x.Forget
+	}
+	return false
+}
+
+func (x *Evict) GetOnlyKept() bool {
+	if x != nil {
+		return x.OnlyKept
 	}
 	return false
 }
@@ -1484,7 +1493,9 @@ type Node struct {
 	// From a Warn to the next Clear.
 	Warned bool `protobuf:"varint,15,opt,name=warned,proto3" json:"warned,omitempty"`
 	// Those of the certificate with which the incarnation registered.
-	Prefixes      []string `protobuf:"bytes,40,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,40,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The candidacies in its pages from this place on are an earlier incarnation's, and are only kept. Absent if none is.
+	KeptFrom      *uint32 `protobuf:"varint,130,opt,name=kept_from,json=keptFrom,proto3,oneof" json:"kept_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1631,6 +1642,13 @@ func (x *Node) GetPrefixes() []string {
 	return nil
 }
 
+func (x *Node) GetKeptFrom() uint32 {
+	if x != nil && x.KeptFrom != nil {
+		return *x.KeptFrom
+	}
+	return 0
+}
+
 // Forgotten has a hash of the name and the request id of each registration without a date, of the nodes that one command forgot.
 type Forgotten struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1701,8 +1719,10 @@ type Shard struct {
 	// The drained node that released it without standing for it, and is its last resort.
 	LeftBy string `protobuf:"bytes,21,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
 	// A candidate has withdrawn while the holder was drained.
-	Deserted      bool   `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
-	Known         *Known `protobuf:"bytes,23,opt,name=known,proto3" json:"known,omitempty"`
+	Deserted bool   `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
+	Known    *Known `protobuf:"bytes,23,opt,name=known,proto3" json:"known,omitempty"`
+	// It is recorded only because kept candidacies name it, and is not listed.
+	OnlyKept      bool `protobuf:"varint,130,opt,name=only_kept,json=onlyKept,proto3" json:"only_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1846,13 @@ func (x *Shard) GetKnown() *Known {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *Shard) GetOnlyKept() bool {
+	if x != nil {
+		return x.OnlyKept
+	}
+	return false
 }
 
 // Known is the last known position of a shard that has a max_lag. It keeps the shard recorded though that has no candidate.
@@ -2357,10 +2384,11 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"5\n" +
+	"\b_max_lag\"S\n" +
 	"\x05Evict\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x16\n" +
-	"\x06forget\x18\x02 \x01(\bR\x06forget\"+\n" +
+	"\x06forget\x18\x02 \x01(\bR\x06forget\x12\x1c\n" +
+	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"L\n" +
 	"\n" +
@@ -2407,7 +2435,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
 	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\x12'\n" +
 	"\x05seats\x18\x04 \x03(\v2\x11.tenure.wire.SeatR\x05seats\x12,\n" +
-	"\x06seated\x18\x05 \x01(\v2\x14.tenure.wire.EntryIDR\x06seated\"\xb6\x05\n" +
+	"\x06seated\x18\x05 \x01(\v2\x14.tenure.wire.EntryIDR\x06seated\"\xe7\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -2427,15 +2455,18 @@ const file_wire_disk_proto_rawDesc = "" +
 	" \x01(\x04R\tlastStand\x12\"\n" +
 	"\fderegistered\x18\v \x01(\bR\fderegistered\x12\x16\n" +
 	"\x06warned\x18\x0f \x01(\bR\x06warned\x12\x1a\n" +
-	"\bprefixes\x18( \x03(\tR\bprefixes\x1ae\n" +
+	"\bprefixes\x18( \x03(\tR\bprefixes\x12!\n" +
+	"\tkept_from\x18\x82\x01 \x01(\rH\x00R\bkeptFrom\x88\x01\x01\x1ae\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05dated\x18\x03 \x01(\bR\x05dated\"C\n" +
+	"\x05dated\x18\x03 \x01(\bR\x05datedB\f\n" +
+	"\n" +
+	"_kept_from\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"\xed\x02\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\x8b\x03\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -2450,7 +2481,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bmoved_at\x18\x14 \x01(\x04R\amovedAt\x12\x17\n" +
 	"\aleft_by\x18\x15 \x01(\tR\x06leftBy\x12\x1a\n" +
 	"\bdeserted\x18\x16 \x01(\bR\bdeserted\x12(\n" +
-	"\x05known\x18\x17 \x01(\v2\x12.tenure.wire.KnownR\x05known\"n\n" +
+	"\x05known\x18\x17 \x01(\v2\x12.tenure.wire.KnownR\x05known\x12\x1c\n" +
+	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\"n\n" +
 	"\x05Known\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
@@ -2591,6 +2623,7 @@ func file_wire_disk_proto_init() {
 		(*Command_Bar)(nil),
 		(*Command_AcceptLoss)(nil),
 	}
+	file_wire_disk_proto_msgTypes[19].OneofWrappers = []any{}
 	file_wire_disk_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -32,6 +32,9 @@ func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	case *pb.Call_Renew:
 		return reachEach(c, r.Renew.GetLeases(), (*pb.RenewRequest_Held).GetShard)
 	case *pb.Call_Stand:
+		if r.Stand.GetAsBefore() != nil {
+			call.Certificate = c.Certificate // Nor does a digest. See lease/kept.go.
+		}
 		return cmp.Or(reachEach(c, r.Stand.GetCandidacies(), (*pb.Candidacy).GetShard), c.reach(r.Stand.GetWithdrawn()...))
 	case *pb.Call_Bid:
 		return reachEach(c, r.Bid.GetBids(), (*pb.BidRequest_Bid).GetShard)

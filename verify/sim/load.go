@@ -95,8 +95,19 @@ func (r *run) startNode(i int) {
 		cfg.Known = last.Known()
 	}
 	n := r.StartNode(cfg, r.drift())
-	r.fleet[i], r.stands[i] = n, r.candidacies()
-	n.OnceRegistered(func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, r.stands[i], nil) }) })
+	r.fleet[i] = n
+	if r.stands[i] == nil || r.Chance(0.5) { // Otherwise it can confirm what the cluster has kept.
+		r.stands[i] = r.candidacies()
+	}
+	stands, split := r.stands[i], r.Rand.IntN(len(r.stands[i])+1)
+	n.OnceRegistered(func() {
+		n.Do(func(h *holder.Node, now mono.Instant) {
+			if split > 0 {
+				h.Stand(now, stands[:split], nil)
+			}
+			h.Stand(now, stands[split:], nil)
+		})
+	})
 }
 
 func (r *run) candidacies() (candidacies []*pb.Candidacy) {

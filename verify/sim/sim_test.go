@@ -28,6 +28,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	if tally.Checked[world.NoRoom] == 0 {
 		t.Error("no put was ever refused for want of room")
 	}
+	if tally.Confirmed == 0 {
+		t.Error("no node confirmed its kept candidacies")
+	}
 	if tally.Evicted == 0 {
 		t.Error("no node was ever evicted")
 	}

@@ -27,6 +27,8 @@ type Tally struct {
 	Shapes [pb.MaxVoters + 1][pb.MaxVoters + 1]int
 	// Evicted counts the dead nodes that were.
 	Evicted int
+	// Confirmed counts the digests that matched kept candidacies.
+	Confirmed int
 	// Met counts how often each fault struck in each phase.
 	Met map[string][world.Phases]int
 	// Overloads counts the refusals for load, by their message.
@@ -54,6 +56,7 @@ func (r *run) count() {
 	t.Overloads = r.Overloads
 	t.Checked = r.Checked
 	t.Evicted = r.Spec().Evicted
+	t.Confirmed = r.Spec().Confirmed
 	for _, c := range r.Changes() {
 		if c.Phase == pb.Change_CANCELLED {
 			t.Cancelled++
@@ -77,6 +80,7 @@ func (t *Tally) add(o Tally) {
 	t.Done, t.Repairs, t.Swaps, t.Cancelled = t.Done+o.Done, t.Repairs+o.Repairs, t.Swaps+o.Swaps, t.Cancelled+o.Cancelled
 	t.Excused += o.Excused
 	t.Evicted += o.Evicted
+	t.Confirmed += o.Confirmed
 	t.Rollbacks, t.Slowest = t.Rollbacks+o.Rollbacks, max(t.Slowest, o.Slowest)
 	for from := range o.Shapes {
 		for to, n := range o.Shapes[from] {

@@ -90,9 +90,7 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 	case *Call_Deregister:
 		return ValidName("node", r.Deregister.GetNode())
 	case *Call_Stand:
-		return cmp.Or(ValidName("node", r.Stand.GetNode()),
-			validShards(r.Stand.GetCandidacies(), (*Candidacy).GetShard, MaxShards),
-			validShards(r.Stand.GetWithdrawn(), itself, MaxShards))
+		return r.Stand.validate()
 	case *Call_Bid:
 		return r.Bid.validate()
 	case *Call_Acquire:

@@ -12,6 +12,12 @@ func TestNoCallWithAStringThatIsNotUTF8IsValid(t *testing.T) {
 	tried := 0
 	for name, call := range everyCall() {
 		texts := fillValidly(requestOf(call))
+		if stand := call.GetStand(); stand != nil {
+			if call.Validate() == nil {
+				t.Error("a stand is valid with both names and a digest")
+			}
+			stand.AsBefore = nil
+		}
 		if refusal := call.Validate(); refusal != nil {
 			t.Fatalf("%s {%v} is refused as it is: %v", name, call, refusal)
 		}

@@ -21,7 +21,7 @@ type Kind struct {
 func (c *Call) Kind() Kind {
 	const (
 		page        = 1 << 10 // The answer to a list.
-		candidacies = 12      // A registration withdraws those of the incarnation before, typically 90.
+		candidacies = 4       // A registration ends those of the incarnation before, typically some hundreds.
 	)
 	switch r := c.GetRequest().(type) {
 	case *Call_Heartbeat:
@@ -35,7 +35,7 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, candidacies, ByNode, AtMostOnce, Logged}
 	case *Call_Stand:
 		shards := len(r.Stand.GetCandidacies()) + len(r.Stand.GetWithdrawn())
-		return Kind{Grants, 1 + shards/8, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}
+		return Kind{Grants, 1 + shards/8 + int(r.Stand.GetAsBefore().GetCount())/64, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}
 	case *Call_Bid:
 		return Kind{Grants, 1 + len(r.Bid.GetBids())/8, ByNode, Idempotent, Diskless}
 	case *Call_Acquire: // A grant is logged. Asking again while holding is a renewal.

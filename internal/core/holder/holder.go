@@ -363,6 +363,7 @@ func (n *Node) registered(now mono.Instant, op *Op) {
 		return
 	}
 	n.calls.Registered(Incarnation(op.Answer.GetRegister().GetIncarnation()))
+	n.calls.Kept(int(op.Answer.GetRegister().GetKept()))
 	n.heartbeats.Start(now, n.rng)
 }
 

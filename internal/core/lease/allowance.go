@@ -52,7 +52,7 @@ func (o *Office) costOf(c *pb.Call) (*Node, time.Duration) {
 		}
 	case *pb.Call_Stand:
 		if n := o.NodeNamed(r.Stand.Node); n != nil {
-			return n, copyCost * time.Duration(o.rewritten(n, r.Stand))
+			return n, copyCost*time.Duration(o.rewritten(n, r.Stand)) + lookCost*time.Duration(r.Stand.AsBefore.GetCount())
 		}
 	}
 	return nil, 0
@@ -70,13 +70,13 @@ func (o *Office) costOfWalk(node string) (*Node, time.Duration) {
 
 // rewritten is about how many candidacies a stand stores again only because they share a page with one that it names.
 func (t *Table) rewritten(n *Node, r *pb.StandRequest) int {
-	if len(n.Stands) <= pageSize {
+	if len(n.slots()) <= pageSize {
 		return 0
 	}
 	pages, named := map[int32]bool{}, 0
 	for _, id := range t.ShardsNamed(append(shardsOf(r.Candidacies), r.Withdrawn...)) {
-		if c := t.Shard(id).Candidate(n.ID); c != nil {
-			pages[c.slot/pageSize] = true
+		if s := t.Shard(id); s.entry(n.ID) >= 0 {
+			pages[s.entries()[s.entry(n.ID)].slot/pageSize] = true
 			named++
 		}
 	}

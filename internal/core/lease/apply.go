@@ -64,7 +64,9 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		if refusal := cmp.Or(t.restored.refuseRegister(), t.RefuseRegister(r.Register), t.roomForNode(r.Register.Node)); refusal != nil {
 			return refusal.Answer()
 		}
-		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register, c.Within()))}}}
+		response := &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register, c.Within()))}
+		response.Kept = uint32(t.NodeNamed(r.Register.Node).keptStands)
+		return &pb.Answer{Response: &pb.Answer_Register{Register: response}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
 	case *pb.Call_Accept:
@@ -76,7 +78,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	case *pb.Call_Release:
 		refusal = t.release(now, r.Release)
 	case *pb.Call_Stand:
-		refusal = t.stand(r.Stand)
+		refusal = t.stand(r.Stand, c.Within())
 	case *pb.Call_Move:
 		refusal = t.move(r.Move)
 	case *pb.Call_Ban:
@@ -99,8 +101,9 @@ func refused(r *pb.Refusal) *pb.Answer {
 
 // useShard returns a shard that is about to have a holder or a candidate. One that had neither has forgotten its moves, so
 // any that is dated before now may be a copy.
-func (t *Table) useShard(name string) ShardID {
-	id := t.addShard(name)
+func (t *Table) useShard(name string) ShardID { return t.use(t.addShard(name)) }
+
+func (t *Table) use(id ShardID) ShardID {
 	if t.Shard(id).unused() {
 		t.editShard(id).movedAt = t.date()
 	}

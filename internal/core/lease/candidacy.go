@@ -31,7 +31,7 @@ func (s *Shard) Candidate(n NodeID) *Candidate {
 // ByName orders candidates in the same way on every server.
 func (t *Table) ByName(a, b Candidate) int { return cmp.Compare(t.name(a.Node), t.name(b.Node)) }
 
-func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
+func (t *Table) stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	switch {
 	case refusal != nil:
@@ -40,13 +40,26 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 		return nil
 	case r.RequestId != 0 && r.RequestId < n.LastStand:
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d has been overtaken by request %d", r.RequestId, n.LastStand)
+	case r.AsBefore != nil:
+		refusal = t.confirm(n, r.AsBefore, within)
+	default:
+		refusal = t.change(n, r)
 	}
-	if refusal := t.roomForCandidacies(n, r.Candidacies); refusal != nil {
+	if refusal != nil {
 		return refusal
 	}
 	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
-	if len(r.Candidacies) < pb.MaxShards { // Otherwise more may follow.
+	t.noteKept(n)
+	if len(r.Candidacies)+int(r.AsBefore.GetCount()) < pb.MaxShards { // Otherwise more may follow.
 		delete(t.returns.restarting, n.ID)
+	}
+	return nil
+}
+
+// change takes candidacies that are given by name.
+func (t *Table) change(n *Node, r *pb.StandRequest) *pb.Refusal {
+	if refusal := t.roomForCandidacies(n, r.Candidacies); refusal != nil {
+		return refusal
 	}
 	for _, name := range r.Withdrawn {
 		if id := t.ShardNamed(name); t.Shard(id).Candidate(n.ID) != nil {
@@ -55,51 +68,89 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 	}
 	for _, c := range r.Candidacies {
 		id := t.useShard(c.Shard)
-		if t.touch(id).LeftBy == n.ID {
-			t.unmarkLeft(id)
+		s := t.touch(id)
+		if slot, asKept := t.enter(n, id, c); !asKept {
+			t.editPage(n, slot)
 		}
-		t.editPage(n, t.enter(n, id, c))
+		if s.Candidate(n.ID) == nil {
+			t.swapSlots(n, s.entries()[s.entry(n.ID)].slot, int32(len(n.Stands)))
+			t.standUp(n, id)
+		}
 	}
 	return nil
 }
 
-// enter adds or replaces a candidacy, and returns its slot.
-func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) int32 {
+// enter gives the node's candidacy its terms, and returns its slot and whether it was kept on just those. One that is new begins as the last that is kept.
+func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) (slot int32, asKept bool) {
 	s := t.Shard(id)
-	if s.Candidate(n.ID) == nil {
-		s.Candidates = append(s.Candidates, Candidate{Node: n.ID, slot: int32(len(n.Stands))})
-		n.Stands = append(n.Stands, id)
+	place := s.entry(n.ID)
+	asKept = place >= len(s.Candidates)
+	if place < 0 {
+		place = len(s.entries())
+		s.Candidates = append(s.entries(), Candidate{Node: n.ID, slot: int32(len(n.slots()))})[:len(s.Candidates)]
+		n.Stands = append(n.slots(), id)[:len(n.Stands)]
+		s.kept++
+		n.keptStands++
 		t.candidacies++
-		t.noteCompany(s)
 	}
-	candidate := s.Candidate(n.ID)
-	candidate.Priority = c.Priority
-	candidate.Unfit = c.Unfit
-	candidate.bounded = c.MaxLag != nil
+	candidate := &s.entries()[place]
+	next := Candidate{Node: n.ID, Priority: c.Priority, Unfit: c.Unfit, bounded: c.MaxLag != nil, slot: candidate.slot}
+	asKept = asKept && *candidate == next && (!next.bounded || t.bounds.maxLags[candidacy{id, n.ID}] == *c.MaxLag)
+	*candidate = next
 	delete(t.bounds.maxLags, candidacy{id, n.ID})
 	if candidate.bounded {
 		t.bounds.maxLags[candidacy{id, n.ID}] = *c.MaxLag
 	}
-	return candidate.slot
+	return candidate.slot, asKept
 }
 
-// withdraw ends a candidacy, and gives its slot to the node's last.
-func (t *Table) withdraw(n *Node, id ShardID) {
-	s := t.touch(id)
-	slot := s.Candidate(n.ID).slot
-	if n.Stands[slot] != id {
-		panic(fmt.Sprintf("shard %s is not in slot %d of the candidacies of node %s", s.Name, slot, n.Name))
+// describeCandidacy undoes enter.
+func (t *Table) describeCandidacy(n *Node, id ShardID, into *pb.Candidacy) {
+	s := t.Shard(id)
+	c := s.entries()[s.entry(n.ID)]
+	into.Shard, into.Priority, into.Unfit, into.MaxLag = s.Name, c.Priority, c.Unfit, nil
+	if c.bounded {
+		into.MaxLag = new(t.bounds.maxLags[candidacy{id, n.ID}])
 	}
-	last := int32(len(n.Stands) - 1)
-	t.Shard(n.Stands[last]).Candidate(n.ID).slot = slot
-	n.Stands[slot] = n.Stands[last]
-	n.Stands = n.Stands[:last]
-	t.editPage(n, slot)
-	t.editPage(n, last)
+}
 
-	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return c.Node == n.ID })
-	t.candidacies--
-	delete(t.bounds.maxLags, candidacy{id, n.ID})
+// standUp is the only way in which a command begins a candidacy, and standDown the only way in which it ends one. They take
+// the node's first that is kept, and its last that is not.
+func (t *Table) standUp(n *Node, id ShardID) {
+	s := t.Shard(id)
+	t.noteCandidate(id, t.admit(n, s))
+	if s.LeftBy == n.ID {
+		t.unmarkLeft(id)
+	}
+}
+
+// admit moves a candidacy from those that are kept.
+func (t *Table) admit(n *Node, s *Shard) Candidate {
+	entries, from, to := s.entries(), s.entry(n.ID), len(s.Candidates)
+	if int(entries[from].slot) != len(n.Stands) {
+		panic(fmt.Sprintf("shard %s is in slot %d of node %s, whose first kept candidacy is in %d", s.Name, entries[from].slot, n.Name, len(n.Stands)))
+	}
+	entries[from], entries[to] = entries[to], entries[from]
+	s.Candidates = entries[:to+1]
+	n.Stands = n.Stands[:len(n.Stands)+1]
+	s.kept--
+	n.keptStands--
+	t.noteCompany(s)
+	return entries[to]
+}
+
+func (t *Table) standDown(n *Node) {
+	id := n.Stands[len(n.Stands)-1]
+	s := t.Shard(id)
+	place := s.entry(n.ID)
+	c := s.Candidates[place]
+	s.Candidates = slices.Delete(s.Candidates, place, place+1)
+	n.Stands = n.Stands[:len(n.Stands)-1]
+	s.kept++
+	n.keptStands++
+	s.entries()[len(s.Candidates)] = c
+
+	t.noteCandidate(id, c)
 	s.Continuous = s.Continuous && s.LastHolder != n.ID
 	t.desert(id, n.ID)
 	if s.Successor == n.ID {
@@ -107,11 +158,55 @@ func (t *Table) withdraw(n *Node, id ShardID) {
 	}
 }
 
+// noteCandidate takes one that has come or gone. That is no news of a shard that has a holder, unless it changes the shard's Bound.
+func (t *Table) noteCandidate(id ShardID, c Candidate) {
+	if t.Shard(id).Token == 0 || c.bounded {
+		t.touch(id)
+	}
+}
+
+// withdraw ends a candidacy without keeping it, and gives its slot to the node's last.
+func (t *Table) withdraw(n *Node, id ShardID) {
+	last := int32(len(n.Stands) - 1)
+	t.swapSlots(n, t.Shard(id).Candidate(n.ID).slot, last)
+	t.standDown(n)
+	t.swapSlots(n, last, int32(len(n.slots())-1))
+	t.dropLast(n)
+}
+
 func (t *Table) withdrawAll(n *Node) {
 	t.unmarkAllLeft(n)
 	t.prefetch(n.Stands)
 	for len(n.Stands) > 0 {
-		t.withdraw(n, n.Stands[len(n.Stands)-1])
+		t.standDown(n)
+	}
+	t.dropKept(n)
+}
+
+// dropLast removes the last of the node's kept candidacies.
+func (t *Table) dropLast(n *Node) {
+	slot := len(n.slots()) - 1
+	id := n.slots()[slot]
+	s := t.touch(id)
+	entries := s.entries()
+	entries[s.entry(n.ID)] = entries[len(entries)-1]
+	s.kept--
+	n.keptStands--
+	t.candidacies--
+	delete(t.bounds.maxLags, candidacy{id, n.ID})
+	t.editPage(n, int32(slot))
+}
+
+func (t *Table) swapSlots(n *Node, a, b int32) {
+	if a == b {
+		return
+	}
+	slots := n.slots()
+	slots[a], slots[b] = slots[b], slots[a]
+	for _, slot := range [...]int32{a, b} {
+		s := t.Shard(slots[slot])
+		s.entries()[s.entry(n.ID)].slot = slot
+		t.editPage(n, slot)
 	}
 }
 
@@ -126,15 +221,13 @@ func (t *Table) takePages() (records []*wire.CandidacyPage) {
 	slices.SortFunc(t.dirtyPages, func(a, b page) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.number, b.number)) })
 	for _, p := range slices.Compact(t.dirtyPages) {
 		n := t.nodes[p.node]
-		first := min(int(p.number)*pageSize, len(n.Stands))
-		shards := n.Stands[first:min(first+pageSize, len(n.Stands))]
+		first := min(int(p.number)*pageSize, len(n.slots()))
+		shards := n.slots()[first:min(first+pageSize, len(n.slots()))]
 		record := &wire.CandidacyPage{Node: n.Name, Page: uint32(p.number), Candidacies: make([]*pb.Candidacy, len(shards))}
+		candidacies := make([]pb.Candidacy, len(shards))
 		for i, id := range shards {
-			c := t.Shard(id).Candidate(n.ID)
-			record.Candidacies[i] = &pb.Candidacy{Shard: t.Shard(id).Name, Priority: c.Priority, Unfit: c.Unfit}
-			if c.bounded {
-				record.Candidacies[i].MaxLag = new(t.bounds.maxLags[candidacy{id, n.ID}])
-			}
+			t.describeCandidacy(n, id, &candidacies[i])
+			record.Candidacies[i] = &candidacies[i]
 		}
 		records = append(records, record)
 	}
@@ -157,7 +250,7 @@ func (c Changes) PageBytes() (bytes int) {
 // node or a shard that the table lacks.
 func (t *Table) LoadPage(record *wire.CandidacyPage) bool {
 	n := t.NodeNamed(record.Node)
-	if n == nil || len(n.Stands) != int(record.Page)*pageSize {
+	if n == nil || len(n.slots()) != int(record.Page)*pageSize {
 		return false
 	}
 	for _, c := range record.Candidacies {
@@ -165,7 +258,10 @@ func (t *Table) LoadPage(record *wire.CandidacyPage) bool {
 		if id == 0 {
 			return false
 		}
-		t.enter(n, id, c)
+		slot, _ := t.enter(n, id, c)
+		if int(slot) == len(n.Stands) && (n.KeptFrom == nil || uint32(slot) < *n.KeptFrom) {
+			t.admit(n, t.Shard(id))
+		}
 	}
 	return true
 }

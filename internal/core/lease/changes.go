@@ -67,10 +67,10 @@ func (t *Table) TakeChanges() Changes {
 	for i, touch := range t.touched {
 		s := t.Shard(touch.Shard)
 		switch {
-		case s.unused():
+		case s.absent():
 			c.Removed = append(c.Removed, s.Name)
 			t.removeShard(touch.Shard)
-		case s.dirty:
+		case s.dirty, s.unused():
 			t.record(touch.Shard, &t.scratch)
 			if size := t.scratch.SizeVT(); size > cap(encoded) {
 				encoded = make([]byte, 0, size+usualRecord*(len(t.touched)-1-i))
@@ -95,6 +95,6 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 	*r = wire.Shard{
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
-		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
+		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id), OnlyKept: s.unused() && s.kept > 0,
 	}
 }

@@ -105,8 +105,8 @@ func TestCandidaciesOfManyPagesSurviveRestarts(t *testing.T) {
 		}
 		for id := range table.ShardIDs {
 			s := table.Shard(id)
-			if s.unused() {
-				t.Fatalf("shard %s is still stored, with no candidate", s.Name)
+			if s.absent() || s.unused() != d.shards[s.Name].OnlyKept {
+				t.Fatalf("shard %s is stored as {%v}, with %d candidates and %d kept", s.Name, d.shards[s.Name], len(s.Candidates), s.kept)
 			}
 			for _, c := range s.Candidates {
 				got[table.name(c.Node)][s.Name] = c.Priority

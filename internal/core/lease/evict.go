@@ -13,7 +13,9 @@ import (
 // Dead nodes must not use up the table's limits for good. So when a call finds no room, the leader evicts some, and the
 // call is tried again. Until then they stay, since a node that seems dead may only be cut off.
 //
-// To free candidacies, a node's incarnation is ended. It must be, or nothing would tell a node that came back that it stands
+// Kept candidacies go first, whoever has them, since that costs their node nothing but a longer call.
+//
+// To free other candidacies, a node's incarnation is ended. It must be, or nothing would tell a node that came back that it stands
 // no more. To free its name, it is forgotten altogether. Neither is done to a node that has a lease, so neither shortens
 // a wait. And tokens and incarnations are revisions, so a name that returns gets higher ones than it has ever had. What
 // keeps its late registrations from acting is in forgotten.go.
@@ -22,7 +24,7 @@ import (
 func (n *Node) dead() bool { return !n.expected() && len(n.Held) == 0 }
 
 // claims counts what keeps shards in the table for a node, apart from its leases.
-func (n *Node) claims() int { return len(n.Stands) + len(n.left) + len(n.knows) }
+func (n *Node) claims() int { return len(n.slots()) + len(n.left) + len(n.knows) }
 
 // A Forgetting is the end of all that is stored of a node.
 type Forgetting struct {
@@ -35,10 +37,15 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 	record := &wire.Forgotten{Revision: t.Revision()}
 	for _, name := range m.Nodes {
 		n := t.NodeNamed(name)
+		if n != nil && m.OnlyKept {
+			t.dropKept(n)
+			continue
+		}
 		if n == nil || !n.dead() {
 			continue
 		}
 		t.endIncarnation(now, n)
+		t.dropKept(n)
 		t.bequeath(n)
 		if m.Forget {
 			t.forget(n, record)
@@ -48,6 +55,7 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 }
 
 func (t *Table) forget(n *Node, record *wire.Forgotten) {
+	t.dropKept(n)
 	// Its pages go by its name, which it is about to lose, and which may return before the changes are taken.
 	t.changes.Pages = append(t.changes.Pages, t.takePages()...)
 	t.changes.Forgotten = append(t.changes.Forgotten, Forgetting{t.Revision(), n.Name})
@@ -91,10 +99,14 @@ func (o *Office) MakeRoom(now mono.Instant, c *pb.Call, refusal *pb.Refusal) boo
 
 // evictForStand evicts one candidate of each shard that has no room for another, or else whoever stands for anything.
 func (o *Office) evictForStand(now mono.Instant, n *Node, r *pb.StandRequest) bool {
-	var all victims
+	var all, keepers victims
 	for _, id := range o.ShardsNamed(shardsOf(r.Candidacies)) {
 		s := o.Shard(id)
-		if len(s.Candidates) < maxCandidates || s.Candidate(n.ID) != nil {
+		if len(s.entries()) < maxCandidates || s.entry(n.ID) >= 0 {
+			continue
+		}
+		if s.kept > 0 {
+			keepers.consider(o.Node(s.entries()[len(s.Candidates)].Node))
 			continue
 		}
 		var first *Node
@@ -108,7 +120,7 @@ func (o *Office) evictForStand(now mono.Instant, n *Node, r *pb.StandRequest) bo
 		}
 		all.consider(first)
 	}
-	return o.proposeEvict(all, false) || o.EvictOldest(now, false)
+	return o.proposeEvict(keepers, &wire.Evict{OnlyKept: true}) || o.proposeEvict(all, &wire.Evict{}) || o.EvictOldest(now, false)
 }
 
 // EvictOldest proposes to forget some dead nodes, or else to withdraw their candidacies. It reports whether that is on its way.
@@ -120,16 +132,19 @@ func (o *Office) EvictOldest(now mono.Instant, forget bool) bool {
 	if o.evictions.proposed > 0 || now < *noneUntil {
 		return o.evictions.proposed > 0
 	}
-	var all victims
+	var all, keepers victims
 	for _, n := range o.NodesFrom("") {
+		if !forget && n.keptStands > 0 {
+			keepers.consider(n)
+		}
 		if (forget || n.claims() > 0) && o.evictable(n) {
 			all.consider(n)
 		}
 	}
-	if len(all) == 0 {
+	if len(all)+len(keepers) == 0 {
 		*noneUntil = now.Add(searchRest)
 	}
-	return o.proposeEvict(all, forget)
+	return o.proposeEvict(keepers, &wire.Evict{OnlyKept: true}) || o.proposeEvict(all, &wire.Evict{Forget: forget})
 }
 
 // evictable leaves out a node that has just been heard again, or is registering.
@@ -137,11 +152,11 @@ func (o *Office) evictable(n *Node) bool {
 	return n.dead() && o.warning[n.Name] == 0 && o.changing[n.Name] == 0
 }
 
-func (o *Office) proposeEvict(all victims, forget bool) bool {
+func (o *Office) proposeEvict(all victims, m *wire.Evict) bool {
 	if len(all) == 0 {
 		return false
 	}
-	m, stands := &wire.Evict{Forget: forget}, 0
+	stands := 0
 	for i, n := range all {
 		stands += n.claims()
 		if i > 0 && (stands > maxEvictedStands || n.Drained != all[0].Drained) {

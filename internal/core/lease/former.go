@@ -16,6 +16,9 @@ const rulesOf7 = 2
 // Before the rules of format 8, a registration with no date superseded any incarnation.
 const rulesOf8 = 3
 
+// Before these rules, candidacies were not kept (kept.go).
+const rulesOfKeeping = 4
+
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
 func (t *Table) GoBy(rules uint32) { t.rules = rules }
 

@@ -187,7 +187,7 @@ func (t *Table) drop(id ShardID) {
 	n.Held[s.slot] = last
 	n.Held = n.Held[:len(n.Held)-1]
 	t.tokens.remove(s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, known: s.known, dirty: s.dirty, touched: s.touched}
+	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, kept: s.kept, known: s.known, dirty: s.dirty, touched: s.touched}
 }
 
 // enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.

@@ -81,7 +81,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		t.noteRestart(now, n)
 	}
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
-	t.withdrawAll(n)
+	t.keepAll(n)
 
 	dated := r.IfNoneSince != nil && (*r.IfNoneSince < t.Revision() || t.rules < rulesOf8) // A date in the future would stop no late copy.
 	recent, retired := n.remembering(r, t.Revision(), dated)
@@ -95,6 +95,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		RetiredRequestIds:   retired,
 		Prefixes:            within,
 	}
+	t.noteKept(n)
 	n.tokenSum = 0
 	n.usable = 0
 	n.heard = now
@@ -128,7 +129,8 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 // endIncarnation leaves the node's leases to run out.
 func (t *Table) endIncarnation(now mono.Instant, n *Node) {
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
-	t.withdrawAll(n)
+	t.keepAll(n)
+	t.noteKept(n)
 	t.noteMissed(now, n)
 	t.editNode(n).Deregistered = true
 	n.usable = 0

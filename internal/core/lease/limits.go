@@ -46,7 +46,7 @@ func (t *Table) roomForLease(n *Node, s *Shard) *pb.Refusal {
 	switch {
 	case len(n.Held) >= t.limits.share && !t.former():
 		return overShare(n, "leases", t.limits.share)
-	case s.unused():
+	case s.absent():
 		return t.roomForShards(1)
 	}
 	return nil
@@ -54,9 +54,9 @@ func (t *Table) roomForLease(n *Node, s *Shard) *pb.Refusal {
 
 func (t *Table) roomForShards(added int) *pb.Refusal {
 	excess := t.names.count + added - t.limits.shards
-	// An unused shard stays until TakeChanges, which servers call at different points in the log. It must not count.
+	// An absent shard stays until TakeChanges, which servers call at different points in the log. It must not count.
 	for i := 0; excess > 0 && i < len(t.touched); i++ {
-		if t.Shard(t.touched[i].Shard).unused() {
+		if t.Shard(t.touched[i].Shard).absent() {
 			excess--
 		}
 	}
@@ -68,14 +68,16 @@ func (t *Table) roomForShards(added int) *pb.Refusal {
 
 // roomForCandidacies always has room for those that the node has already.
 func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Refusal {
-	var added, shards int
+	var added, kept, shards int
 	for _, id := range t.ShardsNamed(shardsOf(candidacies)) {
 		switch s := t.Shard(id); {
 		case s.Candidate(n.ID) != nil:
 			continue
-		case len(s.Candidates) >= maxCandidates:
+		case s.entry(n.ID) >= 0:
+			kept++
+		case len(s.entries()) >= maxCandidates:
 			return pb.Refuse(pb.Reason_INVALID, noRoom+"shard %s already has %d candidates", s.Name, maxCandidates)
-		case s.unused():
+		case s.absent():
 			shards++
 		}
 		added++
@@ -85,7 +87,7 @@ func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Ref
 		return nil
 	case len(n.Stands)+added > t.limits.share && !t.former():
 		return overShare(n, "candidacies", t.limits.share)
-	case t.candidacies+added > t.limits.candidacies:
+	case t.candidacies+added-kept > t.limits.candidacies:
 		return full("candidacies", t.limits.candidacies)
 	}
 	return t.roomForShards(shards)

@@ -49,7 +49,9 @@ func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
 		{acquire("n2", "d"), ""},
 		{acquire("n2", "c"), "3 shards"},
 		{stand("n2", "b d"), "4 candidacies"},
-		{register("n1"), ""}, // Which withdraws its two.
+		{register("n1"), ""}, // Its two are kept...
+		{stand("n2", "a d e"), "4 candidacies"},
+		{nil, ""}, // ...until the leader evicts them.
 		{stand("n2", "a d e"), ""},
 	}
 
@@ -65,7 +67,11 @@ func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
 		for _, step := range steps {
 			table = between(table)
 			table.limits = small
-			refusal := table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: step.call}}).GetRefusal()
+			cmd := &wire.Command{Kind: &wire.Command_Call{Call: step.call}}
+			if step.call == nil {
+				cmd.Kind = &wire.Command_Evict{Evict: &wire.Evict{Nodes: []string{"n1"}, OnlyKept: true}}
+			}
+			refusal := table.Apply(0, cmd).GetRefusal()
 			if _, got, _ := strings.Cut(refusal.GetMessage(), "limit of "); got != step.refusal || (refusal == nil) != (got == "") {
 				t.Errorf("a server that %s answered %v with %v; want %q", server, step.call, refusal, step.refusal)
 			}

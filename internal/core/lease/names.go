@@ -137,8 +137,8 @@ func (x *shardIndex) prefetch(ids []ShardID) {
 		if s.Name != "" {
 			sum += int(s.Name[0])
 		}
-		if len(s.Candidates) > 0 {
-			sum += int(s.Candidates[0].Node)
+		if entries := s.entries(); len(entries) > 0 {
+			sum += int(entries[0].Node)
 		}
 	}
 	x.prefetched = sum

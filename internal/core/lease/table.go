@@ -61,6 +61,8 @@ type Node struct {
 	Held   []ShardID // By any of its incarnations.
 	Stands []ShardID
 
+	keptStands int // See kept.go.
+
 	tokenSum uint64   // Of the current incarnation's leases.
 	usable   int      // How many those are.
 	revoked  tokenSet // Those of Held that are.
@@ -82,6 +84,7 @@ type Node struct {
 }
 
 // A Shard is in the Table while it has a holder or a candidate, has been left (left.go) or has a known position (known.go).
+// Kept candidacies leave it there too, unused (kept.go).
 // Other packages only read it.
 type Shard struct {
 	Name       string
@@ -104,6 +107,8 @@ type Shard struct {
 	slot        int32 // Its place in the holder's Held.
 	dirty       bool  // Its record has changed...
 	touched     int32 // ...or at least its candidates have, if this is its place among the touched, from one.
+
+	kept uint8 // Candidacies. See kept.go.
 
 	Ending     Ending
 	Continuous bool // The last holder has stood for it ever since, as one process.

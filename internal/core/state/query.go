@@ -45,6 +45,9 @@ func PageSize(limit uint32) int {
 func ListLeases(r Reader, req *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
 	page := &pb.ListLeasesResponse{}
 	err := scan(r, shardPrefix+req.Prefix, shardPrefix+req.After, func(s *wire.Shard) bool {
+		if s.OnlyKept {
+			return true
+		}
 		if len(page.Leases) == PageSize(req.Limit) {
 			page.Next = page.Leases[len(page.Leases)-1].Shard
 			return false

@@ -17,7 +17,7 @@ const Version = 8
 
 // Rules is what a leader puts in each Batch. A change to what a command does needs a new number, and must leave the
 // batches that have an earlier one doing as they did.
-const Rules = 3
+const Rules = 4
 
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.

@@ -20,6 +20,7 @@ type memory struct {
 	registrations map[string][]registration // By node.
 	receipts      map[numbered]uint64       // The revision of a write, or zero if its condition failed.
 	settledBelow  map[process]uint64
+	stoodFor      map[candidacy]*pb.Candidacy // By any incarnation, on its latest terms.
 }
 
 type registration struct {
@@ -33,7 +34,7 @@ type numbered struct {
 }
 
 func newMemory() memory {
-	return memory{map[string][]registration{}, map[numbered]uint64{}, map[process]uint64{}}
+	return memory{map[string][]registration{}, map[numbered]uint64{}, map[process]uint64{}, map[candidacy]*pb.Candidacy{}}
 }
 
 // An outcome is whether a call took effect, and what it may be answered beyond what some state gives.
@@ -75,6 +76,7 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	if call := cmd.GetCall(); call != nil {
 		s.commitCall(call, len(grants) > 0, cmd.NoRoom)
 	}
+	s.checkCandidacies(cmd)
 }
 
 func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
@@ -238,13 +240,21 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 	case r.RequestId != 0 && r.RequestId < st.nodes[p.name].lastStand:
 		return refusedAs(pb.Reason_TOO_OLD)
 	}
+	candidacies := r.Candidacies
+	if r.AsBefore != nil {
+		var confirmed bool
+		if candidacies, confirmed = s.confirmed(p, r); !confirmed {
+			return refusedAs(pb.Reason_CONFLICT)
+		}
+	}
 	n := st.nodes[p.name]
 	n.lastStand = max(n.lastStand, r.RequestId)
 	st.nodes[p.name] = n
 	for _, shard := range r.Withdrawn {
 		st.withdraw(candidacy{shard, p.name})
 	}
-	for _, c := range r.Candidacies {
+	for _, c := range candidacies {
+		s.stoodFor[candidacy{c.Shard, p.name}] = c
 		st.use(c.Shard)
 		st.unfit[candidacy{c.Shard, p.name}] = c.Unfit
 		if st.leftBy[c.Shard] == p.name {

@@ -55,7 +55,8 @@ type Spec struct {
 	saidLate map[process]bool   // At any time.
 	told     uint64             // The highest revision in any answer.
 
-	Evicted int // How many nodes have been.
+	Evicted   int // How many nodes have been.
+	Confirmed int // How many digests have matched.
 }
 
 // A step is a command, and the state that it left.

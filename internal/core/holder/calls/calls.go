@@ -91,6 +91,7 @@ type Table struct {
 	reads   readWindow
 	backlog readBacklog
 	stands  queue[*Op] // Only the first is under way, so they apply in order.
+	kept    int        // How many more candidacies may be worth a digest.
 
 	ready     [classes]queue[*Op]
 	heldUntil [classes]mono.Instant // By a retry hint.
@@ -238,6 +239,10 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	}
 	if op.turnedAway && op.class == reading {
 		t.backlog.turnedAway(now, Hint(refusal))
+	}
+	if op.purpose == ToStand && refusal.GetReason() == pb.Reason_CONFLICT {
+		t.spellOut(op)
+		return Pending
 	}
 	if refusal.GetReason().Transient() && !op.outOfPatience(now) {
 		t.retry(now, op, refusal)

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -223,7 +224,7 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.
 		t.countCopy(now, s, op)
 	}
 
-	call := op.Call
+	call := cmp.Or(op.brief, op.Call)
 	if len(merged) > 0 {
 		call = merge(c)
 	} else if op.Copies > 1 {

@@ -76,7 +76,7 @@ func weigh(office *lease.Office, c *requests.Call) int {
 	}
 	name, _ := c.Actor()
 	if n := office.NodeNamed(name); n != nil {
-		return 1 + (len(n.Stands)+len(n.Held))/8
+		return 1 + (len(n.Stands)+len(n.Held))/64
 	}
 	return 1
 }

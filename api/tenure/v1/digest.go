@@ -1,0 +1,41 @@
+package tenurev1
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// DigestOf returns what a StandRequest may carry in place of the candidacies.
+func DigestOf(candidacies []*Candidacy) *CandidacyDigest {
+	d := &CandidacyDigest{Count: uint32(len(candidacies))}
+	for _, c := range candidacies {
+		d.Sum += c.Hash()
+	}
+	return d
+}
+
+// Hash is the candidacy's term in a CandidacyDigest.
+func (c *Candidacy) Hash() uint64 {
+	var traits byte
+	if c.Unfit {
+		traits |= 1
+	}
+	if c.MaxLag != nil {
+		traits |= 2
+	}
+	b := binary.LittleEndian.AppendUint32(make([]byte, 0, 64), uint32(c.Priority))
+	b = binary.LittleEndian.AppendUint64(append(b, traits), c.GetMaxLag())
+	return xxhash.Sum64(append(b, c.Shard...))
+}
+
+func (r *StandRequest) validate() *Refusal {
+	if r.GetAsBefore() != nil && len(r.Candidacies)+len(r.Withdrawn) > 0 {
+		return Refuse(Reason_INVALID, "a stand that has as_before can have no candidacies and withdraw none")
+	}
+	return cmp.Or(ValidName("node", r.GetNode()),
+		atMost("candidacies in as_before", int(r.GetAsBefore().GetCount()), MaxShards),
+		validShards(r.GetCandidacies(), (*Candidacy).GetShard, MaxShards),
+		validShards(r.GetWithdrawn(), itself, MaxShards))
+}

@@ -1,0 +1,205 @@
+package lease
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+func (c *crowd) restart(node string) (kept uint32) {
+	c.t.Helper()
+	return c.want(0, &pb.RegisterRequest{Node: node, IfNoneSince: new(c.Revision())}).GetRegister().Kept
+}
+
+func (c *crowd) confirming(node string, shards ...string) *pb.StandRequest {
+	return asBefore(c.standing(node, shards...))
+}
+
+func asBefore(r *pb.StandRequest) *pb.StandRequest {
+	return &pb.StandRequest{Node: r.Node, Incarnation: r.Incarnation, AsBefore: pb.DigestOf(r.Candidacies)}
+}
+
+// wantStanding looks at the leader, and at the follower that has restarted.
+func (c *crowd) wantStanding(node string, want ...string) {
+	c.t.Helper()
+	for _, table := range []*Table{c.Table, c.follower} {
+		var got []string
+		for id := range table.ShardIDs {
+			if table.Shard(id).Candidate(table.NodeNamed(node).ID) != nil {
+				got = append(got, table.Shard(id).Name)
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, want) || len(table.NodeNamed(node).Stands) != len(want) {
+			c.t.Fatalf("%s stands for %v, and has %d stands; want %v", node, got, len(table.NodeNamed(node).Stands), want)
+		}
+	}
+}
+
+var roomy = limits{nodes: 99, shards: 99, candidacies: 99, share: 99}
+
+func TestKeptCandidaciesCountOnlyOnceConfirmed(t *testing.T) {
+	c := newCrowd(t, roomy)
+	c.register("n")
+	c.want(0, c.standing("n", "a", "b"))
+	c.want(0, c.standing("n", "c"))
+	if kept := c.restart("n"); kept != 3 {
+		t.Fatalf("%d are kept", kept)
+	}
+	c.wantStanding("n")
+	c.want(pb.Reason_NOT_FOUND, &pb.MoveRequest{Shard: "a", Node: "n"})
+	if !c.disk.shards["a"].OnlyKept {
+		t.Fatal("a shard that nobody stands for would be listed")
+	}
+
+	unfit := c.standing("n", "a", "b")
+	unfit.Candidacies[0].Unfit = true
+	bounded := c.standing("n", "a", "b")
+	bounded.Candidacies[0].MaxLag = new(uint64(0))
+	for _, other := range []*pb.StandRequest{unfit, bounded, c.standing("n", "a", "d"), c.standing("n", "a", "a"), c.standing("n", "a", "b", "c", "d")} {
+		c.want(pb.Reason_CONFLICT, asBefore(other))
+		c.wantStanding("n")
+	}
+
+	c.want(0, c.confirming("n", "b", "a"))
+	c.wantStanding("n", "a", "b")
+	if c.disk.shards["a"].OnlyKept {
+		t.Fatal("a shard that has a candidate would not be listed")
+	}
+
+	// What a whole incarnation has not asked for goes with it.
+	c.want(0, &pb.DeregisterRequest{Node: "n", Incarnation: c.NodeNamed("n").Incarnation})
+	c.wantStanding("n")
+	c.restart("n")
+	if kept := c.restart("n"); kept != 2 || c.ShardNamed("c") != 0 {
+		t.Fatalf("%d are kept, and c is shard %d", kept, c.ShardNamed("c"))
+	}
+	c.want(0, c.confirming("n", "a", "b"))
+	c.wantStanding("n", "a", "b")
+}
+
+func TestAReturnChangesOnlyTheNodesRecord(t *testing.T) {
+	for _, byDigest := range []bool{true, false} {
+		c := newCrowd(t, roomy)
+		c.register("holder")
+		c.register("n")
+		for _, shard := range []string{"a", "b"} {
+			c.want(0, c.acquiring("holder", shard))
+		}
+		c.want(0, c.standing("n", "a", "b"))
+
+		c.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(&pb.RegisterRequest{Node: "n", IfNoneSince: new(c.Revision())})}})
+		c.commit()
+		again := c.standing("n", "a", "b")
+		if byDigest {
+			again = asBefore(again)
+		}
+		c.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(again)}})
+		c.commit()
+		c.wantStanding("n", "a", "b")
+		if got := c.TakeChanges(); len(got.Nodes) != 1 || len(got.Pages)+len(got.Shards) > 0 || byDigest && len(got.Touched) > 0 {
+			t.Fatalf("by digest: %v; the changes are %+v", byDigest, got)
+		}
+	}
+}
+
+func TestADigestReachesNoFurtherThanItsCertificate(t *testing.T) {
+	c := newCrowd(t, roomy)
+	c.register("n")
+	c.want(0, c.standing("n", "ours/a", "theirs/b"))
+	c.restart("n")
+	call := pb.CallOf(c.confirming("n", "ours/a", "theirs/b"))
+	call.Certificate = &pb.Certificate{Prefixes: []string{"ours/"}}
+	c.Propose(&wire.Command{Kind: &wire.Command_Call{Call: call}})
+	if a := c.commit(); a.GetRefusal().GetReason() != pb.Reason_CONFLICT {
+		t.Fatalf("the answer is {%v}", a)
+	}
+	c.wantStanding("n")
+}
+
+func TestKeptCandidaciesGiveWayToAnyOthers(t *testing.T) {
+	for _, small := range []limits{{nodes: 9, shards: 2, candidacies: 9, share: 9}, {nodes: 9, shards: 9, candidacies: 2, share: 9}} {
+		c := newCrowd(t, small)
+		c.register("n")
+		c.want(0, c.standing("n", "a", "b"))
+		c.restart("n")
+		c.want(0, c.standing("n", "c", "d"))
+		c.wantStanding("n", "c", "d")
+	}
+
+	c := newCrowd(t, roomy)
+	for i := range maxCandidates {
+		c.register(fmt.Sprint("n", i))
+		c.want(0, c.standing(fmt.Sprint("n", i), "a"))
+	}
+	c.restart("n7")
+	c.register("new")
+	c.want(0, c.standing("new", "a"))
+	c.want(pb.Reason_CONFLICT, c.confirming("n7", "a"))
+}
+
+func TestNothingIsKeptUnderEarlierRules(t *testing.T) {
+	c := newCrowd(t, roomy)
+	c.register("n")
+	c.want(0, c.standing("n", "a"))
+	c.GoBy(rulesOf8)
+	c.follower.GoBy(rulesOf8)
+	if kept := c.restart("n"); kept != 0 || len(c.disk.shards)+len(c.disk.pages) > 0 {
+		t.Fatalf("%d are kept, and the disk has %v", kept, c.disk)
+	}
+}
+
+// BenchmarkReturn restarts nodes that have 300 candidacies each, among 2 million shards that all have a holder.
+func BenchmarkReturn(b *testing.B) {
+	const nodes, shards, replicas = 20_000, 2_000_000, 3
+	table := NewTable(&wire.Head{Revision: shards})
+	call := func(c *pb.Call) []byte { return wire.Encode(&wire.Command{Kind: &wire.Command_Call{Call: c}}) }
+	apply := func(logged []byte) {
+		cmd := &wire.Command{}
+		if err := cmd.UnmarshalVT(logged); err != nil || table.Apply(0, cmd).GetRefusal() != nil {
+			b.Fatalf("{%v} has failed", cmd)
+		}
+		for _, page := range table.TakeChanges().Pages {
+			wire.Encode(page)
+		}
+	}
+	holder := table.LoadNode(&wire.Node{Name: "holder", Incarnation: 1})
+	stands, rng := make([]pb.StandRequest, nodes), rand.New(rand.NewPCG(1, 2))
+	for i := range shards {
+		name, first := fmt.Sprint("shard-", i), rng.IntN(nodes)
+		table.LoadShard(&wire.Shard{Name: name, Holder: holder.Name, Token: uint64(i + 1)})
+		for replica := range replicas {
+			r := &stands[(first+replica*nodes/replicas)%nodes]
+			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: name})
+		}
+	}
+	digests := make([]*pb.CandidacyDigest, nodes)
+	restart := func(i int, byDigest bool) {
+		r := &pb.StandRequest{Node: fmt.Sprint("node-", i), Candidacies: stands[i].Candidacies}
+		apply(call(pb.CallOf(&pb.RegisterRequest{Node: r.Node, IfNoneSince: new(uint64(math.MaxUint64))})))
+		if r.Incarnation = table.Revision(); byDigest {
+			r.Candidacies, r.AsBefore = nil, digests[i]
+		}
+		apply(call(pb.CallOf(r)))
+	}
+	for i := range nodes {
+		digests[i] = pb.DigestOf(stands[i].Candidacies)
+		restart(i, false)
+	}
+	for _, way := range []struct {
+		name     string
+		rules    uint32
+		byDigest bool
+	}{{"not kept", rulesOf8, false}, {"by name", wire.Rules, false}, {"by digest", wire.Rules, true}} {
+		b.Run(way.name, func(b *testing.B) {
+			table.GoBy(way.rules)
+			for b.Loop() {
+				restart(rng.IntN(nodes), way.byDigest)
+			}
+		})
+	}
+}

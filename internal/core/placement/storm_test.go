@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -278,28 +277,5 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 		if asked == before || asked-before > sliceSize {
 			t.Fatalf("%d of %d leases had been asked for, and one call asked for %d more", before, want, asked-before)
 		}
-	}
-}
-
-// BenchmarkStorm times the leader's loop for each grant: placement, the table, and an entry's encoding.
-func BenchmarkStorm(b *testing.B) {
-	for _, shards := range []int{120_000, 1_200_000} {
-		b.Run(fmt.Sprint(shards), func(b *testing.B) {
-			for b.Loop() {
-				b.StopTimer()
-				s := newStorm(4000, shards)
-				b.StartTimer()
-				for s.office.Leases() < shards {
-					s.turn()
-					for i, e := range s.log {
-						if e.at == s.now.Add(s.sync) {
-							s.log[i].item = &wire.Command{}
-							_ = proto.Unmarshal(wire.Encode(e.item), s.log[i].item)
-						}
-					}
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*shards), "ns/grant")
-		})
 	}
 }

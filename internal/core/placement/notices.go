@@ -81,11 +81,12 @@ func (c *Chooser) awaitTurn(now mono.Instant, n *node) {
 }
 
 func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
-	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.window.hasRoom(c.office.Backlog()); {
+	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.office.Backlog()); {
 		n := c.turns.pop()
 		n.queued = false
 		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed)
 		if message := c.takeTurn(now, n); message != nil {
+			c.pace.spend(now, message)
 			send(n.id, message)
 		}
 		if len(n.due)+len(n.yield)+len(n.probe) > 0 {

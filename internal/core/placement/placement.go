@@ -56,6 +56,7 @@ type Chooser struct {
 	lastSeen int     // The node at which the last tick stopped.
 	turns    queue[*node]
 	window   window
+	pace     pace
 	reroutes queue[reroute]
 	walks    queue[*walk]
 	meter    meter

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"time"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
@@ -15,10 +17,26 @@ const (
 	messageWeight = 4
 	// With this much in the log, more may well be waiting to be taken in, and answers behind it.
 	busyBacklog = windowSize / 4
+
+	// A call costs the servers and its node as much as ten shards do. A lost zone's leases run out over a heartbeat's time, and
+	// a leader that kept up with that would ask for a call for each shard. So it asks for only one in each callTime, once it is
+	// callBurst ahead, and what falls vacant meanwhile gathers in the nodes that wait for their turns.
+	callTime  = 20 * time.Microsecond
+	callBurst = 1024 * callTime
 )
 
 // weigh returns the weight of the calls that will answer a notice.
 func weigh(n *pb.Notice) int { return messageWeight + len(n.Canvass)/8 + len(n.Invite)/4 }
+
+// A pace is when the calls that notices have asked for will have had their time.
+type pace mono.Instant
+
+func (p pace) allows(now mono.Instant) bool { return mono.Instant(p) < now.Add(callBurst) }
+
+func (p *pace) spend(now mono.Instant, n *pb.Notice) {
+	calls := min(len(n.Canvass), 1) + min(len(n.Invite), 1)
+	*p = pace(max(mono.Instant(*p), now).Add(time.Duration(calls) * callTime))
+}
 
 // A noticeID counts notices from one. Zero is none.
 type noticeID uint64

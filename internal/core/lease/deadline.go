@@ -93,6 +93,9 @@ func (t *Table) clear(now mono.Instant, m *wire.Clear) {
 
 func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 	n, refusal := t.Current(m.Node, m.Incarnation)
+	if refusal == nil {
+		t.prefetch(n.Held)
+	}
 	// A grant that was on its way when the suspicion was decided is not covered by its remaining time.
 	uncovered := func(id ShardID) bool { return t.Shard(id).Token > Token(m.AsOf) }
 	if refusal != nil || n.suspected() || slices.ContainsFunc(n.Held, uncovered) {

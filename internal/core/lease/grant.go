@@ -47,7 +47,7 @@ func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 // MayRecord reports whether such an acquire may be proposed now. Behind a release or an expiry it would find the shard vacant, and
 // win it past the candidates.
 func (o *Office) MayRecord(r *pb.AcquireRequest) bool {
-	return o.Unrecorded(r) && o.ending[o.Shard(o.ShardNamed(r.Shard)).Token] == 0
+	return o.Unrecorded(r) && !o.ends(o.Shard(o.ShardNamed(r.Shard)).Token)
 }
 
 func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
@@ -187,7 +187,7 @@ func (t *Table) drop(id ShardID) {
 	n.Held[s.slot] = last
 	n.Held = n.Held[:len(n.Held)-1]
 	t.tokens.remove(s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, kept: s.kept, known: s.known, dirty: s.dirty, touched: s.touched}
+	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known, dirty: s.dirty, touched: s.touched}
 }
 
 // enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.

@@ -126,7 +126,8 @@ func (x *shardIndex) addShard(name string) ShardID {
 	id := x.ShardNamed(name)
 	if id == 0 {
 		id = x.freeID()
-		x.Shard(id).Name = name
+		s := x.Shard(id)
+		s.Name, s.Candidates = name, s.room[:0]
 		x.names.add(name, id)
 	}
 	return id

@@ -2,12 +2,8 @@ package lease
 
 import "hash/maphash"
 
-// A storm names millions of shards, in no order, so nearly all of its time goes on cache misses. A processor can wait
-// for a dozen of those at once, but only if they are close together in the program and do not depend on each other.
-// So the shards of a call are found a step at a time, each step a short loop over all of them. A Go map cannot be
-// used in that way, and would also give the garbage collector a pointer to follow for each shard.
-
 // names finds shards by name. It is a hash table with linear probing, in parts so that growing never copies much.
+// A Go map could not look up many names a step at a time (prefetch.go), and would give the collector a pointer to follow for each.
 type names struct {
 	seed  maphash.Seed // Where a name lies is never seen, so every server may draw its own.
 	parts [256]part
@@ -119,27 +115,9 @@ func (x *shardIndex) ShardsNamed(all []string) []ShardID {
 		ids[i] = x.names.find(hash, func(ShardID) bool { return true }) // Nearly always right.
 	}
 	x.prefetch(ids)
+	x.prefetchNames(ids)
 	for i, name := range all {
 		ids[i] = x.shardWith(hashes[i], name)
 	}
 	return ids
-}
-
-// prefetch reads a little of each shard, of its name and of its candidates, and changes nothing that matters.
-func (x *shardIndex) prefetch(ids []ShardID) {
-	sum := 0
-	for _, id := range ids {
-		s := x.Shard(id)
-		sum += len(s.Name) + int(s.ttl) + int(s.ownDeadline)
-	}
-	for _, id := range ids {
-		s := x.Shard(id)
-		if s.Name != "" {
-			sum += int(s.Name[0])
-		}
-		if entries := s.entries(); len(entries) > 0 {
-			sum += int(entries[0].Node)
-		}
-	}
-	x.prefetched = sum
 }

@@ -25,7 +25,7 @@ type Office struct {
 	*Table
 	proposals []*wire.Command
 
-	// How many proposals that are not yet applied may end or revoke each lease, or change each node's standing.
+	// How many proposals that are not yet applied may release or revoke each lease, or change each node's standing.
 	// A renewal waits for those, or withholds that lease. It waits for no others, so it does not wait for a disk.
 	ending    map[Token]int
 	revoking  map[string]tokenSet // By node.
@@ -45,8 +45,8 @@ type Office struct {
 	behind       time.Duration // See Behind.
 
 	agenda agenda
-	// The expiries that are not yet applied, by node, and how many leases they name.
-	expiring       map[string]int
+	// The expiries that are not yet applied, by node, and how many leases they name. The tokens of each are in order.
+	expiring       map[string][]*wire.Expire
 	expiringLeases int
 }
 
@@ -60,7 +60,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	if t.office != nil {
 		panic("a leader takes office before the last has left")
 	}
-	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string]int{}}
+	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string][]*wire.Expire{}}
 	t.office.revoking = map[string]tokenSet{}
 	t.office.warning = map[string]int{}
 	t.office.draining = map[string]int{}
@@ -117,11 +117,7 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	case call.GetRelease() != nil:
 		add(o.ending, Token(call.GetRelease().Token), by)
 	case cmd.GetExpire() != nil:
-		add(o.expiring, cmd.GetExpire().Node, by)
-		o.expiringLeases += by * len(cmd.GetExpire().Tokens)
-		for _, token := range cmd.GetExpire().Tokens {
-			add(o.ending, Token(token), by)
-		}
+		o.countExpiry(cmd.GetExpire(), by)
 	case call.GetRegister() != nil:
 		add(o.changing, call.GetRegister().Node, by)
 	case call.GetDeregister() != nil:
@@ -226,7 +222,7 @@ func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *p
 	o.revokeIfLate(now, n, r.Late)
 	var stale, ending []uint64
 	for _, token := range r.Tokens {
-		if o.ending[Token(token)] > 0 {
+		if o.ends(Token(token)) {
 			ending = append(ending, token)
 			continue
 		}
@@ -280,7 +276,7 @@ func (o *Office) orphans(now mono.Instant, n *Node, r *pb.HeartbeatRequest) (orp
 func (o *Office) renewByName(now mono.Instant, n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {
 	var stale []string
 	for _, l := range leases {
-		if o.ending[Token(l.Token)] > 0 {
+		if o.ends(Token(l.Token)) {
 			return nil
 		}
 		if !o.Shard(o.ShardNamed(l.Shard)).renew(now, n, Token(l.Token)) {
@@ -312,7 +308,7 @@ func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
 func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	s := o.Shard(o.ShardNamed(r.Shard))
 	n, refusal := o.hear(now, r.Node, r.Incarnation)
-	if n == nil || o.ending[s.Token] > 0 {
+	if n == nil || o.ends(s.Token) {
 		return refused(refusal)
 	}
 	if refusal := o.refuseAcquire(n, s, r); refusal != nil {

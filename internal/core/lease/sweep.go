@@ -94,7 +94,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	for swept := 0; swept < maxSwept && o.expiringLeases < maxExpiring && o.agenda.due(now); {
 		n := o.agenda[0]
 		heard := o.heardThrough(now, n)
-		if heard > n.nextLook() && o.expiring[n.Name] == 0 {
+		if heard > n.nextLook() && o.expiring[n.Name] == nil {
 			o.proposeExpiry(heard, n)
 			swept += len(n.Held)
 		}
@@ -119,11 +119,12 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 // longer than applying the largest accept.
 func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 	var tokens []uint64
-	for _, id := range n.Held {
+	o.prefetch(n.Held)
+	for i, id := range n.Held {
 		switch s := o.Shard(id); {
 		case now <= o.deadline(s), o.ending[s.Token] > 0:
 		case !s.heldBy(n), o.forewarn(n): // No Interim renews a lease that the log has taken from its node.
-			tokens = append(tokens, uint64(s.Token))
+			tokens = append(slices.Grow(tokens, len(n.Held)-i), uint64(s.Token))
 		}
 	}
 	slices.Sort(tokens)
@@ -134,6 +135,30 @@ func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 	o.survey(n)
 }
 
+// countExpiry follows a command from its proposal until it is applied, at a cost that does not depend on its tokens.
+func (o *Office) countExpiry(m *wire.Expire, by int) {
+	o.expiringLeases += by * len(m.Tokens)
+	switch all := o.expiring[m.Node]; {
+	case by > 0:
+		o.expiring[m.Node] = append(all, m)
+	case len(all) == 1:
+		delete(o.expiring, m.Node)
+	default:
+		o.expiring[m.Node] = all[1:] // The log keeps their order.
+	}
+}
+
+// ends reports whether a proposal that is not yet applied may end or revoke the lease.
+func (o *Office) ends(token Token) bool {
+	if o.ending[token] > 0 {
+		return true
+	}
+	return len(o.expiring) > 0 && slices.ContainsFunc(o.expiring[o.name(o.Shard(o.tokens.shard(token)).Holder)], func(m *wire.Expire) bool {
+		_, named := slices.BinarySearch(m.Tokens, uint64(token))
+		return named
+	})
+}
+
 // Weight is the pb.Kind.Weight of a command that is no call. Ending a lease costs about as much as accepting one.
 func Weight(cmd *wire.Command) int {
 	return 1 + (len(cmd.GetExpire().GetTokens())+len(cmd.GetRevoke().GetTokens()))/4
@@ -141,6 +166,7 @@ func Weight(cmd *wire.Command) int {
 
 func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 	var remaining time.Duration
+	o.prefetch(n.Held)
 	for _, id := range n.Held {
 		if s := o.Shard(id); s.heldBy(n) {
 			remaining = max(remaining, o.deadline(s).Sub(now))

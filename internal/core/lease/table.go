@@ -116,6 +116,8 @@ type Shard struct {
 	// Not replicated. It is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
 	// While the shard is vacant, it is when the last lease ended.
 	ownDeadline mono.Instant
+
+	room [3]Candidate // For the usual number of Candidates, which are then no cache miss away, and no object for the collector.
 }
 
 type Candidate struct {

@@ -45,11 +45,3 @@ func (l *liveTokens) set(token Token, id ShardID) {
 		l.runs[token/tokensInRun] = run
 	}
 }
-
-func (t *Table) prefetchLeases(tokens []uint64) {
-	ids := make([]ShardID, len(tokens))
-	for i, token := range tokens {
-		ids[i] = t.tokens.shard(Token(token))
-	}
-	t.prefetch(ids)
-}

@@ -132,13 +132,23 @@ func (c *Chooser) endGatherings(now mono.Instant) {
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
+	var reached []*pb.BidRequest_Bid
+	for batch := range slices.Chunk(bids, batchSize) {
+		reached = append(reached, c.takeBids(now, n, batch)...)
+	}
+	c.office.Reached(n, reached)
+}
+
+// takeBids returns those that may raise a known position.
+func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) (reached []*pb.BidRequest_Bid) {
 	names := make([]string, len(bids))
 	for i, answer := range bids {
 		names[i] = answer.Shard
 	}
-	var reached []*pb.BidRequest_Bid
 	ids := c.office.ShardsNamed(names)
-	for i, v := range c.bidFor(ids, n.ID) {
+	found := c.vacanciesOf(ids)
+	c.prefetchCandidates(c.lastToBid(found, n.ID))
+	for i, v := range found {
 		answer := bids[i]
 		if c.takeProbeAnswer(ids[i], n.ID, answer) {
 			reached = append(reached, answer)
@@ -163,7 +173,7 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 			c.canvass(now, v)
 		}
 	}
-	c.office.Reached(n, reached)
+	return reached
 }
 
 // wants reports whether an answer is of use, and is not to an earlier vacancy. The shard may have been led and written to
@@ -173,28 +183,6 @@ func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
 	// A node that has positions must date them, so this one has none, and would say the same now. Clients of e249da6 bid so.
 	timeless := answer.CanvassedAt == 0 && answer.Position == 0 && !answer.Decline
 	return (b.stage == asked || answer.Decline) && (!outdated || timeless)
-}
-
-// bidFor returns the vacancy of each shard, or nil unless the node has a bid for it.
-//
-// In a storm nearly all of the time goes on cache misses, since a node's shards are scattered over the table.
-// Loops as short as these let the processor wait for many at once.
-func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
-	found := make([]*vacancy, len(shards))
-	for i, id := range shards {
-		found[i] = c.vacancies.at(id)
-	}
-	for i, v := range found {
-		if v != nil && len(v.bids) == 0 {
-			found[i] = nil
-		}
-	}
-	for i, v := range found {
-		if v.bid(n) == nil {
-			found[i] = nil
-		}
-	}
-	return found
 }
 
 // Permits takes a node's request for a vacant shard, and reports whether it may have it: it was invited, or
@@ -326,7 +314,7 @@ func (c *Chooser) mayHaveStumbled(now mono.Instant, v *vacancy, s *lease.Shard, 
 
 // offersFor returns what the rule of choice needs to know of each bid that stands. That is good until the next call.
 func (c *Chooser) offersFor(v *vacancy, s *lease.Shard, t *trouble) []offer {
-	c.offers = c.offers[:0]
+	c.scratch.offers = c.scratch.offers[:0]
 	for _, b := range v.bids {
 		if b.stage != offered {
 			continue
@@ -344,9 +332,9 @@ func (c *Chooser) offersFor(v *vacancy, s *lease.Shard, t *trouble) []offer {
 		case o.heldLast && s.Ending == lease.Ousted:
 			o.standing = ousted
 		}
-		c.offers = append(c.offers, o)
+		c.scratch.offers = append(c.scratch.offers, o)
 	}
-	return c.offers
+	return c.scratch.offers
 }
 
 func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
@@ -426,7 +414,9 @@ func (n *node) count(b *bid, by int) {
 // dismiss ends a vacancy's canvass.
 func (c *Chooser) dismiss(v *vacancy) {
 	for i := range v.bids {
-		c.node(v.bids[i].node).count(&v.bids[i], -1)
+		if b := &v.bids[i]; b.awaited() {
+			c.node(b.node).count(b, -1)
+		}
 	}
 	v.bids = v.room[:0]
 }

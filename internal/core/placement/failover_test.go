@@ -134,6 +134,7 @@ func (f *failover) serve(c *pb.Call) {
 	if bid := c.GetBid(); bid != nil {
 		f.chooser.Bid(f.now, f.office.NodeNamed(bid.Node), bid.Bids)
 	} else if !f.office.Repeats(c) {
+		f.chooser.Prefetch(c.GetAccept().Shards)
 		permits := func(shard lease.ShardID, n lease.NodeID) bool { return f.chooser.Permits(f.now, shard, n) }
 		f.office.Propose(command(pb.CallOf(f.office.Narrow(f.now, c.GetAccept(), permits))))
 	}

@@ -23,11 +23,10 @@ type node struct {
 	invited int // Of those, the invitations, which count as load.
 
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
-	due      []lease.ShardID
-	yield    []uint64
-	probe    []string
-	queued   bool
-	queuedAt mono.Instant
+	queued bool
+	due    []lease.ShardID
+	yield  []uint64
+	probe  []string
 
 	// The last notice that asked it something, the last that it answered, the last before its latest change of
 	// session, and the last that is taken to have gone astray.
@@ -67,6 +66,9 @@ func (c *Chooser) tell(now mono.Instant, v *vacancy, b *bid) {
 	if !b.due {
 		b.due = true
 		n := c.node(b.node)
+		if n.due == nil {
+			n.due = make([]lease.ShardID, 0, 16) // A cache line.
+		}
 		n.due = append(n.due, v.shard)
 		c.awaitTurn(now, n)
 	}
@@ -75,7 +77,6 @@ func (c *Chooser) tell(now mono.Instant, v *vacancy, b *bid) {
 func (c *Chooser) awaitTurn(now mono.Instant, n *node) {
 	if !n.queued {
 		n.queued = true
-		n.queuedAt = now
 		c.turns.push(n)
 	}
 }
@@ -100,7 +101,7 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	message := &pb.Notice{Yield: takeSome(&n.yield)}
 	sent := notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
-	for i, v := range c.bidFor(sent.shards, n.id) {
+	for i, v := range c.vacanciesOf(sent.shards) {
 		b := v.bid(n.id)
 		if b == nil || !b.due {
 			continue
@@ -171,7 +172,7 @@ func (c *Chooser) repeat(now mono.Instant) {
 }
 
 func (c *Chooser) repeatNotice(now mono.Instant, sent notice) {
-	for _, v := range c.bidFor(sent.shards, sent.node) {
+	for _, v := range c.vacanciesOf(sent.shards) {
 		b := v.bid(sent.node)
 		if b == nil || !b.awaited() || b.due || b.notice != sent.id {
 			continue

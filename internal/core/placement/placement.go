@@ -50,7 +50,7 @@ type Chooser struct {
 	vacancies vacancies
 	// A vacancy that has no bids is in one of these: it has nobody to ask, or it is about to ask.
 	idle, gathering queue[wait]
-	offers          []offer // Kept only to spare each choice an allocation.
+	scratch         scratch
 
 	nodes    []*node // By NodeID.
 	lastSeen int     // The node at which the last tick stopped.
@@ -87,8 +87,16 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
-	for _, touch := range changes.Touched {
-		c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
+	for batch := range slices.Chunk(changes.Touched, batchSize) {
+		c.scratch.shards = c.scratch.shards[:0]
+		for _, touch := range batch {
+			c.scratch.shards = append(c.scratch.shards, touch.Shard)
+		}
+		c.vacanciesOf(c.scratch.shards)
+		c.prefetchCandidates(slices.DeleteFunc(c.scratch.shards, func(id lease.ShardID) bool { return c.office.Shard(id).Token != 0 }))
+		for _, touch := range batch {
+			c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
+		}
 	}
 }
 

@@ -162,6 +162,7 @@ func (d *desk) propose(c *requests.Call) {
 	}
 	logged := &pb.Call{Request: c.Request, Certificate: c.Certificate}
 	if accept := c.GetAccept(); accept != nil {
+		d.chooser.Prefetch(accept.Shards)
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
 	}
 	d.proposals.add(d.office, c, commandOf(logged))

@@ -1,0 +1,54 @@
+package lease
+
+// A storm touches millions of shards, in no order, so nearly all of its time would go on cache misses. One costs about 200 ns. But a
+// processor can wait for twenty at once, if they are close together in the program and do not depend on each other. So before a batch
+// of shards is worked on, short loops read a word of every cache line that the work will need. None of them changes anything that matters.
+
+func (x *shardIndex) prefetch(ids []ShardID) {
+	sum := 0
+	for _, id := range ids {
+		s := x.Shard(id)
+		sum += len(s.Name) + int(s.incarnation) + int(s.ownDeadline) + int(s.room[2].slot)
+	}
+	x.prefetched = sum
+}
+
+func (x *shardIndex) prefetchNames(ids []ShardID) {
+	sum := 0
+	for _, id := range ids {
+		if name := x.Shard(id).Name; name != "" {
+			sum += int(name[0]) + int(name[len(name)-1])
+		}
+	}
+	x.prefetched = sum
+}
+
+func (t *Table) prefetchLeases(tokens []uint64) {
+	ids := make([]ShardID, len(tokens))
+	for i, token := range tokens {
+		ids[i] = t.tokens.shard(Token(token))
+	}
+	t.prefetch(ids)
+	t.prefetchNames(ids)
+}
+
+// PrefetchCandidates fetches the shards, and what a choice needs to know of their candidates. It appends those to nodes.
+func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
+	t.prefetch(ids)
+	for _, id := range ids {
+		for _, c := range t.Shard(id).Candidates {
+			nodes = append(nodes, c.Node)
+		}
+	}
+	sum := 0
+	for _, id := range nodes {
+		n := t.nodes[id]
+		sum += len(n.Held) + int(n.heard) + int(n.Absence.Ended) + n.Restart.Company
+	}
+	for _, id := range nodes {
+		n := t.nodes[id]
+		sum += int(n.HeartbeatIntervalNs + n.SuspectRemainingNs + int64(n.LastStand))
+	}
+	t.prefetched = sum
+	return nodes
+}

@@ -1,0 +1,58 @@
+package placement
+
+import (
+	"slices"
+
+	"tenure/internal/core/lease"
+)
+
+// These fetch what a batch of shards will need, for the reason that lease/prefetch.go gives. What a batch touches must fit the cache.
+const batchSize = 256
+
+// scratch is memory that is kept only to spare allocations.
+type scratch struct {
+	shards []lease.ShardID
+	nodes  []lease.NodeID
+	found  []*vacancy
+	offers []offer
+	sum    int // Never read. Without it the compiler would drop the fetching.
+}
+
+// vacanciesOf returns the vacancy of each shard, or nil. That is good until the next call.
+func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
+	found := c.scratch.found[:0]
+	for _, id := range shards {
+		found = append(found, c.vacancies.at(id))
+	}
+	sum := 0
+	for _, v := range found {
+		if v != nil {
+			sum += len(v.name) + len(v.bids) + int(v.room[0].position+v.room[2].position)
+		}
+	}
+	c.scratch.found, c.scratch.sum = found, sum
+	return found
+}
+
+func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {
+	c.scratch.nodes = c.office.PrefetchCandidates(shards, c.scratch.nodes[:0])
+	sum := 0
+	for _, id := range c.scratch.nodes {
+		sum += c.node(id).awaited
+	}
+	c.scratch.sum = sum
+}
+
+// Prefetch readies the Chooser to be asked whether it Permits each of the shards.
+func (c *Chooser) Prefetch(shards []string) { c.vacanciesOf(c.office.ShardsNamed(shards)) }
+
+// lastToBid returns the shards whose canvasses wait only for the node, so that its bids will lead to a choice.
+func (c *Chooser) lastToBid(found []*vacancy, n lease.NodeID) []lease.ShardID {
+	c.scratch.shards = c.scratch.shards[:0]
+	for _, v := range found {
+		if v != nil && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage == asked && b.node != n }) {
+			c.scratch.shards = append(c.scratch.shards, v.shard)
+		}
+	}
+	return c.scratch.shards
+}

@@ -61,6 +61,7 @@ type Conn struct {
 
 	leaderName string       // Of the last that any server has named.
 	taste      maphash.Seed // See sources.
+	reads      choice
 }
 
 var _ grpc.ClientConnInterface = (*Conn)(nil)
@@ -124,12 +125,8 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 
 // Invoke makes a call for a generated client.
 func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	if _, bounded := ctx.Deadline(); !bounded {
-		var cancel context.CancelCauseFunc
-		ctx, cancel = context.WithCancelCause(ctx) // A deadline would go to the server, and cut its own refusal short.
-		defer cancel(nil)
-		defer time.AfterFunc(timing.LastMoment, func() { cancel(ErrNoAnswer) }).Stop()
-	}
+	ctx, cancel := bounded(ctx)
+	defer cancel()
 	if dated(request, &pb.StatusResponse{}) == nil {
 		return c.invoke(ctx, method, request, reply, options...)
 	}

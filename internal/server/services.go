@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "tenure/api/tenure/v1"
@@ -24,6 +25,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 		return nil, s.refused(refusal)
 	}
 	request.Unary = true
+	request.ForLeader = len(metadata.ValueFromIncomingContext(ctx, pb.AnyServerHeader)) == 0
 	request.By = name(ctx, caller)
 	wake := mailbox.NewBell()
 	session := s.sessions.open(connOf(ctx), wake.Ring)

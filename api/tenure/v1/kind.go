@@ -54,18 +54,20 @@ func (c *Call) Kind() Kind {
 		return Kind{Metadata, 1 + size/1024, ByNode, withID(r.Put, Unrepeatable), Write}
 	case *Call_Delete:
 		return Kind{Metadata, 1, ByNode, withID(r.Delete, Unrepeatable), Write}
-	case *Call_GetLease, *Call_Check:
-		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly}
+	case *Call_GetLease:
+		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly | anyServerUnless(r.GetLease.GetExplain())}
+	case *Call_Check:
+		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly | AnyServer}
 	case *Call_GetMeta:
-		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
+		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly | AnyServer | NeedsStore | LargeAnswer}
 	case *Call_ListMeta, *Call_ListLeases:
-		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
+		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | AnyServer | NeedsStore | LargeAnswer}
 	case *Call_ListNodes:
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_Bans:
 		return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_Confirm: // Routers must not fall silent whenever writes are crowded.
-		return Kind{Grants, 1, ByOperator, AtMostOnce, ReadOnly}
+		return Kind{Grants, 1, ByOperator, AtMostOnce, ReadOnly | anyServerUnless(r.Confirm.GetIndexOnly())}
 
 	case *Call_Status, *Call_History:
 		return Kind{Grants, 1, ByAnyone, AtMostOnce, AboutCluster | ReadOnly}
@@ -139,8 +141,15 @@ func ifNamed(named bool) Repeat {
 	return Unrepeatable
 }
 
+func anyServerUnless(onlyLeaderKnows bool) Traits {
+	if onlyLeaderKnows {
+		return 0
+	}
+	return AnyServer
+}
+
 // Traits is a set of the following.
-type Traits uint8
+type Traits uint16
 
 const (
 	// ReadOnly: it changes nothing, not even a deadline.
@@ -159,6 +168,8 @@ const (
 	DrawsNotices
 	// AboutCluster: it is about the servers, and does not travel in sessions.
 	AboutCluster
+	// AnyServer: its answer is in the state that every server has, so a follower may look it up.
+	AnyServer
 
 	// Write: it changes metadata.
 	Write = Logged | NeedsStore

@@ -43,6 +43,7 @@ func TestNoRowContradictsItself(t *testing.T) {
 			"it weighs something":                      kind.Weight >= 1,
 			"it has an actor just if a node makes it":  (actor != "") == (kind.By == ByNode),
 			"what anyone may do changes nothing":       kind.By != ByAnyone || kind.Is(ReadOnly),
+			"a follower only reads":                    !kind.Is(AnyServer) || kind.Is(ReadOnly),
 			"a read is not logged":                     !kind.Is(ReadOnly | Logged),
 			"a read waits for the state":               !kind.Is(ReadOnly | Diskless),
 			"a read may be sent again":                 !kind.Is(ReadOnly) || kind.Repeat == AtMostOnce,

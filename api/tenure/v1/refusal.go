@@ -17,6 +17,9 @@ import (
 // ClusterHeader names the cluster that a unary call is meant for. It is optional.
 const ClusterHeader = "tenure-cluster"
 
+// AnyServerHeader, with any value, lets a follower look up a unary read itself. Without it a follower names the leader.
+const AnyServerHeader = "tenure-any-server"
+
 // StampHeader carries Call.stamp and Answer.stamp, in hexadecimal, for a unary call.
 const StampHeader = "tenure-stamp"
 

@@ -625,7 +625,9 @@ func (*Call_Confirm) isCall_Request() {}
 // A ConfirmRequest asks only for the answer's revision, which covers all that was acknowledged before it was sent. A server that has
 // watchers sends these, to learn whether its own map is current.
 type ConfirmRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ask the leader for Answer.read_index instead, and do not wait for it to apply that. A follower sends one for all the reads that it has gathered.
+	IndexOnly     bool `protobuf:"varint,150,opt,name=index_only,json=indexOnly,proto3" json:"index_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,13 +662,22 @@ func (*ConfirmRequest) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_session_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *ConfirmRequest) GetIndexOnly() bool {
+	if x != nil {
+		return x.IndexOnly
+	}
+	return false
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The leader's revision when it answered; zero if the answer does not speak of state.
+	// The server's revision when it answered; zero if the answer does not speak of state.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Names the history that the answer came from. It may be absent. See Call.stamp.
 	Stamp []byte `protobuf:"bytes,40,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// An index of the log that covers all that was committed before the call. See ConfirmRequest.index_only.
+	ReadIndex uint64 `protobuf:"varint,150,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	// Absent on a success that has nothing to tell, such as a heartbeat with no stale token.
 	//
 	// Types that are valid to be assigned to Response:
@@ -745,6 +756,13 @@ func (x *Answer) GetStamp() []byte {
 		return x.Stamp
 	}
 	return nil
+}
+
+func (x *Answer) GetReadIndex() uint64 {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return 0
 }
 
 func (x *Answer) GetResponse() isAnswer_Response {
@@ -1334,12 +1352,16 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x03ban\x182 \x01(\v2\x15.tenure.v1.BanRequestH\x00R\x03ban\x12,\n" +
 	"\x04bans\x183 \x01(\v2\x16.tenure.v1.BansRequestH\x00R\x04bans\x125\n" +
 	"\aconfirm\x18< \x01(\v2\x19.tenure.v1.ConfirmRequestH\x00R\aconfirmB\t\n" +
-	"\arequestJ\x04\b\x1a\x10\x1b\"\x10\n" +
-	"\x0eConfirmRequest\"\xa8\t\n" +
+	"\arequestJ\x04\b\x1a\x10\x1b\"0\n" +
+	"\x0eConfirmRequest\x12\x1e\n" +
+	"\n" +
+	"index_only\x18\x96\x01 \x01(\bR\tindexOnly\"\xc8\t\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05stamp\x18( \x01(\fR\x05stamp\x12.\n" +
+	"\x05stamp\x18( \x01(\fR\x05stamp\x12\x1e\n" +
+	"\n" +
+	"read_index\x18\x96\x01 \x01(\x04R\treadIndex\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x12.tenure.v1.RefusalH\x00R\arefusal\x12<\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x1c.tenure.v1.HeartbeatResponseH\x00R\theartbeat\x129\n" +
 	"\bregister\x18\x05 \x01(\v2\x1b.tenure.v1.RegisterResponseH\x00R\bregister\x126\n" +

@@ -898,6 +898,18 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexOnly {
+		i--
+		if m.IndexOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -939,6 +951,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ReadIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadIndex))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Stamp) > 0 {
 		i -= len(m.Stamp)
@@ -2116,6 +2135,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IndexOnly {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2138,6 +2160,9 @@ func (m *Answer) SizeVT() (n int) {
 	l = len(m.Stamp)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReadIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3963,6 +3988,26 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ConfirmRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IndexOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4906,6 +4951,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				m.Response = &Answer_Bans{Bans: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndex", wireType)
+			}
+			m.ReadIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

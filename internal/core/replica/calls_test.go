@@ -26,7 +26,7 @@ func newCallers() callers { return callers{incarnations: map[string]uint64{}} }
 
 func (s *script) callOn(c command) {
 	switch c.verb {
-	case "ask": // SERVER CALL [via=session] [seen=REVISION] [follow=yes, see world.Follow]. It waits for the answer.
+	case "ask": // SERVER CALL [via=session|any] [seen=REVISION] [follow=yes, see world.Follow]. It waits for the answer.
 		s.wait(s.send(c, s.show(c)))
 	case "send": // The same, but the answer shows when it comes. With every=DURATION [for=DURATION] it never does.
 		if every := c.options["every"]; every != "" {
@@ -66,8 +66,11 @@ func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {
 	call, server := s.call(node, c), s.server(c.words[0])
 	call.SeenRevision = s.number(c.options["seen"])
 	submit := server.Call
-	if c.options["via"] == "session" {
+	switch c.options["via"] {
+	case "session":
 		submit = server.Relay
+	case "any":
+		submit = server.Read
 	}
 	if once := submit; c.options["follow"] == "yes" {
 		submit = func(call *pb.Call, then func(*pb.Answer)) { world.Follow(once, call, then) }

@@ -130,6 +130,7 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 	r.env.Now = now
 	if r.life.Applying() {
 		r.flushRaft()
+		r.requests.FlushReads()
 	} else {
 		r.life.KeepRun()
 	}
@@ -140,6 +141,9 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 		r.life.Join()
 	}
 	r.peers.Seal()
+	for i := 0; r.lead != nil && i < len(r.env.Out.Sends); i++ {
+		r.env.Out.Sends[i].Envelope.Applied = r.state.Applied.Index
+	}
 	out := r.env.Out
 	r.env.Out = Effects{}
 	return out

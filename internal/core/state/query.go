@@ -15,6 +15,27 @@ import (
 
 const maxPageBytes = 1 << 20 // With one more value of the largest size, half of the largest message.
 
+// Lacks reports whether the caller has been told of anything that has not been applied here.
+func (m *Memory) Lacks(c *pb.Call) bool {
+	return c.SeenRevision > m.Leases.Revision() || !m.Includes(c.Stamp)
+}
+
+// Includes is true of no stamp at all.
+func (m *Memory) Includes(stamp []byte) bool { return len(stamp) == 0 || m.Lineage.Includes(stamp) }
+
+// LookUp answers a read that any server may, and that needs no disk. The caller sees to it that the state is new enough.
+func (m *Memory) LookUp(c *pb.Call) *pb.Answer {
+	switch req := c.Request.(type) {
+	case *pb.Call_GetLease:
+		return &pb.Answer{Response: &pb.Answer_Lease{Lease: m.Leases.Lease(req.GetLease.Shard)}}
+	case *pb.Call_Check:
+		if refusal := m.Leases.Check(req.Check.Shard, lease.Token(req.Check.Token)); refusal != nil {
+			return refusal.Answer()
+		}
+	}
+	return &pb.Answer{}
+}
+
 // Query answers a read from the disk. The caller sees to it that the disk is new enough.
 func Query(r Reader, c *pb.Call) (*pb.Answer, error) {
 	switch req := c.Request.(type) {

@@ -105,6 +105,8 @@ type Envelope struct {
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
 	Window uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
+	// The last entry that the sender has applied. A follower tells no reader of one that its leader has yet to.
+	Applied uint64 `protobuf:"varint,150,opt,name=applied,proto3" json:"applied,omitempty"`
 	// With gossip: the revision of the bans that the sender enforces, and those bans if the receiver has named an earlier one.
 	BansRevision  uint64 `protobuf:"varint,40,opt,name=bans_revision,json=bansRevision,proto3" json:"bans_revision,omitempty"`
 	Bans          *Bans  `protobuf:"bytes,41,opt,name=bans,proto3" json:"bans,omitempty"`
@@ -236,6 +238,13 @@ func (x *Envelope) GetClock() int64 {
 func (x *Envelope) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
+	}
+	return 0
+}
+
+func (x *Envelope) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
 	}
 	return 0
 }
@@ -1361,7 +1370,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xdb\x03\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xf6\x03\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1378,7 +1387,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\x12#\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\x12\x19\n" +
+	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
 	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\xeb\x0e\n" +
 	"\x06Gossip\x12!\n" +

@@ -94,9 +94,18 @@ func Follow(submit func(*pb.Call, func(*pb.Answer)), call *pb.Call, then func(*p
 }
 
 func (s *Server) call(call *pb.Call, plain bool, then func(*pb.Answer)) {
-	w := s.w
+	s.request(replica.Request{Call: call, Unary: plain, ForLeader: plain}, then)
+}
+
+// Read is Call for a caller that lets a follower look the answer up.
+func (s *Server) Read(call *pb.Call, then func(*pb.Answer)) {
+	s.request(replica.Request{Call: call, Unary: true}, then)
+}
+
+func (s *Server) request(req replica.Request, then func(*pb.Answer)) {
+	w, call := s.w, req.Call
 	w.sessions++
-	req := replica.Request{Session: w.sessions, Call: call, Unary: plain}
+	req.Session = w.sessions
 	answer := func(a *pb.Answer) { w.After(w.Draw(w.Latency), func() { then(a) }) }
 	w.After(w.Draw(w.Latency), func() {
 		s.awake(func() {

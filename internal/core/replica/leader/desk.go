@@ -35,6 +35,7 @@ type desk struct {
 	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
 	unblock    bool
 	remindedAt mono.Instant
+	confirmed  uint64 // The index of the last ReadIndex batch to be confirmed.
 }
 
 func newDesk(t *Term) *desk {
@@ -233,7 +234,7 @@ func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {
 // needNotCatchUp reports whether a confirmed call may be decided before the store has reached its batch's
 // index. A caller that has been told of a later entry must wait, or it would be taken for evidence of lost data.
 func (d *desk) needNotCatchUp(c *requests.Call) bool {
-	return c.Kind.Is(pb.Diskless) && !d.estranged(c)
+	return (c.Kind.Is(pb.Diskless) || c.GetConfirm().GetIndexOnly()) && !d.estranged(c)
 }
 
 // decide acts on a call, after a majority has confirmed that we led when it arrived.
@@ -277,9 +278,9 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_GetLease:
 		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.chooser.Explain(d.now(), req.GetLease)}})
 	case *pb.Call_Check:
-		d.check(c, req.Check)
+		d.Requests.Answer(c, d.State.LookUp(c.Call))
 	case *pb.Call_Confirm:
-		d.Requests.Answer(c, &pb.Answer{})
+		d.confirm(c, req.Confirm)
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(c.Call))
 	case *pb.Call_Bans:
@@ -311,11 +312,11 @@ func (d *desk) revoke(c *requests.Call, req *pb.RevokeRequest) {
 	d.answerOrBlock(c, answer)
 }
 
-func (d *desk) check(c *requests.Call, req *pb.CheckRequest) {
-	if refusal := d.office.Check(req.Shard, lease.Token(req.Token)); refusal != nil {
-		d.Requests.Refuse(c, refusal)
+func (d *desk) confirm(c *requests.Call, req *pb.ConfirmRequest) {
+	if req.IndexOnly { // Our revision may be short of the index.
+		d.Requests.AnswerAsItIs(c, &pb.Answer{ReadIndex: d.confirmed, Stamp: d.State.Stamp()})
 	} else {
-		d.Requests.Answer(c, &pb.Answer{})
+		d.Requests.Answer(c, d.State.LookUp(c.Call))
 	}
 }
 

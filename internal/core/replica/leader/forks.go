@@ -12,12 +12,7 @@ import (
 // estranged is the rule that a caller gets nothing from a cluster that lacks history which it was told of. Until we are confirmed and
 // have caught up, it may only be that we are deposed or behind. So such a call waits for that, and only then is it evidence.
 func (d *desk) estranged(c *requests.Call) bool {
-	return d.lacks(c.Call) && !d.startsAfresh(c.Call) || d.office.Barred(c.Call)
-}
-
-// lacks reports whether the caller has been told of anything that we have not applied.
-func (d *desk) lacks(c *pb.Call) bool {
-	return c.SeenRevision > d.office.Revision() || len(c.Stamp) > 0 && !d.State.Lineage.Includes(c.Stamp)
+	return d.State.Lacks(c.Call) && !d.startsAfresh(c.Call) || d.office.Barred(c.Call)
 }
 
 // startsAfresh reports whether the call is the registration of a node whose history an operator has given up.

@@ -203,6 +203,7 @@ func (t *Term) Flush() {
 // Confirmed takes the index of the oldest ReadIndex batch, which a majority has just confirmed.
 func (t *Term) Confirmed(index uint64) {
 	t.State.Served()
+	t.desk.confirmed = index
 	t.readIndex.confirm(index, t.desk.needNotCatchUp, t.desk.decide)
 }
 

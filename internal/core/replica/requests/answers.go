@@ -11,11 +11,15 @@ import (
 
 // Answer ends a call, unless that has ended. An answer that came from the state is given its revision and its stamp.
 func (t *Table) Answer(c *Call, a *pb.Answer) {
+	t.stamp(a)
+	t.AnswerAsItIs(c, a)
+}
+
+func (t *Table) stamp(a *pb.Answer) {
 	if t.state != nil && cameFromState(a.GetRefusal()) {
 		a.Revision = cmp.Or(a.Revision, t.state.Leases.Revision())
 		a.Stamp = t.state.Stamp()
 	}
-	t.AnswerAsItIs(c, a)
 }
 
 func cameFromState(refusal *pb.Refusal) bool {
@@ -57,9 +61,12 @@ func mayHaveRenewed(r *pb.Refusal) *pb.Refusal {
 }
 
 func (t *Table) send(c *Call, a *pb.Answer) {
-	if c.from.via != 0 {
+	switch {
+	case c.from.itself:
+		t.takeIndex(c.id, a)
+	case c.from.via != 0:
 		t.relayBack(c, a)
-	} else {
+	default:
 		t.reply(c, a)
 	}
 }

@@ -18,7 +18,7 @@ import (
 // A call that the leader turned away is tried again after this long, or when there is a new one.
 const relayRetry = 20 * time.Millisecond
 
-// A follower relays its sessions' calls, and never answers one from its own state. It remembers each
+// A follower relays those of its sessions' calls that it cannot look up itself (reads.go). It remembers each
 // until the leader has answered, so that after an election it can ask the new one without troubling
 // the node.
 type relay struct {
@@ -84,6 +84,9 @@ func (t *Table) tickRelay() {
 // Hear takes what an envelope says of the leader's clock and credit. With the clock, the leader can tell how long a call has
 // been on its way, and serves none that we have given up.
 func (t *Table) Hear(e *wire.Envelope) {
+	if e.From == t.role.Leader {
+		t.reads.leaderApplied = max(t.reads.leaderApplied, e.Applied)
+	}
 	switch {
 	case e.From != t.role.Leader:
 	case wire.Lane(e.Lane) == wire.Control:

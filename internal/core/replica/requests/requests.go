@@ -31,6 +31,8 @@ type Request struct {
 	Arrived mono.Instant // When the host read it. Zero means now.
 	// A unary call is redirected, where a session's would be relayed.
 	Unary bool
+	// A follower must not look it up itself.
+	ForLeader bool
 	// For a reshape: who asks, and what answered at each address.
 	By        string
 	Sightings []membership.Sighting
@@ -46,6 +48,8 @@ type Call struct {
 	Reshape  *Request // Only for a reshape.
 	// A copy has been proposed or relayed, and might take effect without our hearing of it. Or it is a bid that has been counted.
 	InDoubt bool
+
+	forLeader bool // See reads.go.
 
 	from Origin
 	id   uint64 // The relay's ticket, or the caller's own id.
@@ -66,6 +70,7 @@ type Origin struct {
 	session uint64
 	via     uint64
 	boot    uint64
+	itself  bool // The call is a question about reads.
 }
 
 func (c *Call) Answered() bool { return c.Call == nil }
@@ -108,6 +113,7 @@ type Table struct {
 	queries map[uint64]*Call // With the store, by ticket.
 	writes  [][]*Call        // Likewise, for each update on its way.
 	relay   relay
+	reads   reads
 	load    load
 	hearing hearing
 
@@ -129,7 +135,7 @@ func (t *Table) Empty() bool { return t.open == [pb.Classes]int{} }
 
 // Submit takes a call from one of this server's callers.
 func (t *Table) Submit(req Request) {
-	c := &Call{Call: req.Call, from: Origin{session: req.Session}, id: req.Call.Id, Unary: req.Unary}
+	c := &Call{Call: req.Call, from: Origin{session: req.Session}, id: req.Call.Id, Unary: req.Unary, forLeader: req.ForLeader}
 	if c.GetReshape() != nil {
 		c.Reshape = new(req)
 	}
@@ -188,6 +194,8 @@ func (t *Table) route(c *Call) {
 	case t.local != nil:
 		c.anotherCopy()
 		t.local.Serve(c)
+	case t.mayLookUp(c):
+		t.gather(c)
 	case !mayRelay || !t.life.Applying():
 		t.Refuse(c, t.notLeader())
 	case t.role.Leader == raft.None:
@@ -203,6 +211,7 @@ func (t *Table) Follow(role consensus.Role, unserved []*Call) {
 	t.role = role
 	t.local = nil
 	t.answerUnconfirmed()
+	t.forgetConfirmations()
 	for _, c := range unserved {
 		if c != nil {
 			t.route(c)
@@ -266,6 +275,7 @@ func (t *Table) Tick() {
 		queue.Shift(&t.parked)
 	}
 	t.tickRelay()
+	t.tickReads()
 	t.tickLoad()
 }
 
@@ -312,7 +322,7 @@ func (t *Table) Query(c *Call) {
 }
 
 func (t *Table) Queried(ticket uint64, a *pb.Answer) {
-	t.Answer(t.queries[ticket], a)
+	t.answerRead(t.queries[ticket], a)
 	delete(t.queries, ticket)
 }
 

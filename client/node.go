@@ -47,6 +47,7 @@ type Node struct {
 	lost       []*Lease                 // Those of no grant, whose holders may still be acting.
 	handlers   map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
 	lastChange change
+	leaving    context.Context // That of a Close which is handing the leases over, or has.
 	closing    bool
 	trouble    error // The latest.
 	loggedAt   Instant
@@ -150,9 +151,13 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // It returns nil only if every lease has been released, and any error matches [ErrOutcomeUnknown]. After [ErrNoAnswer]
 // the closing goes on until ctx ends: call Close again to wait for it.
 //
+// A node with more than 256 leases does not end them all at once. It goes on leading each shard until the cluster can give that to a successor, for
+// at most two thirds of the time that ctx leaves. So keep serving until each lease has ended.
+//
 // An OnLease that does not return keeps its own shard held. It may be waiting for this very call, so after the margin and a ttl
 // Close fails, and the closing goes on without it until ctx ends. To leave from within OnLease at no such cost, use `go n.Close(ctx)`.
 func (n *Node) Close(ctx context.Context) error {
+	n.handOver(ctx)
 	var stopping []*Lease
 	var handlers []chan struct{}
 	n.step(func(now Instant) {
@@ -233,15 +238,7 @@ func (n *Node) releaseSingly(ctx context.Context) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for token, g := range n.grants {
-		stopping, returned := g.retire(ErrClosed), n.handlers[g.shard]
-		go func() {
-			if returned != nil && await(ctx, returned) != nil {
-				return
-			}
-			if n.awaitStopped(ctx, stopping) == nil {
-				_ = n.release(ctx, token, Planned) // It goes on by itself.
-			}
-		}()
+		n.releaseOnceStopped(ctx, token, g)
 	}
 }
 
@@ -281,6 +278,7 @@ func (n *Node) flush(now Instant) {
 	for _, e := range out.Leases {
 		n.changeLease(e)
 	}
+	n.closeYielded(out.Leases)
 	for _, op := range out.Finished {
 		n.wakeWaiter(op)
 	}

@@ -26,7 +26,7 @@ func (c Caller) Authorize(call *pb.Call) *pb.Refusal {
 // confine is the table of how far each call reaches. A call that it does not list is refused.
 func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	switch r := call.Request.(type) {
-	case *pb.Call_Heartbeat, *pb.Call_Register, *pb.Call_Deregister, *pb.Call_ListNodes, *pb.Call_Status:
+	case *pb.Call_Heartbeat, *pb.Call_Leave, *pb.Call_Register, *pb.Call_Deregister, *pb.Call_ListNodes, *pb.Call_Status:
 		call.Certificate = c.Certificate // They name no shard, so only the leader can tell. See leader/fence.go.
 	case *pb.Call_History: // It is of the servers alone.
 	case *pb.Call_Renew:
@@ -44,6 +44,8 @@ func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 		return c.reach(r.Acquire.GetShard())
 	case *pb.Call_Release:
 		return c.reach(r.Release.GetShard())
+	case *pb.Call_ReleaseMany:
+		return c.reach(r.ReleaseMany.GetShards()...)
 	case *pb.Call_GetLease:
 		return c.reach(r.GetLease.GetShard())
 	case *pb.Call_Check:

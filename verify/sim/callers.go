@@ -200,6 +200,18 @@ func (c *caller) renew(incarnation uint64) *pb.Call {
 }
 
 func (c *caller) release(incarnation uint64) *pb.Call {
+	if c.Chance(0.1) {
+		return pb.CallOf(&pb.LeaveRequest{Node: c.name, Incarnation: incarnation})
+	}
+	if c.Chance(0.4) {
+		many := &pb.ReleaseManyRequest{Node: c.name, Incarnation: incarnation}
+		for range c.Rand.IntN(4) {
+			if l := c.lease(); !slices.Contains(many.Tokens, l.token) {
+				many.Shards, many.Tokens = append(many.Shards, l.shard), append(many.Tokens, l.token)
+			}
+		}
+		return pb.CallOf(many)
+	}
 	l := c.lease()
 	return pb.CallOf(&pb.ReleaseRequest{Shard: l.shard, Token: l.token, Node: c.name, Incarnation: incarnation})
 }

@@ -155,6 +155,10 @@ func (r *run) work() {
 			} else {
 				n.WriteOnce(r.victim(r.Leader()), r.write(c).Call, dice < 40)
 			}
+		case dice < 51 && len(acting) > 0: // Enough at once that some share a call.
+			for _, t := range acting {
+				h.Release(now, holder.Token(t.Token))
+			}
 		case dice < 55 && len(acting) > 0:
 			h.Release(now, holder.Token(pick(r, acting...).Token))
 		case dice < 65:

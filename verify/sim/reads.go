@@ -78,6 +78,23 @@ func (r *run) steer() {
 	if r.Chance(0.3) {
 		r.sendAnywhere(r.ban())
 	}
+	if r.Chance(0.3) {
+		r.sendAnywhere(r.plannedWork(since))
+	}
+}
+
+// plannedWork drains a zone, or starts or stops rebalancing. No node is ever in the north.
+func (r *run) plannedWork(since *uint64) *pb.Call {
+	if r.Chance(0.3) {
+		return pb.CallOf(&pb.DrainRequest{Zone: pick(r, "east", "north"), Undo: r.Chance(0.8), IfNoneSince: since})
+	}
+	if r.Chance(0.2) {
+		return pb.CallOf(&pb.RebalanceRequest{Mode: pb.RebalanceRequest_STOP, IfNoneSince: since})
+	}
+	return pb.CallOf(&pb.RebalanceRequest{
+		Mode: pick(r, pb.RebalanceRequest_ONCE, pb.RebalanceRequest_AUTOMATIC),
+		Rate: pick[uint32](r, 0, 1), PreferZone: pick(r, "", "", "east", "north"), IfNoneSince: since,
+	})
 }
 
 // ban has two operators cut off and pardon each other, and look at the list. No simulated server goes by it.

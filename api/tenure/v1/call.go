@@ -27,7 +27,7 @@ const (
 	MaxFields       = 1 << 18 // In one message, at every depth. The largest renewal has three quarters of that.
 
 	MaxRenewals = 1 << 16 // In one heartbeat or renew.
-	MaxShards   = 4096    // In one stand, bid or accept: 1 MiB of the longest names.
+	MaxShards   = 4096    // In one stand, bid, accept or release: 1 MiB of the longest names.
 	MaxPage     = 1000
 
 	// WriteWindow is how many outcomes of writes are remembered for a node. One that keeps the ids of
@@ -63,6 +63,10 @@ func (c *Call) Actor() (node string, incarnation uint64) {
 		a = r.Renew
 	case *Call_Release:
 		a = r.Release
+	case *Call_ReleaseMany:
+		a = r.ReleaseMany
+	case *Call_Leave:
+		a = r.Leave
 	case *Call_Put:
 		a = r.Put
 	case *Call_Delete:
@@ -101,6 +105,12 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 		return cmp.Or(ValidName("node", r.Renew.GetNode()), validShards(r.Renew.GetLeases(), (*RenewRequest_Held).GetShard, MaxRenewals))
 	case *Call_Release:
 		return validPair(r.Release)
+	case *Call_ReleaseMany:
+		return r.ReleaseMany.validate()
+	case *Call_Leave:
+		return ValidName("node", r.Leave.GetNode())
+	case *Call_Rebalance:
+		return r.Rebalance.validate()
 	case *Call_GetLease:
 		return ValidName("shard", r.GetLease.GetShard())
 	case *Call_Check:
@@ -122,7 +132,7 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 	case *Call_Revoke:
 		return ValidName("shard", r.Revoke.GetShard())
 	case *Call_Drain:
-		return ValidName("node", r.Drain.GetNode())
+		return r.Drain.validate()
 	case *Call_Ban:
 		return r.Ban.validate()
 	case *Call_Reshape:

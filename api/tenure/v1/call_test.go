@@ -49,6 +49,15 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 				list.Append(protoreflect.ValueOfString("x"))
 			}
 			texts[field.FullName()] = func(text string) { list.Set(1, protoreflect.ValueOfString(text)) }
+		case kind == protoreflect.StringKind && m.Descriptor().Name() == "DrainRequest": // It has a node or a zone.
+			texts[field.FullName()] = func(text string) {
+				m.Interface().(*DrainRequest).Reset()
+				m.Set(field, protoreflect.ValueOfString(text))
+			}
+		case field.FullName() == "tenure.v1.ReleaseManyRequest.tokens":
+			m.Interface().(*ReleaseManyRequest).Tokens = make([]uint64, MinVoters)
+		case field.Name() == "mode":
+			m.Set(field, protoreflect.ValueOfEnum(1))
 		case kind == protoreflect.StringKind:
 			texts[field.FullName()] = func(text string) { m.Set(field, protoreflect.ValueOfString(text)) }
 			texts[field.FullName()]("node") // It is also a role.

@@ -44,6 +44,15 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1 + len(r.Accept.GetShards())/4, ByNode, withID(r.Accept, Unrepeatable), Logged}
 	case *Call_Release: // Its token does for a request id, since a lease ends only once.
 		return Kind{Grants, 1, ByNode, AtMostOnce, Logged}
+	case *Call_ReleaseMany:
+		return Kind{Grants, 1 + len(r.ReleaseMany.GetShards())/4, ByNode, AtMostOnce, Logged}
+	case *Call_Leave:
+		return Kind{Grants, 1, ByNode, Idempotent, Diskless}
+	case *Call_Rebalance:
+		if r.Rebalance.GetMode() == RebalanceRequest_DRY_RUN {
+			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
+		}
+		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
 	case *Call_Move, *Call_Drain, *Call_Ban:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
 	case *Call_Revoke: // It names a token, which can be revoked only once.

@@ -683,6 +683,129 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{8}
 }
 
+type ReleaseManyRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// At most 4,096, and a token for each.
+	Shards []string `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Tokens []uint64 `protobuf:"varint,4,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	// Optional, and the same for all.
+	Why           ReleaseRequest_Why `protobuf:"varint,5,opt,name=why,proto3,enum=tenure.v1.ReleaseRequest_Why" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseManyRequest) Reset() {
+	*x = ReleaseManyRequest{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseManyRequest) ProtoMessage() {}
+
+func (x *ReleaseManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseManyRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseManyRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReleaseManyRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ReleaseManyRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ReleaseManyRequest) GetShards() []string {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ReleaseManyRequest) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ReleaseManyRequest) GetWhy() ReleaseRequest_Why {
+	if x != nil {
+		return x.Why
+	}
+	return ReleaseRequest_WHY_UNSPECIFIED
+}
+
+type ReleaseManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tokens that a Release would have refused as STALE_TOKEN, in the order asked. An earlier copy of the request may have released them.
+	Stale         []uint64 `protobuf:"varint,1,rep,packed,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseManyResponse) Reset() {
+	*x = ReleaseManyResponse{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseManyResponse) ProtoMessage() {}
+
+func (x *ReleaseManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseManyResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseManyResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReleaseManyResponse) GetStale() []uint64 {
+	if x != nil {
+		return x.Stale
+	}
+	return nil
+}
+
 type GetLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -694,7 +817,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[9]
+	mi := &file_tenure_v1_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +829,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[9]
+	mi := &file_tenure_v1_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +842,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLeaseRequest) GetShard() string {
@@ -746,7 +869,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[10]
+	mi := &file_tenure_v1_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +881,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[10]
+	mi := &file_tenure_v1_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +894,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckRequest) GetShard() string {
@@ -796,7 +919,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[11]
+	mi := &file_tenure_v1_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +931,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[11]
+	mi := &file_tenure_v1_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +944,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{13}
 }
 
 // Lists come in pages, in order of name. Each page is a linearizable read of its own.
@@ -838,7 +961,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[12]
+	mi := &file_tenure_v1_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +973,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[12]
+	mi := &file_tenure_v1_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +986,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLeasesRequest) GetPrefix() string {
@@ -899,7 +1022,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[13]
+	mi := &file_tenure_v1_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1034,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[13]
+	mi := &file_tenure_v1_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1047,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -954,7 +1077,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1089,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1102,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveRequest) GetShard() string {
@@ -1011,7 +1134,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1146,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1159,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
 }
 
 // It names the token, so that a late copy cannot strike the next holder. If that lease has ended, it is
@@ -1051,7 +1174,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1186,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1199,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeRequest) GetShard() string {
@@ -1101,7 +1224,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1236,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1249,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
 }
 
 type WatchRequest struct {
@@ -1146,7 +1269,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1281,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1294,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -1218,7 +1341,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1353,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1366,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchResponse) GetHolders() []*Lease {
@@ -1310,7 +1433,7 @@ type Lease_Candidate struct {
 
 func (x *Lease_Candidate) Reset() {
 	*x = Lease_Candidate{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1445,7 @@ func (x *Lease_Candidate) String() string {
 func (*Lease_Candidate) ProtoMessage() {}
 
 func (x *Lease_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1499,7 @@ type RenewRequest_Held struct {
 
 func (x *RenewRequest_Held) Reset() {
 	*x = RenewRequest_Held{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1511,7 @@ func (x *RenewRequest_Held) String() string {
 func (*RenewRequest_Held) ProtoMessage() {}
 
 func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1551,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1563,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1576,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19, 0}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *WatchResponse_Change) GetRevision() uint64 {
@@ -1474,7 +1597,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\"\xf3\x03\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\"\xf3\x03\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1536,7 +1659,15 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\aPLANNED\x10\x01\x12\x10\n" +
 	"\fREPLICA_DOWN\x10\x02\x12\r\n" +
 	"\tNEVER_LED\x10\x03\"\x11\n" +
-	"\x0fReleaseResponse\"A\n" +
+	"\x0fReleaseResponse\"\xab\x01\n" +
+	"\x12ReleaseManyRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\tR\x06shards\x12\x16\n" +
+	"\x06tokens\x18\x04 \x03(\x04R\x06tokens\x12/\n" +
+	"\x03why\x18\x05 \x01(\x0e2\x1d.tenure.v1.ReleaseRequest.WhyR\x03why\"+\n" +
+	"\x13ReleaseManyResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x03(\x04R\x05stale\"A\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\aexplain\x18\x02 \x01(\bR\aexplain\":\n" +
@@ -1575,17 +1706,19 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\rsent_after_us\x18\a \x01(\x04R\vsentAfterUs\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
-	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xf9\x04\n" +
+	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\x8f\x06\n" +
 	"\fLeaseService\x12@\n" +
 	"\aAcquire\x12\x19.tenure.v1.AcquireRequest\x1a\x1a.tenure.v1.AcquireResponse\x12=\n" +
 	"\x06Accept\x12\x18.tenure.v1.AcceptRequest\x1a\x19.tenure.v1.AcceptResponse\x12:\n" +
 	"\x05Renew\x12\x17.tenure.v1.RenewRequest\x1a\x18.tenure.v1.RenewResponse\x12@\n" +
-	"\aRelease\x12\x19.tenure.v1.ReleaseRequest\x1a\x1a.tenure.v1.ReleaseResponse\x123\n" +
+	"\aRelease\x12\x19.tenure.v1.ReleaseRequest\x1a\x1a.tenure.v1.ReleaseResponse\x12L\n" +
+	"\vReleaseMany\x12\x1d.tenure.v1.ReleaseManyRequest\x1a\x1e.tenure.v1.ReleaseManyResponse\x123\n" +
 	"\x03Get\x12\x1a.tenure.v1.GetLeaseRequest\x1a\x10.tenure.v1.Lease\x12:\n" +
 	"\x05Check\x12\x17.tenure.v1.CheckRequest\x1a\x18.tenure.v1.CheckResponse\x12C\n" +
 	"\x04List\x12\x1c.tenure.v1.ListLeasesRequest\x1a\x1d.tenure.v1.ListLeasesResponse\x127\n" +
 	"\x04Move\x12\x16.tenure.v1.MoveRequest\x1a\x17.tenure.v1.MoveResponse\x12=\n" +
-	"\x06Revoke\x12\x18.tenure.v1.RevokeRequest\x1a\x19.tenure.v1.RevokeResponse\x12<\n" +
+	"\x06Revoke\x12\x18.tenure.v1.RevokeRequest\x1a\x19.tenure.v1.RevokeResponse\x12F\n" +
+	"\tRebalance\x12\x1b.tenure.v1.RebalanceRequest\x1a\x1c.tenure.v1.RebalanceResponse\x12<\n" +
 	"\x05Watch\x12\x17.tenure.v1.WatchRequest\x1a\x18.tenure.v1.WatchResponse0\x01B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
@@ -1601,7 +1734,7 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tenure_v1_lease_proto_goTypes = []any{
 	(ReleaseRequest_Why)(0),      // 0: tenure.v1.ReleaseRequest.Why
 	(*Lease)(nil),                // 1: tenure.v1.Lease
@@ -1613,60 +1746,69 @@ var file_tenure_v1_lease_proto_goTypes = []any{
 	(*RenewResponse)(nil),        // 7: tenure.v1.RenewResponse
 	(*ReleaseRequest)(nil),       // 8: tenure.v1.ReleaseRequest
 	(*ReleaseResponse)(nil),      // 9: tenure.v1.ReleaseResponse
-	(*GetLeaseRequest)(nil),      // 10: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),         // 11: tenure.v1.CheckRequest
-	(*CheckResponse)(nil),        // 12: tenure.v1.CheckResponse
-	(*ListLeasesRequest)(nil),    // 13: tenure.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),   // 14: tenure.v1.ListLeasesResponse
-	(*MoveRequest)(nil),          // 15: tenure.v1.MoveRequest
-	(*MoveResponse)(nil),         // 16: tenure.v1.MoveResponse
-	(*RevokeRequest)(nil),        // 17: tenure.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 18: tenure.v1.RevokeResponse
-	(*WatchRequest)(nil),         // 19: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),        // 20: tenure.v1.WatchResponse
-	(*Lease_Candidate)(nil),      // 21: tenure.v1.Lease.Candidate
-	(*RenewRequest_Held)(nil),    // 22: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil), // 23: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),  // 24: google.protobuf.Duration
-	(*Description)(nil),          // 25: tenure.v1.Description
+	(*ReleaseManyRequest)(nil),   // 10: tenure.v1.ReleaseManyRequest
+	(*ReleaseManyResponse)(nil),  // 11: tenure.v1.ReleaseManyResponse
+	(*GetLeaseRequest)(nil),      // 12: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),         // 13: tenure.v1.CheckRequest
+	(*CheckResponse)(nil),        // 14: tenure.v1.CheckResponse
+	(*ListLeasesRequest)(nil),    // 15: tenure.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),   // 16: tenure.v1.ListLeasesResponse
+	(*MoveRequest)(nil),          // 17: tenure.v1.MoveRequest
+	(*MoveResponse)(nil),         // 18: tenure.v1.MoveResponse
+	(*RevokeRequest)(nil),        // 19: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 20: tenure.v1.RevokeResponse
+	(*WatchRequest)(nil),         // 21: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),        // 22: tenure.v1.WatchResponse
+	(*Lease_Candidate)(nil),      // 23: tenure.v1.Lease.Candidate
+	(*RenewRequest_Held)(nil),    // 24: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil), // 25: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),  // 26: google.protobuf.Duration
+	(*Description)(nil),          // 27: tenure.v1.Description
+	(*RebalanceRequest)(nil),     // 28: tenure.v1.RebalanceRequest
+	(*RebalanceResponse)(nil),    // 29: tenure.v1.RebalanceResponse
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
-	24, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
-	21, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
-	24, // 2: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	24, // 3: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	22, // 4: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	26, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
+	23, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
+	26, // 2: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 3: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 4: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
 	0,  // 5: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	1,  // 6: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 7: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	23, // 8: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	25, // 9: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
-	1,  // 10: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 11: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 12: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 13: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 14: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 15: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	11, // 16: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	13, // 17: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	15, // 18: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	17, // 19: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	19, // 20: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 21: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 22: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 23: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 24: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	1,  // 25: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	12, // 26: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	14, // 27: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	16, // 28: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	18, // 29: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	20, // 30: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 6: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	1,  // 7: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 8: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	25, // 9: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	27, // 10: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	1,  // 11: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 12: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 13: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 14: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 15: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 16: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
+	12, // 17: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	13, // 18: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	15, // 19: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	17, // 20: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	19, // 21: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	28, // 22: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	21, // 23: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 24: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 25: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 26: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 27: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	11, // 28: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
+	1,  // 29: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	14, // 30: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	16, // 31: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	18, // 32: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	20, // 33: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	29, // 34: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	22, // 35: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	24, // [24:36] is the sub-list for method output_type
+	12, // [12:24] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -1674,17 +1816,18 @@ func file_tenure_v1_lease_proto_init() {
 	if File_tenure_v1_lease_proto != nil {
 		return
 	}
+	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
 	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tenure_v1_lease_proto_msgTypes[14].OneofWrappers = []any{}
-	file_tenure_v1_lease_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_lease_proto_rawDesc), len(file_tenure_v1_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,16 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	LeaseService_Acquire_FullMethodName = "/tenure.v1.LeaseService/Acquire"
-	LeaseService_Accept_FullMethodName  = "/tenure.v1.LeaseService/Accept"
-	LeaseService_Renew_FullMethodName   = "/tenure.v1.LeaseService/Renew"
-	LeaseService_Release_FullMethodName = "/tenure.v1.LeaseService/Release"
-	LeaseService_Get_FullMethodName     = "/tenure.v1.LeaseService/Get"
-	LeaseService_Check_FullMethodName   = "/tenure.v1.LeaseService/Check"
-	LeaseService_List_FullMethodName    = "/tenure.v1.LeaseService/List"
-	LeaseService_Move_FullMethodName    = "/tenure.v1.LeaseService/Move"
-	LeaseService_Revoke_FullMethodName  = "/tenure.v1.LeaseService/Revoke"
-	LeaseService_Watch_FullMethodName   = "/tenure.v1.LeaseService/Watch"
+	LeaseService_Acquire_FullMethodName     = "/tenure.v1.LeaseService/Acquire"
+	LeaseService_Accept_FullMethodName      = "/tenure.v1.LeaseService/Accept"
+	LeaseService_Renew_FullMethodName       = "/tenure.v1.LeaseService/Renew"
+	LeaseService_Release_FullMethodName     = "/tenure.v1.LeaseService/Release"
+	LeaseService_ReleaseMany_FullMethodName = "/tenure.v1.LeaseService/ReleaseMany"
+	LeaseService_Get_FullMethodName         = "/tenure.v1.LeaseService/Get"
+	LeaseService_Check_FullMethodName       = "/tenure.v1.LeaseService/Check"
+	LeaseService_List_FullMethodName        = "/tenure.v1.LeaseService/List"
+	LeaseService_Move_FullMethodName        = "/tenure.v1.LeaseService/Move"
+	LeaseService_Revoke_FullMethodName      = "/tenure.v1.LeaseService/Revoke"
+	LeaseService_Rebalance_FullMethodName   = "/tenure.v1.LeaseService/Rebalance"
+	LeaseService_Watch_FullMethodName       = "/tenure.v1.LeaseService/Watch"
 )
 
 // LeaseServiceClient is the client API for LeaseService service.
@@ -47,6 +49,8 @@ type LeaseServiceClient interface {
 	// Release ends a lease early. Stop acting before sending it, and never use its token again, even
 	// if a later Acquire returns that token: the release may still be on its way.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
+	// ReleaseMany does what a Release of each lease would, for a fraction of the cost.
+	ReleaseMany(ctx context.Context, in *ReleaseManyRequest, opts ...grpc.CallOption) (*ReleaseManyResponse, error)
 	Get(ctx context.Context, in *GetLeaseRequest, opts ...grpc.CallOption) (*Lease, error)
 	// Check succeeds only if the token is the shard's live one.
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
@@ -59,6 +63,9 @@ type LeaseServiceClient interface {
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
+	// Rebalance has the leader even out the leases, and give each shard to a candidate that ranks highest. It returns once that is
+	// logged. The leader only asks holders to yield, and only to a replica that has caught up. The status shows how it is going.
+	Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (*RebalanceResponse, error)
 	// Watch sends the holders and then every change, in order. Any server serves it, for as long as a confirmed leader
 	// says that it is current. When the stream ends, resume at any server from the last revision received.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
@@ -106,6 +113,16 @@ func (c *leaseServiceClient) Release(ctx context.Context, in *ReleaseRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReleaseResponse)
 	err := c.cc.Invoke(ctx, LeaseService_Release_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) ReleaseMany(ctx context.Context, in *ReleaseManyRequest, opts ...grpc.CallOption) (*ReleaseManyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseManyResponse)
+	err := c.cc.Invoke(ctx, LeaseService_ReleaseMany_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +179,16 @@ func (c *leaseServiceClient) Revoke(ctx context.Context, in *RevokeRequest, opts
 	return out, nil
 }
 
+func (c *leaseServiceClient) Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (*RebalanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RebalanceResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Rebalance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaseServiceClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &LeaseService_ServiceDesc.Streams[0], LeaseService_Watch_FullMethodName, cOpts...)
@@ -197,6 +224,8 @@ type LeaseServiceServer interface {
 	// Release ends a lease early. Stop acting before sending it, and never use its token again, even
 	// if a later Acquire returns that token: the release may still be on its way.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	// ReleaseMany does what a Release of each lease would, for a fraction of the cost.
+	ReleaseMany(context.Context, *ReleaseManyRequest) (*ReleaseManyResponse, error)
 	Get(context.Context, *GetLeaseRequest) (*Lease, error)
 	// Check succeeds only if the token is the shard's live one.
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
@@ -209,6 +238,9 @@ type LeaseServiceServer interface {
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Rebalance has the leader even out the leases, and give each shard to a candidate that ranks highest. It returns once that is
+	// logged. The leader only asks holders to yield, and only to a replica that has caught up. The status shows how it is going.
+	Rebalance(context.Context, *RebalanceRequest) (*RebalanceResponse, error)
 	// Watch sends the holders and then every change, in order. Any server serves it, for as long as a confirmed leader
 	// says that it is current. When the stream ends, resume at any server from the last revision received.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
@@ -234,6 +266,9 @@ func (UnimplementedLeaseServiceServer) Renew(context.Context, *RenewRequest) (*R
 func (UnimplementedLeaseServiceServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
 }
+func (UnimplementedLeaseServiceServer) ReleaseMany(context.Context, *ReleaseManyRequest) (*ReleaseManyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseMany not implemented")
+}
 func (UnimplementedLeaseServiceServer) Get(context.Context, *GetLeaseRequest) (*Lease, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
 }
@@ -248,6 +283,9 @@ func (UnimplementedLeaseServiceServer) Move(context.Context, *MoveRequest) (*Mov
 }
 func (UnimplementedLeaseServiceServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedLeaseServiceServer) Rebalance(context.Context, *RebalanceRequest) (*RebalanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rebalance not implemented")
 }
 func (UnimplementedLeaseServiceServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -345,6 +383,24 @@ func _LeaseService_Release_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LeaseService_ReleaseMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).ReleaseMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_ReleaseMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).ReleaseMany(ctx, req.(*ReleaseManyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LeaseService_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetLeaseRequest)
 	if err := dec(in); err != nil {
@@ -435,6 +491,24 @@ func _LeaseService_Revoke_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LeaseService_Rebalance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebalanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Rebalance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Rebalance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Rebalance(ctx, req.(*RebalanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LeaseService_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -470,6 +544,10 @@ var LeaseService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _LeaseService_Release_Handler,
 		},
 		{
+			MethodName: "ReleaseMany",
+			Handler:    _LeaseService_ReleaseMany_Handler,
+		},
+		{
 			MethodName: "Get",
 			Handler:    _LeaseService_Get_Handler,
 		},
@@ -488,6 +566,10 @@ var LeaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _LeaseService_Revoke_Handler,
+		},
+		{
+			MethodName: "Rebalance",
+			Handler:    _LeaseService_Rebalance_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

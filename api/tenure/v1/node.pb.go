@@ -1148,7 +1148,10 @@ type DrainRequest struct {
 	// Let the node hold shards again.
 	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
 	// Optional, as in a MoveRequest: the node has not been drained or let back since.
-	IfNoneSince   *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	IfNoneSince *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	// In place of a node: all that have registered in this zone, in one step, so that none is given another's shards.
+	// It is NOT_FOUND if there are none. A node that first registers there later is not drained.
+	Zone          string `protobuf:"bytes,160,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,8 +1207,17 @@ func (x *DrainRequest) GetIfNoneSince() uint64 {
 	return 0
 }
 
+func (x *DrainRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only for a zone: how many nodes it has. The leases are those of all of them, and the other counts are left out.
+	Nodes uint32 `protobuf:"varint,160,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// How many leases the node still holds, and how many of them no other live candidate can take, or
 	// would when they were last yielded.
 	Leases   uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
@@ -1246,6 +1258,13 @@ func (*DrainResponse) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
+func (x *DrainResponse) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
 func (x *DrainResponse) GetLeases() uint32 {
 	if x != nil {
 		return x.Leases
@@ -1267,6 +1286,103 @@ func (x *DrainResponse) GetVacant() uint32 {
 	return 0
 }
 
+type LeaveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaveRequest) Reset() {
+	*x = LeaveRequest{}
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaveRequest) ProtoMessage() {}
+
+func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
+func (*LeaveRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LeaveRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LeaveRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type LeaveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node has been asked for every lease that another candidate can take.
+	Done          bool `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaveResponse) Reset() {
+	*x = LeaveResponse{}
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaveResponse) ProtoMessage() {}
+
+func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
+func (*LeaveResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LeaveResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 type HeartbeatResponse_Orphan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1277,7 +1393,7 @@ type HeartbeatResponse_Orphan struct {
 
 func (x *HeartbeatResponse_Orphan) Reset() {
 	*x = HeartbeatResponse_Orphan{}
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1405,7 @@ func (x *HeartbeatResponse_Orphan) String() string {
 func (*HeartbeatResponse_Orphan) ProtoMessage() {}
 
 func (x *HeartbeatResponse_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1453,7 @@ type BidRequest_Bid struct {
 
 func (x *BidRequest_Bid) Reset() {
 	*x = BidRequest_Bid{}
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1465,7 @@ func (x *BidRequest_Bid) String() string {
 func (*BidRequest_Bid) ProtoMessage() {}
 
 func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1526,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_tenure_v1_node_proto_msgTypes[20]
+	mi := &file_tenure_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1538,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[20]
+	mi := &file_tenure_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,16 +1713,23 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04live\x18\x05 \x01(\bR\x04live\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
 	"\x06leases\x18\a \x01(\rR\x06leases\x12 \n" +
-	"\vcandidacies\x18\b \x01(\rR\vcandidacies\"q\n" +
+	"\vcandidacies\x18\b \x01(\rR\vcandidacies\"\x86\x01\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12'\n" +
-	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
-	"\x0e_if_none_since\"[\n" +
-	"\rDrainResponse\x12\x16\n" +
+	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01\x12\x13\n" +
+	"\x04zone\x18\xa0\x01 \x01(\tR\x04zoneB\x10\n" +
+	"\x0e_if_none_since\"r\n" +
+	"\rDrainResponse\x12\x15\n" +
+	"\x05nodes\x18\xa0\x01 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x1a\n" +
 	"\bstranded\x18\x02 \x01(\rR\bstranded\x12\x16\n" +
-	"\x06vacant\x18\x03 \x01(\rR\x06vacant2\xd6\x03\n" +
+	"\x06vacant\x18\x03 \x01(\rR\x06vacant\"D\n" +
+	"\fLeaveRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"#\n" +
+	"\rLeaveResponse\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done2\x92\x04\n" +
 	"\vNodeService\x12C\n" +
 	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
 	"\n" +
@@ -1615,7 +1738,8 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x124\n" +
 	"\x03Bid\x12\x15.tenure.v1.BidRequest\x1a\x16.tenure.v1.BidResponse\x12A\n" +
 	"\x04List\x12\x1b.tenure.v1.ListNodesRequest\x1a\x1c.tenure.v1.ListNodesResponse\x12:\n" +
-	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
+	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponse\x12:\n" +
+	"\x05Leave\x12\x17.tenure.v1.LeaveRequest\x1a\x18.tenure.v1.LeaveResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
 	file_tenure_v1_node_proto_rawDescOnce sync.Once
@@ -1629,7 +1753,7 @@ func file_tenure_v1_node_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_node_proto_rawDescData
 }
 
-var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tenure_v1_node_proto_goTypes = []any{
 	(*RegisterRequest)(nil),          // 0: tenure.v1.RegisterRequest
 	(*RegisterResponse)(nil),         // 1: tenure.v1.RegisterResponse
@@ -1649,20 +1773,22 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*ListNodesResponse)(nil),        // 15: tenure.v1.ListNodesResponse
 	(*DrainRequest)(nil),             // 16: tenure.v1.DrainRequest
 	(*DrainResponse)(nil),            // 17: tenure.v1.DrainResponse
-	(*HeartbeatResponse_Orphan)(nil), // 18: tenure.v1.HeartbeatResponse.Orphan
-	(*BidRequest_Bid)(nil),           // 19: tenure.v1.BidRequest.Bid
-	(*ListNodesResponse_Node)(nil),   // 20: tenure.v1.ListNodesResponse.Node
-	(*durationpb.Duration)(nil),      // 21: google.protobuf.Duration
+	(*LeaveRequest)(nil),             // 18: tenure.v1.LeaveRequest
+	(*LeaveResponse)(nil),            // 19: tenure.v1.LeaveResponse
+	(*HeartbeatResponse_Orphan)(nil), // 20: tenure.v1.HeartbeatResponse.Orphan
+	(*BidRequest_Bid)(nil),           // 21: tenure.v1.BidRequest.Bid
+	(*ListNodesResponse_Node)(nil),   // 22: tenure.v1.ListNodesResponse.Node
+	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
-	21, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
+	23, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
 	5,  // 1: tenure.v1.HeartbeatRequest.complete:type_name -> tenure.v1.TokenRange
-	18, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
+	20, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
 	11, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
 	7,  // 4: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
 	9,  // 5: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
-	19, // 6: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	20, // 7: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	21, // 6: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	22, // 7: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
 	0,  // 8: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
 	2,  // 9: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
 	4,  // 10: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
@@ -1670,15 +1796,17 @@ var file_tenure_v1_node_proto_depIdxs = []int32{
 	12, // 12: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
 	14, // 13: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
 	16, // 14: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	1,  // 15: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 16: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 17: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 18: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	13, // 19: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	15, // 20: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	17, // 21: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
+	18, // 15: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 16: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 17: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 18: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 19: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	13, // 20: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	15, // 21: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	17, // 22: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	19, // 23: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1703,7 +1831,7 @@ func file_tenure_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_node_proto_rawDesc), len(file_tenure_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	NodeService_Bid_FullMethodName        = "/tenure.v1.NodeService/Bid"
 	NodeService_List_FullMethodName       = "/tenure.v1.NodeService/List"
 	NodeService_Drain_FullMethodName      = "/tenure.v1.NodeService/Drain"
+	NodeService_Leave_FullMethodName      = "/tenure.v1.NodeService/Leave"
 )
 
 // NodeServiceClient is the client API for NodeService service.
@@ -65,7 +66,12 @@ type NodeServiceClient interface {
 	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of
 	// them has come to nothing. The node must stand for that shard, or else have released it to candidates since the
 	// drain, and ask for it again. It returns once the drain is logged.
+	// It is asked for a few at a time, as fast as their successors can be granted them.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
+	// Leave is for a node that is about to stop, and has many leases. If it released them all at once they would wait, unled, behind one
+	// another. So it withdraws its candidacies, and is then asked to yield as if it were drained. Nothing is logged: ask again
+	// several times a second, until the answer says that nothing is left to wait for. Then release the rest.
+	Leave(ctx context.Context, in *LeaveRequest, opts ...grpc.CallOption) (*LeaveResponse, error)
 }
 
 type nodeServiceClient struct {
@@ -146,6 +152,16 @@ func (c *nodeServiceClient) Drain(ctx context.Context, in *DrainRequest, opts ..
 	return out, nil
 }
 
+func (c *nodeServiceClient) Leave(ctx context.Context, in *LeaveRequest, opts ...grpc.CallOption) (*LeaveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LeaveResponse)
+	err := c.cc.Invoke(ctx, NodeService_Leave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServiceServer is the server API for NodeService service.
 // All implementations must embed UnimplementedNodeServiceServer
 // for forward compatibility.
@@ -183,7 +199,12 @@ type NodeServiceServer interface {
 	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of
 	// them has come to nothing. The node must stand for that shard, or else have released it to candidates since the
 	// drain, and ask for it again. It returns once the drain is logged.
+	// It is asked for a few at a time, as fast as their successors can be granted them.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
+	// Leave is for a node that is about to stop, and has many leases. If it released them all at once they would wait, unled, behind one
+	// another. So it withdraws its candidacies, and is then asked to yield as if it were drained. Nothing is logged: ask again
+	// several times a second, until the answer says that nothing is left to wait for. Then release the rest.
+	Leave(context.Context, *LeaveRequest) (*LeaveResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }
 
@@ -214,6 +235,9 @@ func (UnimplementedNodeServiceServer) List(context.Context, *ListNodesRequest) (
 }
 func (UnimplementedNodeServiceServer) Drain(context.Context, *DrainRequest) (*DrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
+}
+func (UnimplementedNodeServiceServer) Leave(context.Context, *LeaveRequest) (*LeaveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Leave not implemented")
 }
 func (UnimplementedNodeServiceServer) mustEmbedUnimplementedNodeServiceServer() {}
 func (UnimplementedNodeServiceServer) testEmbeddedByValue()                     {}
@@ -362,6 +386,24 @@ func _NodeService_Drain_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_Leave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LeaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Leave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Leave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Leave(ctx, req.(*LeaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // NodeService_ServiceDesc is the grpc.ServiceDesc for NodeService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -396,6 +438,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drain",
 			Handler:    _NodeService_Drain_Handler,
+		},
+		{
+			MethodName: "Leave",
+			Handler:    _NodeService_Leave_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

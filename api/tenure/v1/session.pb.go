@@ -113,6 +113,9 @@ type Call struct {
 	//	*Call_Ban
 	//	*Call_Bans
 	//	*Call_Confirm
+	//	*Call_ReleaseMany
+	//	*Call_Leave
+	//	*Call_Rebalance
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -444,6 +447,33 @@ func (x *Call) GetConfirm() *ConfirmRequest {
 	return nil
 }
 
+func (x *Call) GetReleaseMany() *ReleaseManyRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ReleaseMany); ok {
+			return x.ReleaseMany
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetLeave() *LeaveRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Leave); ok {
+			return x.Leave
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetRebalance() *RebalanceRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -564,6 +594,18 @@ type Call_Confirm struct {
 	Confirm *ConfirmRequest `protobuf:"bytes,60,opt,name=confirm,proto3,oneof"`
 }
 
+type Call_ReleaseMany struct {
+	ReleaseMany *ReleaseManyRequest `protobuf:"bytes,160,opt,name=release_many,json=releaseMany,proto3,oneof"`
+}
+
+type Call_Leave struct {
+	Leave *LeaveRequest `protobuf:"bytes,161,opt,name=leave,proto3,oneof"`
+}
+
+type Call_Rebalance struct {
+	Rebalance *RebalanceRequest `protobuf:"bytes,162,opt,name=rebalance,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -621,6 +663,12 @@ func (*Call_Ban) isCall_Request() {}
 func (*Call_Bans) isCall_Request() {}
 
 func (*Call_Confirm) isCall_Request() {}
+
+func (*Call_ReleaseMany) isCall_Request() {}
+
+func (*Call_Leave) isCall_Request() {}
+
+func (*Call_Rebalance) isCall_Request() {}
 
 // A ConfirmRequest asks only for the answer's revision, which covers all that was acknowledged before it was sent. A server that has
 // watchers sends these, to learn whether its own map is current.
@@ -702,6 +750,9 @@ type Answer struct {
 	//	*Answer_Accept
 	//	*Answer_AcceptLoss
 	//	*Answer_Bans
+	//	*Answer_ReleaseMany
+	//	*Answer_Leave
+	//	*Answer_Rebalance
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -952,6 +1003,33 @@ func (x *Answer) GetBans() *BansResponse {
 	return nil
 }
 
+func (x *Answer) GetReleaseMany() *ReleaseManyResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_ReleaseMany); ok {
+			return x.ReleaseMany
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetLeave() *LeaveResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Leave); ok {
+			return x.Leave
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetRebalance() *RebalanceResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
 type isAnswer_Response interface {
 	isAnswer_Response()
 }
@@ -1036,6 +1114,18 @@ type Answer_Bans struct {
 	Bans *BansResponse `protobuf:"bytes,50,opt,name=bans,proto3,oneof"`
 }
 
+type Answer_ReleaseMany struct {
+	ReleaseMany *ReleaseManyResponse `protobuf:"bytes,160,opt,name=release_many,json=releaseMany,proto3,oneof"`
+}
+
+type Answer_Leave struct {
+	Leave *LeaveResponse `protobuf:"bytes,161,opt,name=leave,proto3,oneof"`
+}
+
+type Answer_Rebalance struct {
+	Rebalance *RebalanceResponse `protobuf:"bytes,162,opt,name=rebalance,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Response() {}
 
 func (*Answer_Heartbeat) isAnswer_Response() {}
@@ -1075,6 +1165,12 @@ func (*Answer_Accept) isAnswer_Response() {}
 func (*Answer_AcceptLoss) isAnswer_Response() {}
 
 func (*Answer_Bans) isAnswer_Response() {}
+
+func (*Answer_ReleaseMany) isAnswer_Response() {}
+
+func (*Answer_Leave) isAnswer_Response() {}
+
+func (*Answer_Rebalance) isAnswer_Response() {}
 
 type Delivery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1309,9 +1405,9 @@ var File_tenure_v1_session_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
+	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xb3\r\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xe8\x0e\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
@@ -1351,11 +1447,14 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"acceptLoss\x12)\n" +
 	"\x03ban\x182 \x01(\v2\x15.tenure.v1.BanRequestH\x00R\x03ban\x12,\n" +
 	"\x04bans\x183 \x01(\v2\x16.tenure.v1.BansRequestH\x00R\x04bans\x125\n" +
-	"\aconfirm\x18< \x01(\v2\x19.tenure.v1.ConfirmRequestH\x00R\aconfirmB\t\n" +
+	"\aconfirm\x18< \x01(\v2\x19.tenure.v1.ConfirmRequestH\x00R\aconfirm\x12C\n" +
+	"\frelease_many\x18\xa0\x01 \x01(\v2\x1d.tenure.v1.ReleaseManyRequestH\x00R\vreleaseMany\x120\n" +
+	"\x05leave\x18\xa1\x01 \x01(\v2\x17.tenure.v1.LeaveRequestH\x00R\x05leave\x12<\n" +
+	"\trebalance\x18\xa2\x01 \x01(\v2\x1b.tenure.v1.RebalanceRequestH\x00R\trebalanceB\t\n" +
 	"\arequestJ\x04\b\x1a\x10\x1b\"0\n" +
 	"\x0eConfirmRequest\x12\x1e\n" +
 	"\n" +
-	"index_only\x18\x96\x01 \x01(\bR\tindexOnly\"\xc8\t\n" +
+	"index_only\x18\x96\x01 \x01(\bR\tindexOnly\"\x80\v\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1385,7 +1484,10 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06accept\x12@\n" +
 	"\vaccept_loss\x18) \x01(\v2\x1d.tenure.v1.AcceptLossResponseH\x00R\n" +
 	"acceptLoss\x12-\n" +
-	"\x04bans\x182 \x01(\v2\x17.tenure.v1.BansResponseH\x00R\x04bansB\n" +
+	"\x04bans\x182 \x01(\v2\x17.tenure.v1.BansResponseH\x00R\x04bans\x12D\n" +
+	"\frelease_many\x18\xa0\x01 \x01(\v2\x1e.tenure.v1.ReleaseManyResponseH\x00R\vreleaseMany\x121\n" +
+	"\x05leave\x18\xa1\x01 \x01(\v2\x18.tenure.v1.LeaveResponseH\x00R\x05leave\x12=\n" +
+	"\trebalance\x18\xa2\x01 \x01(\v2\x1c.tenure.v1.RebalanceResponseH\x00R\trebalanceB\n" +
 	"\n" +
 	"\bresponse\"\xce\x01\n" +
 	"\bDelivery\x12+\n" +
@@ -1421,64 +1523,70 @@ func file_tenure_v1_session_proto_rawDescGZIP() []byte {
 
 var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tenure_v1_session_proto_goTypes = []any{
-	(*Calls)(nil),              // 0: tenure.v1.Calls
-	(*Call)(nil),               // 1: tenure.v1.Call
-	(*ConfirmRequest)(nil),     // 2: tenure.v1.ConfirmRequest
-	(*Answer)(nil),             // 3: tenure.v1.Answer
-	(*Delivery)(nil),           // 4: tenure.v1.Delivery
-	(*Credit)(nil),             // 5: tenure.v1.Credit
-	(*View)(nil),               // 6: tenure.v1.View
-	(*Certificate)(nil),        // 7: tenure.v1.Certificate
-	(*HeartbeatRequest)(nil),   // 8: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),    // 9: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),       // 10: tenure.v1.StandRequest
-	(*BidRequest)(nil),         // 11: tenure.v1.BidRequest
-	(*AcquireRequest)(nil),     // 12: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),       // 13: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),     // 14: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),    // 15: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),       // 16: tenure.v1.CheckRequest
-	(*PutRequest)(nil),         // 17: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),      // 18: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),     // 19: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),    // 20: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),  // 21: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),   // 22: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),        // 23: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),       // 24: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),      // 25: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),     // 26: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),     // 27: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),      // 28: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),    // 29: tenure.v1.TransferRequest
-	(*AcceptRequest)(nil),      // 30: tenure.v1.AcceptRequest
-	(*DeregisterRequest)(nil),  // 31: tenure.v1.DeregisterRequest
-	(*RevokeRequest)(nil),      // 32: tenure.v1.RevokeRequest
-	(*AcceptLossRequest)(nil),  // 33: tenure.v1.AcceptLossRequest
-	(*BanRequest)(nil),         // 34: tenure.v1.BanRequest
-	(*BansRequest)(nil),        // 35: tenure.v1.BansRequest
-	(*Refusal)(nil),            // 36: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),  // 37: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),   // 38: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),    // 39: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),      // 40: tenure.v1.RenewResponse
-	(*Lease)(nil),              // 41: tenure.v1.Lease
-	(*WriteResponse)(nil),      // 42: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),    // 43: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),   // 44: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil), // 45: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),  // 46: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),      // 47: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),     // 48: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),    // 49: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),    // 50: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),     // 51: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),   // 52: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),     // 53: tenure.v1.AcceptResponse
-	(*AcceptLossResponse)(nil), // 54: tenure.v1.AcceptLossResponse
-	(*BansResponse)(nil),       // 55: tenure.v1.BansResponse
-	(*Notice)(nil),             // 56: tenure.v1.Notice
-	(*Configuration)(nil),      // 57: tenure.v1.Configuration
+	(*Calls)(nil),               // 0: tenure.v1.Calls
+	(*Call)(nil),                // 1: tenure.v1.Call
+	(*ConfirmRequest)(nil),      // 2: tenure.v1.ConfirmRequest
+	(*Answer)(nil),              // 3: tenure.v1.Answer
+	(*Delivery)(nil),            // 4: tenure.v1.Delivery
+	(*Credit)(nil),              // 5: tenure.v1.Credit
+	(*View)(nil),                // 6: tenure.v1.View
+	(*Certificate)(nil),         // 7: tenure.v1.Certificate
+	(*HeartbeatRequest)(nil),    // 8: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),     // 9: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),        // 10: tenure.v1.StandRequest
+	(*BidRequest)(nil),          // 11: tenure.v1.BidRequest
+	(*AcquireRequest)(nil),      // 12: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),        // 13: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),      // 14: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),     // 15: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),        // 16: tenure.v1.CheckRequest
+	(*PutRequest)(nil),          // 17: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),       // 18: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),      // 19: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),     // 20: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),   // 21: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),    // 22: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),         // 23: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),        // 24: tenure.v1.DrainRequest
+	(*StatusRequest)(nil),       // 25: tenure.v1.StatusRequest
+	(*HistoryRequest)(nil),      // 26: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),      // 27: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),       // 28: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),     // 29: tenure.v1.TransferRequest
+	(*AcceptRequest)(nil),       // 30: tenure.v1.AcceptRequest
+	(*DeregisterRequest)(nil),   // 31: tenure.v1.DeregisterRequest
+	(*RevokeRequest)(nil),       // 32: tenure.v1.RevokeRequest
+	(*AcceptLossRequest)(nil),   // 33: tenure.v1.AcceptLossRequest
+	(*BanRequest)(nil),          // 34: tenure.v1.BanRequest
+	(*BansRequest)(nil),         // 35: tenure.v1.BansRequest
+	(*ReleaseManyRequest)(nil),  // 36: tenure.v1.ReleaseManyRequest
+	(*LeaveRequest)(nil),        // 37: tenure.v1.LeaveRequest
+	(*RebalanceRequest)(nil),    // 38: tenure.v1.RebalanceRequest
+	(*Refusal)(nil),             // 39: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),   // 40: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),    // 41: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),     // 42: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),       // 43: tenure.v1.RenewResponse
+	(*Lease)(nil),               // 44: tenure.v1.Lease
+	(*WriteResponse)(nil),       // 45: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),     // 46: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),    // 47: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),  // 48: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),   // 49: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),       // 50: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),      // 51: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),     // 52: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),     // 53: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),      // 54: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),    // 55: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),      // 56: tenure.v1.AcceptResponse
+	(*AcceptLossResponse)(nil),  // 57: tenure.v1.AcceptLossResponse
+	(*BansResponse)(nil),        // 58: tenure.v1.BansResponse
+	(*ReleaseManyResponse)(nil), // 59: tenure.v1.ReleaseManyResponse
+	(*LeaveResponse)(nil),       // 60: tenure.v1.LeaveResponse
+	(*RebalanceResponse)(nil),   // 61: tenure.v1.RebalanceResponse
+	(*Notice)(nil),              // 62: tenure.v1.Notice
+	(*Configuration)(nil),       // 63: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1512,38 +1620,44 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	34, // 28: tenure.v1.Call.ban:type_name -> tenure.v1.BanRequest
 	35, // 29: tenure.v1.Call.bans:type_name -> tenure.v1.BansRequest
 	2,  // 30: tenure.v1.Call.confirm:type_name -> tenure.v1.ConfirmRequest
-	36, // 31: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	37, // 32: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	38, // 33: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	39, // 34: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	40, // 35: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	41, // 36: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	42, // 37: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	43, // 38: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	44, // 39: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	45, // 40: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	46, // 41: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	47, // 42: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	48, // 43: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	49, // 44: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	50, // 45: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	51, // 46: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	52, // 47: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	53, // 48: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	54, // 49: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
-	55, // 50: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
-	3,  // 51: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	56, // 52: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	6,  // 53: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	5,  // 54: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	57, // 55: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 56: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	4,  // 57: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	57, // [57:58] is the sub-list for method output_type
-	56, // [56:57] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	36, // 31: tenure.v1.Call.release_many:type_name -> tenure.v1.ReleaseManyRequest
+	37, // 32: tenure.v1.Call.leave:type_name -> tenure.v1.LeaveRequest
+	38, // 33: tenure.v1.Call.rebalance:type_name -> tenure.v1.RebalanceRequest
+	39, // 34: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	40, // 35: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	41, // 36: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	42, // 37: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	43, // 38: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	44, // 39: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	45, // 40: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	46, // 41: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	47, // 42: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	48, // 43: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	49, // 44: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	50, // 45: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	51, // 46: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	52, // 47: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	53, // 48: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	54, // 49: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	55, // 50: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	56, // 51: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	57, // 52: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	58, // 53: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
+	59, // 54: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
+	60, // 55: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
+	61, // 56: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
+	3,  // 57: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	62, // 58: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	6,  // 59: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	5,  // 60: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	63, // 61: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 62: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	4,  // 63: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	63, // [63:64] is the sub-list for method output_type
+	62, // [62:63] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1551,6 +1665,7 @@ func file_tenure_v1_session_proto_init() {
 	if File_tenure_v1_session_proto != nil {
 		return
 	}
+	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
 	file_tenure_v1_lease_proto_init()
 	file_tenure_v1_meta_proto_init()
@@ -1586,6 +1701,9 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Ban)(nil),
 		(*Call_Bans)(nil),
 		(*Call_Confirm)(nil),
+		(*Call_ReleaseMany)(nil),
+		(*Call_Leave)(nil),
+		(*Call_Rebalance)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[3].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -1608,6 +1726,9 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_Accept)(nil),
 		(*Answer_AcceptLoss)(nil),
 		(*Answer_Bans)(nil),
+		(*Answer_ReleaseMany)(nil),
+		(*Answer_Leave)(nil),
+		(*Answer_Rebalance)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

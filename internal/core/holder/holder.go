@@ -139,6 +139,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
 			n.grants.Accept(now, n.candidacy.TakeInvitations)
 		}
+		n.grants.SendReleases(now)
 		n.candidacy.SendBids(now)
 		n.routing.Route(now) // Last, so that whatever was started above leaves now.
 	}
@@ -231,7 +232,7 @@ func (n *Node) refusal(now mono.Instant, op *Op, before state) error {
 // bypassesBook reports whether a call would win or end this node's leases without the Book's knowing. One that it
 // won would be released as an orphan, and those that it ended would still be acted on.
 func (n *Node) bypassesBook(call *pb.Call) bool {
-	if call.GetAcquire() == nil && call.GetAccept() == nil && call.GetDeregister() == nil {
+	if call.GetAcquire() == nil && call.GetAccept() == nil && call.GetDeregister() == nil && call.GetReleaseMany() == nil {
 		return false
 	}
 	name, incarnation := call.Actor()
@@ -343,7 +344,7 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 	case calls.ToAcquire, calls.ToAccept:
 		n.grants.Acquired(now, op)
 	case calls.ToRelease:
-		n.grants.Released(op)
+		n.grants.Released(now, op)
 	case calls.ToDeregister:
 		n.grants.Deregistered(op)
 	case calls.ToStand:
@@ -402,7 +403,7 @@ func (n *Node) windDown(now mono.Instant) {
 		n.state = releasing
 		n.grants.ReleaseAll(now)
 	}
-	if n.state == releasing && n.calls.Idle() {
+	if n.state == releasing && n.calls.Idle() && !n.grants.Gathering() {
 		n.state = leaving
 		n.grants.ReleaseStrays(now)
 	}
@@ -425,4 +426,5 @@ func (n *Node) end(now mono.Instant, err error) {
 	for op := range n.calls.FailAll(now, err) {
 		n.finished(now, op)
 	}
+	n.grants.FailGathered(now, err)
 }

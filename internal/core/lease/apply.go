@@ -9,7 +9,7 @@ import (
 )
 
 // Apply carries out one command, and gives it the next revision whether or not it takes effect; an
-// accept takes one more for each grant, a deregistration for each release, and an expiry for each token after
+// accept takes one more for each grant, a deregistration or a ReleaseMany for each release, and an expiry for each token after
 // its first. The outcome depends on the table and the command alone: now only sets deadlines, which are not
 // replicated.
 //
@@ -38,6 +38,8 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.clear(now, k.Clear)
 	case *wire.Command_Reached:
 		t.reached(k.Reached)
+	case *wire.Command_Rebalanced:
+		t.rebalanced(k.Rebalanced)
 	case *wire.Command_Evict:
 		t.evict(now, k.Evict)
 	case *wire.Command_Bar:
@@ -71,6 +73,10 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		return t.acquire(now, r.Acquire)
 	case *pb.Call_Accept:
 		return t.accept(now, r.Accept)
+	case *pb.Call_ReleaseMany:
+		return t.releaseMany(now, r.ReleaseMany)
+	case *pb.Call_Rebalance:
+		refusal = t.rebalance(r.Rebalance)
 	case *pb.Call_Deregister:
 		refusal = t.deregister(now, r.Deregister)
 	case *pb.Call_Drain:
@@ -144,6 +150,9 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 }
 
 func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {
+	if r.Zone != "" {
+		return t.drainZone(r)
+	}
 	n := t.NodeNamed(r.Node)
 	if n == nil {
 		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has never registered", r.Node)

@@ -79,7 +79,7 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 		i.foreseeRevocation(k.Revoke)
 	case *wire.Command_Expire:
 		i.revision += uint64(len(k.Expire.Tokens)) // Its leases are of a node that was warned, or are no longer its own.
-	case *wire.Command_Reached: // It bears only on the choice of a holder.
+	case *wire.Command_Reached, *wire.Command_Rebalanced: // They bear only on the choice of a holder.
 	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
 	case *wire.Command_Remind: // Its leases are of a node that was suspected, or are no longer its own.
 	case *wire.Command_Evict: // Its nodes were suspected or have ended, and it spares any that is cleared first.
@@ -107,13 +107,19 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 	case *pb.Call_Release:
 		i.ending[Token(r.Release.Token)] = true
 		i.unsummed[r.Release.Node] = true
+	case *pb.Call_ReleaseMany:
+		for token := range endedBy(r.ReleaseMany) {
+			i.ending[token] = true
+		}
+		i.revision += uint64(len(r.ReleaseMany.Shards))
+		i.unsummed[r.ReleaseMany.Node] = true
 	case *pb.Call_Acquire:
 		i.unsummed[r.Acquire.Node] = true
 	case *pb.Call_Accept:
 		i.revision += uint64(len(r.Accept.Shards))
 		i.unsummed[r.Accept.Node] = true
 	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
-	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Ban, *pb.Call_Put, *pb.Call_Delete:
+	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_Ban, *pb.Call_Put, *pb.Call_Delete:
 	default:
 		i.unknown = true
 	}

@@ -32,7 +32,7 @@ type Office struct {
 	changing  map[string]int
 	dying     map[process]int // By incarnation, since a proof of death may come when its successor is leading.
 	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
-	draining  map[string]int  // Drains, which hold up grants.
+	draining  map[drainee]int // Drains, which hold up grants.
 	reaching  int             // Positions.
 	barring   map[string]int
 	lifting   bool
@@ -63,7 +63,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string][]*wire.Expire{}}
 	t.office.revoking = map[string]tokenSet{}
 	t.office.warning = map[string]int{}
-	t.office.draining = map[string]int{}
+	t.office.draining = map[drainee]int{}
 	t.office.barring = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
@@ -116,6 +116,10 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	switch call := cmd.GetCall(); {
 	case call.GetRelease() != nil:
 		add(o.ending, Token(call.GetRelease().Token), by)
+	case call.GetReleaseMany() != nil:
+		for token := range endedBy(call.GetReleaseMany()) {
+			add(o.ending, token, by)
+		}
 	case cmd.GetExpire() != nil:
 		o.countExpiry(cmd.GetExpire(), by)
 	case call.GetRegister() != nil:
@@ -123,7 +127,7 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	case call.GetDeregister() != nil:
 		add(o.dying, process{call.GetDeregister().Node, call.GetDeregister().Incarnation}, by)
 	case call.GetDrain() != nil && !call.GetDrain().Undo:
-		add(o.draining, call.GetDrain().Node, by)
+		add(o.draining, drainee{call.GetDrain().Node, call.GetDrain().Zone}, by)
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetBar() != nil:
@@ -162,7 +166,9 @@ func (o *Office) Live(now mono.Instant, n *Node) bool {
 }
 
 // Draining reports whether the node is drained, or will be by the time that what is proposed now is applied.
-func (o *Office) Draining(n *Node) bool { return n.Drained || o.draining[n.Name] > 0 }
+func (o *Office) Draining(n *Node) bool {
+	return n.Drained || o.draining[drainee{node: n.Name}] > 0 || o.draining[drainee{zone: n.Zone}] > 0
+}
 
 // expected reports whether, for all that the log says, the node is alive.
 func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }

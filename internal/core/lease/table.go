@@ -152,6 +152,8 @@ type Table struct {
 	limits      limits
 	rules       uint32 // Under which the command that is being applied was logged.
 
+	rebalancing *wire.Rebalancing
+
 	office     *Office // Nil unless this server leads.
 	dirtyPages []page
 	changes    Changes
@@ -172,6 +174,8 @@ func NewTable(head *wire.Head) *Table {
 		returns:    returns{restarting: map[NodeID]bool{}},
 		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
 		rules:      wire.Rules,
+
+		rebalancing: head.GetRebalancing(),
 	}
 }
 
@@ -223,6 +227,7 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 	return &wire.Head{
 		Applied: applied, Revision: t.Revision(), Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt,
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
+		Rebalancing: t.rebalancing,
 	}
 }
 

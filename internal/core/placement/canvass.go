@@ -323,6 +323,7 @@ func (c *Chooser) offersFor(v *vacancy, s *lease.Shard, t *trouble) []offer {
 		o := offer{
 			node: b.node, position: b.position, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
 			priority: s.Candidate(b.node).Priority, load: len(n.Held) + c.node(b.node).invited,
+			heir: c.handovers.heirs[v.shard] == b.node,
 		}
 		switch {
 		case failed.spent():

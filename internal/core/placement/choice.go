@@ -15,6 +15,7 @@ type offer struct {
 	position uint64
 	failures int  // Its recent ones, with this shard.
 	heldLast bool // It has just given the shard up, or had it revoked.
+	heir     bool // It was yielded for this node's sake.
 	priority int32
 	load     int
 }
@@ -58,6 +59,9 @@ func (a *offer) beats(b *offer) bool {
 
 // setbacks orders equals so that each is tried before any is tried again.
 func (o *offer) setbacks() int {
+	if o.heir {
+		return 2*o.failures - 1
+	}
 	if o.heldLast {
 		return 2*o.failures + 1
 	}

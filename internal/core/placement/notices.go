@@ -32,9 +32,9 @@ type node struct {
 	// session, and the last that is taken to have gone astray.
 	asked, answered, reroutedAfter, strayed noticeID
 
-	recheck, retell, drain walk
-	drainAt                mono.Instant // When it may next be asked to drain.
-	losses                 losses
+	recheck, retell walk
+	drainAt         mono.Instant // When it may next be asked to drain.
+	losses          losses
 }
 
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
@@ -51,11 +51,9 @@ func (c *Chooser) node(id lease.NodeID) *node {
 	}
 	if c.nodes[id] == nil {
 		stands := func(n *lease.Node) []lease.ShardID { return n.Stands }
-		held := func(n *lease.Node) []lease.ShardID { return n.Held }
 		n := &node{id: id}
 		n.recheck = walk{node: n, over: stands, visit: (*Chooser).recheck}
 		n.retell = walk{node: n, over: stands, visit: (*Chooser).retell}
-		n.drain = walk{node: n, over: held, visit: (*Chooser).drain}
 		c.nodes[id] = n
 	}
 	return c.nodes[id]

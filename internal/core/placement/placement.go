@@ -64,6 +64,8 @@ type Chooser struct {
 	moving map[lease.ShardID]bool // The shards that are in moves.
 	moves  queue[wait]
 
+	handovers handovers
+
 	respites map[lease.ShardID]respite
 	troubles troubles
 	probes   probes
@@ -147,6 +149,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.repeat(now)
 	c.wakeIdle(now)
 	c.repeatMoves(now)
+	c.followHandovers(now)
 	c.repeatProbes(now)
 	c.reviewTroubles(now)
 	c.watchNodes(now)
@@ -158,6 +161,7 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	c.endGatherings(now)
 	c.followReroutes()
 	c.continueWalks(now)
+	c.shed(now)
 	c.giveTurns(now, send)
 	if c.turns.len() == 0 {
 		c.meter.keptUp(now)

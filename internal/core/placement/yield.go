@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"time"
 
 	"tenure/internal/core/lease"
@@ -8,7 +9,7 @@ import (
 )
 
 // A request to yield has no answer but the release, which may take any time. So it is simply repeated for as
-// long as there is a reason for it.
+// long as there is a reason for it. Those of drains are paced (handover.go).
 
 // noteMove asks a shard's holder to yield if the shard has a successor, and sees that it will be asked again.
 func (c *Chooser) noteMove(now mono.Instant, id lease.ShardID) {
@@ -65,15 +66,16 @@ func (c *Chooser) Unsettled(n *lease.Node) (vacant int) {
 }
 
 func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
-	n := c.node(record.ID)
-	n.drainAt = now.Add(repeatEvery)
-	c.startWalk(&n.drain, len(record.Held))
+	c.node(record.ID).drainAt = now.Add(repeatEvery)
+	c.beginPass(record)
 }
 
-func (c *Chooser) drain(now mono.Instant, n *node, id lease.ShardID) {
-	if c.office.Node(n.id).Drained && c.mayPassOn(now, id) {
-		c.askToYield(now, c.office.Shard(id))
-	}
+// LetBack is Drain for a whole zone that has been let back. It costs a step for each respite, of which there are few.
+func (c *Chooser) LetBack() {
+	maps.DeleteFunc(c.respites, func(id lease.ShardID, _ respite) bool {
+		s := c.office.Shard(id)
+		return s.Token != 0 && !c.office.Node(s.Holder).Drained
+	})
 }
 
 // Only a vacancy shows whether the other candidates will take a shard, and each costs a failover. So a drained node that got

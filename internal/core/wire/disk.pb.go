@@ -90,7 +90,7 @@ func (Step_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
-// grant of an accept and each release of a deregistration.
+// grant of an accept, and each release of a deregistration or of a ReleaseMany.
 type Batch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Commands []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -233,6 +233,7 @@ type Command struct {
 	//	*Command_Reached
 	//	*Command_Bar
 	//	*Command_AcceptLoss
+	//	*Command_Rebalanced
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The call is a put for which the disks had no room, and has lost its value. It is logged all the same: another copy may
 	// have taken effect, or may be on its way.
@@ -404,6 +405,15 @@ func (x *Command) GetAcceptLoss() *AcceptLoss {
 	return nil
 }
 
+func (x *Command) GetRebalanced() *Rebalanced {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rebalanced); ok {
+			return x.Rebalanced
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
@@ -474,6 +484,10 @@ type Command_AcceptLoss struct {
 	AcceptLoss *AcceptLoss `protobuf:"bytes,51,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type Command_Rebalanced struct {
+	Rebalanced *Rebalanced `protobuf:"bytes,160,opt,name=rebalanced,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -501,6 +515,8 @@ func (*Command_Reached) isCommand_Kind() {}
 func (*Command_Bar) isCommand_Kind() {}
 
 func (*Command_AcceptLoss) isCommand_Kind() {}
+
+func (*Command_Rebalanced) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -1304,7 +1320,8 @@ type Head struct {
 	// The revision of the last registration or drain of any node that has been forgotten.
 	Forgotten uint64 `protobuf:"varint,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// Where the last AcceptLoss put the revision.
-	LossAcceptedAt uint64 `protobuf:"varint,40,opt,name=loss_accepted_at,json=lossAcceptedAt,proto3" json:"loss_accepted_at,omitempty"`
+	LossAcceptedAt uint64       `protobuf:"varint,40,opt,name=loss_accepted_at,json=lossAcceptedAt,proto3" json:"loss_accepted_at,omitempty"`
+	Rebalancing    *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1388,6 +1405,121 @@ func (x *Head) GetLossAcceptedAt() uint64 {
 	return 0
 }
 
+func (x *Head) GetRebalancing() *Rebalancing {
+	if x != nil {
+		return x.Rebalancing
+	}
+	return nil
+}
+
+// Rebalancing is what operators have asked for.
+type Rebalancing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the last request.
+	AskedAt uint64 `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// Each is absent while it is off.
+	Automatic     *v1.Rebalancing_Policy `protobuf:"bytes,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	Once          *v1.Rebalancing_Policy `protobuf:"bytes,3,opt,name=once,proto3" json:"once,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebalancing) Reset() {
+	*x = Rebalancing{}
+	mi := &file_wire_disk_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebalancing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebalancing) ProtoMessage() {}
+
+func (x *Rebalancing) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebalancing.ProtoReflect.Descriptor instead.
+func (*Rebalancing) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Rebalancing) GetAskedAt() uint64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Rebalancing) GetAutomatic() *v1.Rebalancing_Policy {
+	if x != nil {
+		return x.Automatic
+	}
+	return nil
+}
+
+func (x *Rebalancing) GetOnce() *v1.Rebalancing_Policy {
+	if x != nil {
+		return x.Once
+	}
+	return nil
+}
+
+// Rebalanced ends a single run, unless an operator has asked for anything since.
+type Rebalanced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AskedAt       uint64                 `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebalanced) Reset() {
+	*x = Rebalanced{}
+	mi := &file_wire_disk_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebalanced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebalanced) ProtoMessage() {}
+
+func (x *Rebalanced) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebalanced.ProtoReflect.Descriptor instead.
+func (*Rebalanced) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Rebalanced) GetAskedAt() uint64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. The last configuration is in force; the last change may be in flight.
@@ -1405,7 +1537,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1549,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1562,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1502,7 +1634,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1646,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1659,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Node) GetName() string {
@@ -1660,7 +1792,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1804,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1817,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -1729,7 +1861,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1873,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1886,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shard) GetName() string {
@@ -1870,7 +2002,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2014,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2027,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -1939,7 +2071,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2083,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2096,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -2003,7 +2135,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2147,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2160,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -2076,7 +2208,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2220,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2233,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+	return file_wire_disk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2152,7 +2284,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2296,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2309,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{26}
+	return file_wire_disk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2208,7 +2340,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2352,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2408,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2420,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2433,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -2329,7 +2461,7 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"k\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"k\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x12\x14\n" +
@@ -2337,7 +2469,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd7\x05\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x93\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -2353,7 +2485,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x12)\n" +
 	"\x03bar\x182 \x01(\v2\x15.tenure.v1.BarredNodeH\x00R\x03bar\x12:\n" +
 	"\vaccept_loss\x183 \x01(\v2\x17.tenure.wire.AcceptLossH\x00R\n" +
-	"acceptLoss\x12\x17\n" +
+	"acceptLoss\x12:\n" +
+	"\n" +
+	"rebalanced\x18\xa0\x01 \x01(\v2\x17.tenure.wire.RebalancedH\x00R\n" +
+	"rebalanced\x12\x17\n" +
 	"\ano_room\x18\x1e \x01(\bR\x06noRoomB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
@@ -2420,7 +2555,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8c\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc9\x02\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -2428,7 +2563,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x14backup_taken_at_unix\x18\x04 \x01(\x03R\x11backupTakenAtUnix\x12%\n" +
 	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\x12\x1c\n" +
 	"\tforgotten\x18\x1e \x01(\x04R\tforgotten\x12(\n" +
-	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\"\xfe\x01\n" +
+	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\x12;\n" +
+	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\"\x98\x01\n" +
+	"\vRebalancing\x12\x19\n" +
+	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\x12;\n" +
+	"\tautomatic\x18\x02 \x01(\v2\x1d.tenure.v1.Rebalancing.PolicyR\tautomatic\x121\n" +
+	"\x04once\x18\x03 \x01(\v2\x1d.tenure.v1.Rebalancing.PolicyR\x04once\"'\n" +
+	"\n" +
+	"Rebalanced\x12\x19\n" +
+	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\"\xfe\x01\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
@@ -2521,50 +2664,53 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_wire_disk_proto_goTypes = []any{
-	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
-	(*Batch)(nil),             // 1: tenure.wire.Batch
-	(*Proposal)(nil),          // 2: tenure.wire.Proposal
-	(*Command)(nil),           // 3: tenure.wire.Command
-	(*Expire)(nil),            // 4: tenure.wire.Expire
-	(*Suspect)(nil),           // 5: tenure.wire.Suspect
-	(*Remind)(nil),            // 6: tenure.wire.Remind
-	(*Warn)(nil),              // 7: tenure.wire.Warn
-	(*Clear)(nil),             // 8: tenure.wire.Clear
-	(*Revoke)(nil),            // 9: tenure.wire.Revoke
-	(*Reached)(nil),           // 10: tenure.wire.Reached
-	(*Evict)(nil),             // 11: tenure.wire.Evict
-	(*RaiseRevision)(nil),     // 12: tenure.wire.RaiseRevision
-	(*AcceptLoss)(nil),        // 13: tenure.wire.AcceptLoss
-	(*LiftEmbargo)(nil),       // 14: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 15: tenure.wire.Step
-	(*Seat)(nil),              // 16: tenure.wire.Seat
-	(*EntryID)(nil),           // 17: tenure.wire.EntryID
-	(*Head)(nil),              // 18: tenure.wire.Head
-	(*Membership)(nil),        // 19: tenure.wire.Membership
-	(*Node)(nil),              // 20: tenure.wire.Node
-	(*Forgotten)(nil),         // 21: tenure.wire.Forgotten
-	(*Shard)(nil),             // 22: tenure.wire.Shard
-	(*Known)(nil),             // 23: tenure.wire.Known
-	(*CandidacyPage)(nil),     // 24: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 25: tenure.wire.Identity
-	(*HighWater)(nil),         // 26: tenure.wire.HighWater
-	(*Bans)(nil),              // 27: tenure.wire.Bans
-	(*Reached_Shard)(nil),     // 28: tenure.wire.Reached.Shard
-	(*Node_Registration)(nil), // 29: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 30: tenure.v1.Call
-	(*v1.BarredNode)(nil),     // 31: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),      // 32: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 33: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 34: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 35: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 36: tenure.v1.Candidacy
-	(*v1.Ban)(nil),            // 37: tenure.v1.Ban
+	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
+	(*Batch)(nil),                 // 1: tenure.wire.Batch
+	(*Proposal)(nil),              // 2: tenure.wire.Proposal
+	(*Command)(nil),               // 3: tenure.wire.Command
+	(*Expire)(nil),                // 4: tenure.wire.Expire
+	(*Suspect)(nil),               // 5: tenure.wire.Suspect
+	(*Remind)(nil),                // 6: tenure.wire.Remind
+	(*Warn)(nil),                  // 7: tenure.wire.Warn
+	(*Clear)(nil),                 // 8: tenure.wire.Clear
+	(*Revoke)(nil),                // 9: tenure.wire.Revoke
+	(*Reached)(nil),               // 10: tenure.wire.Reached
+	(*Evict)(nil),                 // 11: tenure.wire.Evict
+	(*RaiseRevision)(nil),         // 12: tenure.wire.RaiseRevision
+	(*AcceptLoss)(nil),            // 13: tenure.wire.AcceptLoss
+	(*LiftEmbargo)(nil),           // 14: tenure.wire.LiftEmbargo
+	(*Step)(nil),                  // 15: tenure.wire.Step
+	(*Seat)(nil),                  // 16: tenure.wire.Seat
+	(*EntryID)(nil),               // 17: tenure.wire.EntryID
+	(*Head)(nil),                  // 18: tenure.wire.Head
+	(*Rebalancing)(nil),           // 19: tenure.wire.Rebalancing
+	(*Rebalanced)(nil),            // 20: tenure.wire.Rebalanced
+	(*Membership)(nil),            // 21: tenure.wire.Membership
+	(*Node)(nil),                  // 22: tenure.wire.Node
+	(*Forgotten)(nil),             // 23: tenure.wire.Forgotten
+	(*Shard)(nil),                 // 24: tenure.wire.Shard
+	(*Known)(nil),                 // 25: tenure.wire.Known
+	(*CandidacyPage)(nil),         // 26: tenure.wire.CandidacyPage
+	(*Identity)(nil),              // 27: tenure.wire.Identity
+	(*HighWater)(nil),             // 28: tenure.wire.HighWater
+	(*Bans)(nil),                  // 29: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 30: tenure.wire.Reached.Shard
+	(*Node_Registration)(nil),     // 31: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 32: tenure.v1.Call
+	(*v1.BarredNode)(nil),         // 33: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),          // 34: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 35: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 36: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 37: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 38: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 39: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 40: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	30, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	32, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
@@ -2576,30 +2722,34 @@ var file_wire_disk_proto_depIdxs = []int32{
 	11, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
 	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 12: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
-	31, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	33, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
 	13, // 14: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	28, // 15: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	0,  // 16: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	32, // 17: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	33, // 18: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	16, // 19: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
-	17, // 20: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	34, // 21: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	35, // 22: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	17, // 23: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	16, // 24: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
-	17, // 25: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	29, // 26: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	23, // 27: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	36, // 28: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	34, // 29: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	26, // 30: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	37, // 31: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 15: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
+	30, // 16: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	0,  // 17: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	34, // 18: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	35, // 19: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	16, // 20: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
+	17, // 21: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	19, // 22: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
+	36, // 23: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	36, // 24: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	37, // 25: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	38, // 26: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	17, // 27: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	16, // 28: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
+	17, // 29: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
+	31, // 30: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	25, // 31: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	39, // 32: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	37, // 33: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	28, // 34: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	40, // 35: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -2622,16 +2772,17 @@ func file_wire_disk_proto_init() {
 		(*Command_Reached)(nil),
 		(*Command_Bar)(nil),
 		(*Command_AcceptLoss)(nil),
+		(*Command_Rebalanced)(nil),
 	}
-	file_wire_disk_proto_msgTypes[19].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[27].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[21].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

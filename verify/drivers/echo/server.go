@@ -144,5 +144,5 @@ func vacated(call *pb.Call) (shards []string) {
 	if release := call.GetRelease(); release != nil {
 		shards = append(shards, release.Shard)
 	}
-	return shards
+	return append(shards, call.GetReleaseMany().GetShards()...)
 }

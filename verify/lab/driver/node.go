@@ -18,6 +18,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/verify/history"
+	"tenure/verify/lab/process"
 	"tenure/verify/lab/system"
 )
 
@@ -313,6 +314,8 @@ func (n *node) Close(ctx context.Context) {
 	case ctx.Err() != nil:
 		n.client.Drop()
 	default:
+		ctx, cancel := context.WithTimeout(ctx, process.Grace) // Then it is killed.
+		defer cancel()
 		_ = untilAnswered(ctx, func() error { return n.client.Close(ctx) }) // What it could not release runs out, and the record shows that.
 	}
 }

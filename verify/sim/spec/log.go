@@ -69,6 +69,9 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 		s.revoke(token, cmd.GetRevoke().Late)
 	}
 	s.evict(cmd.GetEvict())
+	if done := cmd.GetRebalanced(); done != nil {
+		s.latest().endSingleRun(done.AskedAt)
+	}
 	for _, granted := range grants {
 		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
 		s.promise(granted.Token, at) // So that heartbeats keep it while the answer is on its way.
@@ -101,6 +104,10 @@ func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
 		}
 	case *pb.Call_Release:
 		o = s.release(p, r.Release)
+	case *pb.Call_ReleaseMany:
+		o = s.releaseMany(p, r.ReleaseMany)
+	case *pb.Call_Rebalance:
+		o = s.rebalance(r.Rebalance)
 	case *pb.Call_Put:
 		o = s.write(p, r.Put, r.Put.IfRevision, &value{string(r.Put.Value), s.latest().revision}, noRoom)
 	case *pb.Call_Delete:
@@ -454,6 +461,9 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 }
 
 func (s *Spec) drain(r *pb.DrainRequest) outcome {
+	if r.Zone != "" {
+		return s.drainZone(r)
+	}
 	n, registered := s.latest().nodes[r.Node]
 	if !registered {
 		return refusedAs(pb.Reason_NOT_FOUND)

@@ -157,6 +157,8 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 		s.violate(RightAnswer, "{%v} was answered {%v}, between the states\n%#v and\n%#v", w.call, a, s.steps[w.from].state, *s.latest())
 	case reason == 0 && !s.tallies(w.call, a):
 		s.violate(RightAnswer, "{%v} was answered {%v}, in the state\n%#v", w.call, a, s.steps[s.stepAt(a.Revision)].state)
+	case reason == 0 && s.latest().keepsAny(actor(w.call), w.call.GetReleaseMany()):
+		s.violate(RightAnswer, "{%v} was answered {%v}, and a lease lives on in the state\n%#v", w.call, a, *s.latest())
 	case reason == 0:
 		s.notePromises(now, w, a)
 	}
@@ -198,8 +200,9 @@ func (st *step) answers(w Window, a *pb.Answer) bool {
 
 // identified reports whether equal requests are copies of one, by the contract.
 func identified(call *pb.Call) bool {
-	move, drain := call.GetMove(), call.GetDrain()
-	return call.Kind().Repeat == pb.AtMostOnce || move != nil && move.IfNoneSince != nil || drain != nil && drain.IfNoneSince != nil
+	move, drain, rebalance := call.GetMove(), call.GetDrain(), call.GetRebalance()
+	return call.Kind().Repeat == pb.AtMostOnce || move != nil && move.IfNoneSince != nil || drain != nil && drain.IfNoneSince != nil ||
+		rebalance != nil && rebalance.IfNoneSince != nil
 }
 
 // recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that may win
@@ -339,6 +342,9 @@ func (s *Spec) copiesOf(request string) *copies {
 func identify(call *pb.Call) string {
 	if r := call.GetAccept(); r != nil { // The leader blanks some of its shards.
 		return fmt.Sprint("accept ", r.Node, " ", r.Incarnation, " ", r.RequestId)
+	}
+	if r := call.GetReleaseMany(); r != nil { // Likewise.
+		return fmt.Sprint("release ", r.Node, " ", r.Incarnation, " ", r.Tokens)
 	}
 	return string(wire.Encode(&pb.Call{Request: call.Request}))
 }

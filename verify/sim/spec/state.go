@@ -25,6 +25,8 @@ type state struct {
 	unfit      map[candidacy]bool // It has every candidacy.
 	values     map[key]value
 	bans       bans // Replaced, and never changed.
+
+	rebalancing rebalancing
 }
 
 // A process is one incarnation of a node.
@@ -64,11 +66,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing}
 }
 
 func actor(call *pb.Call) process {
@@ -124,6 +126,10 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		return s.answersAcquire(p, r.Acquire, a)
 	case *pb.Call_Release:
 		return reason != 0 && reason == s.fence(p, r.Release.Shard, r.Release.Token)
+	case *pb.Call_Leave:
+		return s.renews(p, a, a.GetLeave() != nil)
+	case *pb.Call_Rebalance:
+		return call.Kind().Is(pb.ReadOnly) && s.answersDryRun(r.Rebalance, a)
 	case *pb.Call_Bid, *pb.Call_Confirm:
 		return reason == 0
 	case *pb.Call_Move: // The leader may find the node silent.
@@ -156,7 +162,7 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		return proto.Equal(withoutLiveness(a.GetListNodes()), s.listNodes(r.ListNodes))
 	case *pb.Call_Status:
 		status := a.GetStatus()
-		return status.GetRevision() == s.revision && int(status.Nodes) == len(s.nodes) && int(status.Leases) == len(s.leases)
+		return status.GetRevision() == s.revision && int(status.Nodes) == len(s.nodes) && int(status.Leases) == len(s.leases) && s.rebalancing.isShown(status.Rebalancing)
 	}
 	return call.Kind().Is(pb.AboutCluster) // The servers are not in this model.
 }

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -146,6 +147,10 @@ func (p *Process) Send(s *Server, call *pb.Call, plain bool, then func(*pb.Answe
 	if _, sent := p.firstSent[call]; !sent {
 		p.firstSent[call] = w.now
 	}
+	if call.GetReleaseMany() != nil {
+		p.sendReleases(s, call, plain, then)
+		return
+	}
 	release := call.GetRelease()
 	if call.GetAcquire() == nil && call.GetAccept() == nil && (release == nil || p.won[release.Token] != release.Shard) {
 		s.call(call, plain, then)
@@ -170,6 +175,28 @@ func (p *Process) Send(s *Server, call *pb.Call, plain bool, then func(*pb.Answe
 		for shard, token := range holder.Won(call, a) {
 			if token != 0 {
 				p.won[token] = shard
+			}
+		}
+		then(a)
+	})
+}
+
+// sendReleases records a ReleaseMany as a release of each lease that the process has won.
+func (p *Process) sendReleases(s *Server, call *pb.Call, plain bool, then func(*pb.Answer)) {
+	w, from := s.w, len(s.w.ops)
+	for one := range call.GetReleaseMany().Each {
+		if p.won[one.Token] == one.Shard {
+			w.recordCall(history.Op{Node: p.number, Sent: p.firstSent[call]}, pb.CallOf(one), nil)
+		}
+	}
+	end := len(w.ops)
+	s.call(call, plain, func(a *pb.Answer) {
+		for i := from; i < end; i++ {
+			op := &w.ops[i]
+			op.Ended, op.Outcome = w.now, history.OutcomeOf(a)
+			if slices.Contains(a.GetReleaseMany().GetStale(), op.Token) {
+				op.Outcome = history.Stale
+				op.Flags |= history.Doubt // A relay's earlier copy may have released it.
 			}
 		}
 		then(a)

@@ -140,13 +140,13 @@ func (t *Table) Refusal(now mono.Instant, op *Op) *pb.Refusal {
 
 // Reject finishes an Op in place of starting it.
 func (t *Table) Reject(now mono.Instant, op *Op, why error) {
-	t.announce(now, op)
+	t.Announce(now, op)
 	t.Report(now, op, why)
 }
 
 // Start takes an Op up. A write is given its request id.
 func (t *Table) Start(now mono.Instant, op *Op) {
-	t.announce(now, op)
+	t.Announce(now, op)
 	op.class = classOf(op)
 	if !op.purpose.routine() {
 		t.unfinished++
@@ -182,7 +182,8 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 	}
 }
 
-func (t *Table) announce(now mono.Instant, op *Op) {
+// Announce takes up an Op without sending it. It is for one that another call will stand for, and that ends by Report.
+func (t *Table) Announce(now mono.Instant, op *Op) {
 	op.Due = cmp.Or(op.Due, now)
 	op.Started = now
 	if op.Call != nil {

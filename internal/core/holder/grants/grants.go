@@ -36,6 +36,7 @@ type Broker struct {
 	acquiring   map[string]*acquisition
 	waiting     map[*calls.Op]*acquisition
 	releases    map[leases.Token]*calls.Op // The latest of each token that has been surrendered, and is not known to be dead.
+	releasing   releasing
 	accepting   bool
 	lastRequest uint64
 	// A shard may have been granted that is in no Book, or may yet be. Heartbeats find those, but only for as long as the node runs.
@@ -301,7 +302,7 @@ func (b *Broker) ReleaseAs(now mono.Instant, l leases.Lease, why pb.ReleaseReque
 	release.Incarnation = uint64(b.calls.Incarnation())
 	op := calls.NewOp(calls.ToRelease, &pb.Call{Request: &pb.Call_Release{Release: release}})
 	b.releases[l.Token] = op
-	b.calls.Start(now, op)
+	b.startRelease(now, op)
 	return op
 }
 
@@ -351,8 +352,8 @@ func (b *Broker) ReleaseAll(now mono.Instant) {
 	}
 }
 
-// Released takes a release that has finished.
-func (b *Broker) Released(op *calls.Op) {
+// released takes a release that has finished.
+func (b *Broker) released(op *calls.Op) {
 	r := op.Call.GetRelease()
 	dead := op.Err == nil || errors.Is(op.Err, errStaleToken)
 	if dead {

@@ -166,6 +166,9 @@ func (d *desk) propose(c *requests.Call) {
 		d.chooser.Prefetch(accept.Shards)
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
 	}
+	if release := c.GetReleaseMany(); release != nil {
+		logged.Request = &pb.Call_ReleaseMany{ReleaseMany: d.office.NarrowRelease(release)}
+	}
 	d.proposals.add(d.office, c, commandOf(logged))
 }
 
@@ -214,6 +217,8 @@ func (d *desk) conclude(c *requests.Call, a *pb.Answer) {
 		d.readIndex.add(c)
 	case d.office.MakeRoom(d.now(), c.Call, a.GetRefusal()):
 		d.readIndex.add(c)
+	case c.GetDrain().GetZone() != "" && a.GetRefusal() == nil:
+		d.Requests.Answer(c, d.drainedZone(c.GetDrain()))
 	case c.GetDrain() != nil && a.GetRefusal() == nil:
 		d.Requests.Answer(c, d.drained(c.GetDrain()))
 	default:
@@ -273,6 +278,10 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.proposeUnless(c, d.office.RefuseRegister(req.Register))
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
+	case *pb.Call_Rebalance:
+		d.Requests.Refuse(c, pb.Refuse(pb.Reason_INVALID, "this server cannot plan a rebalancing"))
+	case *pb.Call_Leave:
+		d.Requests.Answer(c, d.leave(req.Leave))
 	case *pb.Call_Revoke:
 		d.revoke(c, req.Revoke)
 	case *pb.Call_GetLease:

@@ -44,6 +44,9 @@ func (d *desk) status() *pb.StatusResponse {
 		LostHistory: d.office.LostHistory(),
 		Granting:    &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
+	if asked := d.office.Rebalancing(); asked != nil {
+		status.Rebalancing = &pb.Rebalancing{Automatic: asked.Automatic, Once: asked.Once}
+	}
 	if progress.Saturated > 0 {
 		status.Granting.Saturated = durationpb.New(progress.Saturated)
 	}

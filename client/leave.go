@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+)
+
+const (
+	// A node with no more leases than this gives them up together. One round of messages finds all of them successors.
+	fewLeases = 256
+	// A leaving node asks this often whether it has been asked for all, and gives up on a leader that does not say.
+	leaveEvery, leavePatience = 50 * time.Millisecond, time.Second
+)
+
+// handOver is the first part of Close, for a node with many leases. Released together they would wait, unled, behind one another
+// and behind those of other nodes that are stopping. So it goes on leading each shard until the leader asks for that one.
+// It leaves what remains to Close, and a third of the time that there is.
+func (n *Node) handOver(ctx context.Context) {
+	n.step(func(now Instant) {
+		if n.leaving == nil && !n.closing && len(n.grants) > fewLeases {
+			n.leaving = ctx
+			n.core.WithdrawAll(now)
+		}
+	})
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, (time.Until(deadline)-n.cfg.margin())*2/3)
+		defer cancel()
+	}
+	for n.handingOver() && n.awaitsRequests(ctx) {
+		select {
+		case <-time.After(leaveEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *Node) handingOver() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.leaving != nil && !n.closing && len(n.grants) > 0
+}
+
+// awaitsRequests reports whether the leader says that it will ask for more.
+func (n *Node) awaitsRequests(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	defer cancel()
+	answer, err := n.do(ctx, pb.CallOf(&pb.LeaveRequest{Node: n.Name(), Incarnation: n.Incarnation()}))
+	return err == nil && !answer.GetLeave().GetDone()
+}
+
+// closeYielded does for each lease that a leaving node is asked for what Close does for all.
+func (n *Node) closeYielded(events []LeaseEvent) {
+	if n.leaving == nil {
+		return
+	}
+	var stopped []holder.Token
+	for _, e := range events {
+		token := holder.Token(e.Token)
+		g := n.grants[token]
+		if e.Change != Yield || g == nil || g.retired != nil {
+			continue
+		}
+		if stopping := g.retire(ErrClosed); len(stopping) == 0 && n.handlers[g.shard] == nil {
+			stopped = append(stopped, token)
+		} else {
+			n.releaseOnceStopped(n.leaving, token, g)
+		}
+	}
+	if len(stopped) > 0 {
+		go n.step(func(now Instant) {
+			for _, token := range stopped {
+				n.core.ReleaseAs(now, token, Planned)
+			}
+		})
+	}
+}
+
+// releaseOnceStopped ends a closing node's lease, and releases it when its holder has stopped and its OnLease has returned.
+func (n *Node) releaseOnceStopped(ctx context.Context, token holder.Token, g *grant) {
+	stopping, returned := g.retire(ErrClosed), n.handlers[g.shard]
+	go func() {
+		if returned != nil && await(ctx, returned) != nil {
+			return
+		}
+		if n.awaitStopped(ctx, stopping) == nil {
+			_ = n.release(ctx, token, Planned) // It goes on by itself.
+		}
+	}()
+}

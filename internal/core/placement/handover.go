@@ -1,0 +1,172 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// A shard that has been yielded is unled until it is granted, and one that has yet to be asked for loses nothing by waiting.
+// So planned work queues at its holders. By Little's law a handover takes the number that are open divided by the rate at which they
+// end. The leader therefore keeps as many open as it has lately filled in the time that one should take, however many there are to do.
+
+const (
+	handoverTime = 100 * time.Millisecond
+	// So many may be open however few have been filled: a tenth of a second's work for a leader that is very short of CPU.
+	// Where the round trips alone exceed handoverTime, this bounds the rate.
+	leastOpen = 2048
+	// A holder may take any time to finish its work, and keeps a place only for this long.
+	holderPatience = 2 * handoverTime
+	// A shard that nobody takes keeps its place for as long as a canvass can last.
+	vacancyPatience = timesTold * repeatEvery
+	// Nodes take turns at yielding so many. One call releases them all.
+	shedTogether = 256
+)
+
+// handovers paces the requests to yield that come by the thousand.
+type handovers struct {
+	open  []handover
+	limit int // Of those. Zero until it has been measured.
+	// When the present measurement began, and how many vacancies had been filled by then.
+	measuredAt   mono.Instant
+	filledBefore uint64
+
+	shedders map[lease.NodeID]*shedder
+	line     queue[*shedder]
+	heirs    map[lease.ShardID]lease.NodeID
+}
+
+// A handover is open from the request to yield until the next grant.
+type handover struct {
+	shard   lease.ShardID
+	token   lease.Token
+	askedAt mono.Instant
+}
+
+// A shedder is a node that is drained or leaving. A pass goes through its leases from the last to the first, because when one
+// is removed the last takes its place.
+type shedder struct {
+	node    lease.NodeID
+	leaving uint64 // The incarnation that has said so, if any has.
+	left    int    // The leases that this pass has yet to look at. It is in the line just if there are any.
+	// What this pass and the last have asked for. To ask again opens no handover, or a holder that will not yield would slow the rest.
+	asked, askedBefore map[lease.Token]bool
+}
+
+// Leave takes a node's word that it is about to stop, and reports whether it has been asked for all that others can take.
+func (c *Chooser) Leave(n *lease.Node) (done bool) {
+	s := c.shedder(n.ID)
+	if s.leaving != n.Incarnation {
+		s.leaving = n.Incarnation
+		c.beginPass(n)
+	}
+	return s.left == 0
+}
+
+func (c *Chooser) shedder(id lease.NodeID) *shedder {
+	h := &c.handovers
+	if h.shedders == nil {
+		h.shedders = map[lease.NodeID]*shedder{}
+	}
+	if h.shedders[id] == nil {
+		h.shedders[id] = &shedder{node: id}
+	}
+	return h.shedders[id]
+}
+
+// beginPass has a node asked for its leases, unless that is under way.
+func (c *Chooser) beginPass(n *lease.Node) {
+	s := c.shedder(n.ID)
+	if s.left > 0 {
+		return
+	}
+	s.askedBefore, s.asked = s.asked, nil
+	if s.left = len(n.Held); s.left > 0 {
+		s.asked = map[lease.Token]bool{}
+		c.handovers.line.push(s)
+	}
+}
+
+// MayHandOver reports whether a shard that was yielded now would be granted at once. Failovers go first.
+func (c *Chooser) MayHandOver(now mono.Instant) bool {
+	return len(c.handovers.open) < max(c.handovers.limit, leastOpen) && c.Progress(now).Saturated < handoverTime/2
+}
+
+// shed gives the nodes that are in the line their turns.
+func (c *Chooser) shed(now mono.Instant) {
+	h := &c.handovers
+	for budget := sliceSize; budget > 0 && h.line.len() > 0 && c.MayHandOver(now); {
+		s := h.line.pop()
+		budget -= 1 + c.shedSome(now, s)
+		if s.left > 0 {
+			h.line.push(s)
+		} else if s.leaving != 0 && !c.office.Node(s.node).Drained {
+			s.asked, s.askedBefore = nil, nil // It gets no second pass.
+		}
+	}
+}
+
+func (c *Chooser) shedSome(now mono.Instant, s *shedder) (looked int) {
+	n := c.office.Node(s.node)
+	if !n.Drained && s.leaving != n.Incarnation {
+		s.left = 0
+	}
+	for s.left = min(s.left, len(n.Held)); s.left > 0 && looked < shedTogether; looked++ {
+		s.left--
+		id := n.Held[s.left]
+		switch token := c.office.Shard(id).Token; {
+		case s.asked[token], !c.mayPassOn(now, id):
+		case s.askedBefore[token]:
+			s.asked[token] = true
+			c.askToYield(now, c.office.Shard(id))
+		default:
+			s.asked[token] = true
+			c.openHandover(now, id)
+		}
+	}
+	return looked
+}
+
+func (c *Chooser) openHandover(now mono.Instant, id lease.ShardID) {
+	s := c.office.Shard(id)
+	c.handovers.open = append(c.handovers.open, handover{id, s.Token, now})
+	c.askToYield(now, s)
+}
+
+// followHandovers closes those that are over, and measures how many may be open.
+func (c *Chooser) followHandovers(now mono.Instant) {
+	h := &c.handovers
+	h.open = slices.DeleteFunc(h.open, func(o handover) bool {
+		switch c.office.Shard(o.shard).Token {
+		case o.token:
+			return now.Sub(o.askedAt) >= holderPatience
+		case 0:
+			return now.Sub(o.askedAt) >= vacancyPatience
+		}
+		return true
+	})
+	if took := now.Sub(h.measuredAt); took >= handoverTime {
+		h.limit = int(time.Duration(c.meter.filled-h.filledBefore) * handoverTime / took)
+		h.measuredAt, h.filledBefore = now, c.meter.filled
+	}
+}
+
+// HandOver asks a shard's holder to yield, and favours an heir until Disinherit. The vacancy is canvassed all the same, so the heir
+// wins only among those that are furthest once the holder has stopped writing.
+func (c *Chooser) HandOver(now mono.Instant, id lease.ShardID, heir lease.NodeID) {
+	h := &c.handovers
+	if h.heirs[id] == heir {
+		c.askToYield(now, c.office.Shard(id))
+		return
+	}
+	if h.heirs == nil {
+		h.heirs = map[lease.ShardID]lease.NodeID{}
+	}
+	h.heirs[id] = heir
+	c.openHandover(now, id)
+}
+
+// Disinherit ends what HandOver began. A request to yield cannot be taken back.
+func (c *Chooser) Disinherit(id lease.ShardID) { delete(c.handovers.heirs, id) }

@@ -35,7 +35,7 @@ func TestUnknownFieldsAreDroppedAtTheDoor(t *testing.T) {
 	put.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20)))
 
 	got := &pb.Calls{}
-	if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire.Encode(calls))}, &parcel{conn: newConn(), message: got}); err != nil || !proto.Equal(got, want) {
+	if err := (grpcCodec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire.Encode(calls))}, &parcel{conn: newConn(), message: got}); err != nil || !proto.Equal(got, want) {
 		t.Errorf("a call of %d bytes came through as %d (%v)", proto.Size(want), proto.Size(got), err)
 	}
 }
@@ -127,7 +127,7 @@ func TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent(t *testing.T) {
 		var unsent []mem.BufferSlice
 		fill := func() {
 			for large := (&pb.GetMetaResponse{Value: make([]byte, pb.MaxValueBytes)}); len(unsent) < 20 && takes(read); {
-				buffers, err := codec{}.Marshal(responseParcel(conn, large))
+				buffers, err := grpcCodec{}.Marshal(responseParcel(conn, large))
 				disktest.Must(t, err)
 				unsent = append(unsent, buffers)
 			}

@@ -11,6 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/codec"
 	"tenure/internal/server/callers"
 )
 
@@ -84,6 +85,17 @@ func cutField(message []byte) (number protowire.Number, contents, rest []byte, o
 // no bound on their size, and a later version would apply what this one had ignored.
 func decodeRequest(b []byte, into proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(b, into)
+}
+
+// decodeCall is decodeRequest for a call in a session. Its names and value share one copy of its bytes, unless most of those are
+// of no use: an open call is charged only for what it has.
+func decodeCall(b []byte) (*pb.Call, error) {
+	call, err := codec.DecodeCall(bytes.Clone(b))
+	if err != nil || len(b) <= smallMessage || call.SizeVT() >= len(b)/2 {
+		return call, err
+	}
+	call = new(pb.Call)
+	return call, decodeRequest(b, call)
 }
 
 // decodeJSON counts commas for fields. Base64 has none, and names and keys are short.

@@ -44,7 +44,7 @@ func TestAMessageOfTooManyElementsIsRefusedUndecoded(t *testing.T) {
 	group := protowire.AppendTag(protowire.AppendTag(nil, 99, protowire.StartGroupType), 99, protowire.EndGroupType)
 	overGRPC := func(b []byte) error {
 		p := &parcel{conn: newConn(), message: new(pb.RenewRequest)}
-		if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, p); p.refusal == nil {
+		if err := (grpcCodec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, p); p.refusal == nil {
 			return err
 		}
 		return p.refusal

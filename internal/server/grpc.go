@@ -70,7 +70,7 @@ func (s *server) startGRPC(listener net.Listener, poller *sessions.Poller) (stop
 
 func (s *server) newGRPC(handshake credentials.TransportCredentials) meteredServer {
 	options := []grpc.ServerOption{
-		grpc.Creds(handshake), grpc.InTapHandle(s.admitStream), grpc.ForceServerCodecV2(codec{}), grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.Creds(handshake), grpc.InTapHandle(s.admitStream), grpc.ForceServerCodecV2(grpcCodec{}), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
 		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(writeBufferBytes),

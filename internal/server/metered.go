@@ -74,11 +74,11 @@ type parcel struct {
 // A receiver decodes for itself.
 type receiver func(message []byte) error
 
-type codec struct{}
+type grpcCodec struct{}
 
-func (codec) Name() string { return grpcproto.Name }
+func (grpcCodec) Name() string { return grpcproto.Name }
 
-func (codec) Unmarshal(data mem.BufferSlice, into any) error {
+func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {
 	p := into.(*parcel)
 	defer p.conn.Delivered(data.Len())
 	return p.conn.InTurn(func() error {
@@ -103,7 +103,7 @@ func (p *parcel) decode(b []byte) error {
 }
 
 // Marshal holds an answer in the ledger until gRPC has sent it, which a caller can put off for ever.
-func (codec) Marshal(from any) (mem.BufferSlice, error) {
+func (grpcCodec) Marshal(from any) (mem.BufferSlice, error) {
 	p := from.(*parcel)
 	if encoded, ok := p.message.(mem.BufferSlice); ok { // See watchStream.Send.
 		return encoded, nil

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -128,8 +129,8 @@ func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
 		c.refuse(id, refusal)
 		return nil
 	}
-	call := new(pb.Call)
-	if err := decodeRequest(encoded, call); err != nil {
+	call, err := decodeCall(encoded)
+	if err != nil {
 		return err
 	}
 	c.takeName(call)
@@ -183,7 +184,7 @@ func (c *stream) takeName(call *pb.Call) {
 	}
 	if node, _ := call.Actor(); node != "" && len(node) <= pb.MaxNameBytes {
 		c.named = true
-		c.session.tab.Conn().Claim(node)
+		c.session.tab.Conn().Claim(strings.Clone(node))
 	}
 }
 

@@ -2,7 +2,9 @@
 // protobuf library's reflection. The format is the same.
 //
 // That code does not check that strings are UTF-8, and keeps the fields that it does not know. So what a caller sends is
-// still decoded by the library, once, where it comes in. Everything else is made of what has passed that.
+// decoded by DecodeCall or the library, once, where it comes in. Everything else is made of what has passed that.
+//
+// The commonest calls and answers are parsed by hand, and in place (calls.go).
 package codec
 
 import (

@@ -100,8 +100,8 @@ func FuzzDecodeNeverPanics(f *testing.F) {
 		f.Add(wire.Encode(fill(rng, new(wire.Envelope).ProtoReflect()).Interface()))
 	}
 	f.Fuzz(func(_ *testing.T, b []byte) {
-		_ = codec.Decode(b, &wire.Envelope{})
-		_ = codec.Decode(b, &wire.Batch{})
+		_, _ = wire.DecodeEnvelope(b)
+		_, _ = wire.DecodeBatch(b)
 	})
 }
 

@@ -126,6 +126,7 @@ func (x *shardIndex) addShard(name string) ShardID {
 	id := x.ShardNamed(name)
 	if id == 0 {
 		id = x.freeID()
+		name = strings.Clone(name) // It may point into an entry of the log.
 		s := x.Shard(id)
 		s.Name, s.Candidates = name, s.room[:0]
 		x.names.add(name, id)

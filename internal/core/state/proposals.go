@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tenure/internal/core/codec"
 	"tenure/internal/core/wire"
 )
 
@@ -38,13 +37,13 @@ func ProposalIn(e *raftpb.Entry) *wire.Proposal {
 	return proposalOf(e, batch)
 }
 
-// BatchIn returns an entry's commands. A configuration entry has none.
+// BatchIn returns an entry's commands. Their names and values point into it. A configuration entry has none.
 func BatchIn(e *raftpb.Entry) (*wire.Batch, error) {
-	batch := &wire.Batch{}
 	if e.GetType() != raftpb.EntryNormal {
-		return batch, nil
+		return &wire.Batch{}, nil
 	}
-	if err := codec.Decode(e.Data, batch); err != nil {
+	batch, err := wire.DecodeBatch(e.Data)
+	if err != nil {
 		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
 	}
 	return batch, nil

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
 )
@@ -36,7 +38,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		case write.Awaited && refusal != nil:
 			answers = append(answers, refusal.Answer())
 		case write.Awaited:
-			answers = append(answers, &pb.Answer{Response: &pb.Answer_Write{Write: &pb.WriteResponse{Revision: revision}}})
+			answers = append(answers, codec.Written(revision))
 		}
 	}
 	s.forgetBefore(w, math.MaxUint64, forgotten)
@@ -223,7 +225,7 @@ func (s *Storer) receiptsOf(w Reader, node string, exists bool) (*receipts, erro
 		return nil, fmt.Errorf("%w: record %q", ErrCorrupt, r.key)
 	}
 	if exists {
-		s.receipts[node] = r
+		s.receipts[strings.Clone(node)] = r
 	}
 	return r, nil
 }

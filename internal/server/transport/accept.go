@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -180,9 +181,9 @@ func (l *Links) deliver(frames *decoder) error {
 		case goodbyeFrame:
 			return nil
 		case envelopeFrame:
-			envelope := new(wire.Envelope)
-			if err := unmarshal(message, envelope); err != nil {
-				return err
+			envelope, err := wire.DecodeEnvelope(bytes.Clone(message))
+			if err != nil {
+				return fmt.Errorf("%w: %w", errBadFrame, err)
 			}
 			l.opts.Deliver(envelope)
 		default:

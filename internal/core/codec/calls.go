@@ -1,0 +1,249 @@
+package codec
+
+import (
+	pb "tenure/api/tenure/v1"
+)
+
+// A server handles tens of thousands of these messages a second, and in a failover millions of the names in them. Generated
+// code makes an object of every message, wrapper and string. Here a call or an answer is one object, and a list is two.
+//
+// Their strings and bytes point into the encoded message. Whoever keeps one for long must copy it, or it keeps all of that.
+
+// DecodeCall decodes what a caller has sent, as the protobuf library would if told to drop unknown fields. The bytes become the call's.
+func DecodeCall(encoded []byte) (*pb.Call, error) {
+	f := Fields{message: encoded, walk: &walk{foreign: true}}
+	return Call(f), f.err
+}
+
+// Call parses a pb.Call.
+func Call(f Fields) *pb.Call {
+	// Which object to make depends on the request, which generated code puts last.
+	var id, seen uint64
+	var stamp []byte
+	var c *pb.Call
+	for f.Next() {
+		switch {
+		case f.Tag == 1<<3|Varint:
+			id = f.Number
+		case f.Tag == 2<<3|Varint:
+			seen = f.Number
+		case f.Tag == 40<<3|Sized:
+			stamp = f.Bytes()
+		case c == nil:
+			c = request(&f)
+		default:
+			f.Merge(c)
+		}
+	}
+	if c == nil {
+		c = new(pb.Call)
+	}
+	c.Id, c.SeenRevision, c.Stamp = id, seen, stamp
+	return c
+}
+
+// A whole is a message with the wrapper of its oneof and the message in that.
+type whole[Outer, Wrapper, Inner any] struct {
+	outer   Outer
+	wrapper Wrapper
+	inner   Inner
+}
+
+// request makes a call of the present field.
+func request(f *Fields) *pb.Call {
+	switch f.Tag {
+	case 3<<3 | Sized:
+		w := new(whole[pb.Call, pb.Call_Heartbeat, pb.HeartbeatRequest])
+		w.outer.Request, w.wrapper.Heartbeat = &w.wrapper, heartbeat(f.Inner(), &w.inner)
+		return &w.outer
+	case 5<<3 | Sized:
+		return &pb.Call{Request: &pb.Call_Stand{Stand: stand(f.Inner())}}
+	case 6<<3 | Sized:
+		return &pb.Call{Request: &pb.Call_Bid{Bid: bid(f.Inner())}}
+	case 8<<3 | Sized:
+		w := new(whole[pb.Call, pb.Call_Renew, renewal])
+		w.outer.Request, w.wrapper.Renew = &w.wrapper, renew(f.Inner(), &w.inner)
+		return &w.outer
+	case 12<<3 | Sized:
+		w := new(whole[pb.Call, pb.Call_Put, pb.PutRequest])
+		w.outer.Request, w.wrapper.Put = &w.wrapper, put(f.Inner(), &w.inner)
+		return &w.outer
+	case 25<<3 | Sized:
+		return &pb.Call{Request: &pb.Call_Accept{Accept: accept(f.Inner())}}
+	}
+	c := new(pb.Call)
+	f.Merge(c)
+	return c
+}
+
+func heartbeat(f Fields, r *pb.HeartbeatRequest) *pb.HeartbeatRequest {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			r.Node = f.Text()
+		case 2<<3 | Varint:
+			r.Incarnation = f.Number
+		case 4<<3 | Varint:
+			r.KeepAll = f.Number != 0
+		case 6<<3 | Varint:
+			r.UsedPercent = uint32(f.Number)
+		case 9<<3 | Varint:
+			r.InPart = f.Number != 0
+		default:
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+// A renewal has room for the one lease that most name.
+type renewal struct {
+	request pb.RenewRequest
+	leases  [1]*pb.RenewRequest_Held
+	lease   pb.RenewRequest_Held
+}
+
+func renew(f Fields, into *renewal) *pb.RenewRequest {
+	r := &into.request
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			r.Node = f.Text()
+		case 2<<3 | Varint:
+			r.Incarnation = f.Number
+		case 3<<3 | Sized:
+			if r.Leases == nil && f.Run() == 1 {
+				into.leases[0] = &into.lease
+				r.Leases = into.leases[:0]
+			}
+			held(f.Inner(), Element(&f, &r.Leases))
+		default:
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+func held(f Fields, l *pb.RenewRequest_Held) {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			l.Shard = f.Text()
+		case 2<<3 | Varint:
+			l.Token = f.Number
+		default:
+			f.Merge(l)
+		}
+	}
+}
+
+func put(f Fields, r *pb.PutRequest) *pb.PutRequest {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			r.Shard = f.Text()
+		case 2<<3 | Varint:
+			r.Token = f.Number
+		case 3<<3 | Sized:
+			r.Node = f.Text()
+		case 4<<3 | Varint:
+			r.Incarnation = f.Number
+		case 5<<3 | Sized:
+			r.Key = f.Text()
+		case 6<<3 | Sized:
+			r.Value = f.Bytes()
+		case 8<<3 | Varint:
+			r.RequestId = f.Number
+		case 9<<3 | Varint:
+			r.SettledBelow = f.Number
+		default:
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+func stand(f Fields) *pb.StandRequest {
+	r := new(pb.StandRequest)
+	for f.Next() {
+		switch f.Tag {
+		case 3<<3 | Sized:
+			candidacy(f.Inner(), Element(&f, &r.Candidacies))
+		case 4<<3 | Sized:
+			f.texts(&r.Withdrawn)
+		default:
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+func candidacy(f Fields, c *pb.Candidacy) {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			c.Shard = f.Text()
+		case 2<<3 | Varint:
+			c.Priority = int32(f.Number)
+		default:
+			f.Merge(c)
+		}
+	}
+}
+
+func bid(f Fields) *pb.BidRequest {
+	r := new(pb.BidRequest)
+	for f.Next() {
+		if f.Tag == 3<<3|Sized {
+			position(f.Inner(), Element(&f, &r.Bids))
+		} else {
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+func position(f Fields, b *pb.BidRequest_Bid) {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			b.Shard = f.Text()
+		case 2<<3 | Varint:
+			b.Position = f.Number
+		case 3<<3 | Varint:
+			b.Decline = f.Number != 0
+		case 4<<3 | Varint:
+			b.CanvassedAt = f.Number
+		default:
+			f.Merge(b)
+		}
+	}
+}
+
+func accept(f Fields) *pb.AcceptRequest {
+	r := new(pb.AcceptRequest)
+	for f.Next() {
+		if f.Tag == 3<<3|Sized {
+			f.texts(&r.Shards)
+		} else {
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+// Notice parses a pb.Notice.
+func Notice(f Fields) *pb.Notice {
+	n := new(pb.Notice)
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			f.texts(&n.Canvass)
+		case 2<<3 | Sized:
+			f.texts(&n.Invite)
+		default:
+			f.Merge(n)
+		}
+	}
+	return n
+}

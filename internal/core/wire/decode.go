@@ -1,0 +1,82 @@
+package wire
+
+import "tenure/internal/core/codec"
+
+// DecodeEnvelope and DecodeBatch keep the bytes that they are given, which must never change. See codec.Call.
+
+func DecodeEnvelope(encoded []byte) (*Envelope, error) {
+	e, f := new(Envelope), codec.FieldsOf(encoded)
+	for f.Next() {
+		switch f.Tag {
+		case 6<<3 | codec.Sized:
+			e.Raft = append(e.Raft, f.Bytes())
+		case 8<<3 | codec.Sized:
+			codec.Element(&f, &e.Calls).parse(f.Inner())
+		case 9<<3 | codec.Sized:
+			codec.Element(&f, &e.Replies).parse(f.Inner())
+		default:
+			f.Merge(e)
+		}
+	}
+	return e, f.Err()
+}
+
+func (c *RelayedCall) parse(f codec.Fields) {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | codec.Varint:
+			c.Ticket = f.Number
+		case 2<<3 | codec.Varint:
+			c.Session = f.Number
+		case 3<<3 | codec.Sized:
+			c.Call = codec.Call(f.Inner())
+		case 4<<3 | codec.Varint:
+			c.Term = f.Number
+		case 5<<3 | codec.Varint:
+			c.Arrived = int64(f.Number)
+		default:
+			f.Merge(c)
+		}
+	}
+}
+
+func (r *RelayedReply) parse(f codec.Fields) {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | codec.Fixed64:
+			r.Boot = f.Number
+		case 2<<3 | codec.Varint:
+			r.Ticket = f.Number
+		case 3<<3 | codec.Sized:
+			r.Answer = codec.Answer(f.Inner())
+		case 5<<3 | codec.Sized:
+			r.Notice = codec.Notice(f.Inner())
+		default:
+			f.Merge(r)
+		}
+	}
+}
+
+func DecodeBatch(encoded []byte) (*Batch, error) {
+	b, f := new(Batch), codec.FieldsOf(encoded)
+	var calls []Command_Call
+	for f.Next() {
+		if f.Tag != 1<<3|codec.Sized {
+			f.Merge(b)
+			continue
+		}
+		cmd := codec.Element(&f, &b.Commands)
+		for inner := f.Inner(); inner.Next(); {
+			if inner.Tag != 1<<3|codec.Sized {
+				inner.Merge(cmd)
+				continue
+			}
+			if len(calls) == 0 {
+				calls = make([]Command_Call, 1+cap(b.Commands)-len(b.Commands))
+			}
+			calls[0].Call = codec.Call(inner.Inner())
+			cmd.Kind, calls = &calls[0], calls[1:]
+		}
+	}
+	return b, f.Err()
+}

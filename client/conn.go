@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
@@ -40,7 +41,7 @@ const (
 // within 2 s. That has a retry hint, and so has [context.DeadlineExceeded]. Once a copy
 // may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
 // [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
-// A move, a drain or a registration is given an if_none_since, and a reshape an if_config, for the same reason. That is read afresh
+// A request that can have an if_none_since is given one, and a reshape an if_config, for the same reason. That is read afresh
 // for each call, so a caller who repeats one for itself should give its own. A registration is TOO_OLD if another overtakes it.
 type Conn struct {
 	cluster Cluster
@@ -157,34 +158,22 @@ func outdated(request any, err error) bool {
 // dated returns a copy of a request that has its if_none_since or if_config from the status, or nil unless the request is one that
 // lacks it. These are repeated or given up when an answer is lost, and the first copy, should it come after all, must undo nothing.
 func dated(request any, now *pb.StatusResponse) any {
-	revision := now.Revision
-	switch r := request.(type) {
-	case *pb.ReshapeRequest:
-		if r != nil && r.IfConfig == 0 && !r.DryRun {
-			r = proto.CloneOf(r)
-			r.IfConfig = now.Config
-			return r
-		}
-	case *pb.RegisterRequest:
-		if r != nil && r.IfNoneSince == nil {
-			r = proto.CloneOf(r)
-			r.IfNoneSince = &revision
-			return r
-		}
-	case *pb.MoveRequest:
-		if r != nil && r.IfNoneSince == nil {
-			r = proto.CloneOf(r)
-			r.IfNoneSince = &revision
-			return r
-		}
-	case *pb.DrainRequest:
-		if r != nil && r.IfNoneSince == nil {
-			r = proto.CloneOf(r)
-			r.IfNoneSince = &revision
-			return r
-		}
+	if r, ok := request.(*pb.ReshapeRequest); ok && r != nil && r.IfConfig == 0 && !r.DryRun {
+		r = proto.CloneOf(r)
+		r.IfConfig = now.Config
+		return r
 	}
-	return nil
+	m, ok := request.(proto.Message)
+	if !ok || !m.ProtoReflect().IsValid() {
+		return nil
+	}
+	date := m.ProtoReflect().Descriptor().Fields().ByName("if_none_since")
+	if date == nil || !date.HasPresence() || m.ProtoReflect().Has(date) { // One that is required is the caller's to give.
+		return nil
+	}
+	m = proto.Clone(m)
+	m.ProtoReflect().Set(date, protoreflect.ValueOfUint64(now.Revision))
+	return m
 }
 
 func (c *Conn) invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {

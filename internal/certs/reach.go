@@ -60,6 +60,14 @@ func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 		return c.reach(r.ListMeta.GetShard())
 	case *pb.Call_ListLeases:
 		r.ListLeases.Prefix, refusal = c.Narrow(r.ListLeases.Prefix)
+	case *pb.Call_FindLeases:
+		call.Certificate = c.Certificate // Nor may it learn which nodes other teams have.
+		r.FindLeases.Prefix, refusal = c.Narrow(r.FindLeases.Prefix)
+	case *pb.Call_Failovers:
+		if r.Failovers.GetShard() == "" {
+			return c.MayReadAll()
+		}
+		return c.reach(r.Failovers.GetShard())
 	default:
 		return c.MayReadAll()
 	}

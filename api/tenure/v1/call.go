@@ -133,6 +133,18 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 		return ValidName("shard", r.Revoke.GetShard())
 	case *Call_Drain:
 		return r.Drain.validate()
+	case *Call_Pause:
+		return cmp.Or(validPrefix(r.Pause.GetPrefix()), within("pause's duration", r.Pause.GetDuration(), time.Second, MaxPause))
+	case *Call_Resume:
+		return validPrefix(r.Resume.GetPrefix())
+	case *Call_Forget:
+		return ValidName("node", r.Forget.GetNode())
+	case *Call_Retire:
+		return r.Retire.validate()
+	case *Call_FindLeases:
+		return r.FindLeases.validate()
+	case *Call_Failovers:
+		return r.Failovers.validate()
 	case *Call_Ban:
 		return r.Ban.validate()
 	case *Call_Reshape:

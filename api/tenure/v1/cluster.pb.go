@@ -689,6 +689,10 @@ type StatusResponse struct {
 	Granting  *Granting               `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
 	// Absent unless an operator has asked for it, or this leader has looked at the balance.
 	Rebalancing *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	// By prefix. A caller whose certificate names prefixes is shown those that bear on its shards.
+	Pauses []*Pause `protobuf:"bytes,170,rep,name=pauses,proto3" json:"pauses,omitempty"`
+	// Absent just after an election.
+	Fleet *Fleet `protobuf:"bytes,171,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	// Absent unless nodes are barred.
 	LostHistory *LostHistory `protobuf:"bytes,20,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
 	// The caller's certificate is for some prefixes only, so all that tells of nodes and shards is left out.
@@ -828,6 +832,20 @@ func (x *StatusResponse) GetGranting() *Granting {
 func (x *StatusResponse) GetRebalancing() *Rebalancing {
 	if x != nil {
 		return x.Rebalancing
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetPauses() []*Pause {
+	if x != nil {
+		return x.Pauses
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetFleet() *Fleet {
+	if x != nil {
+		return x.Fleet
 	}
 	return nil
 }
@@ -2686,7 +2704,7 @@ var File_tenure_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\"\xe8\x01\n" +
+	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x15tenure/v1/fleet.proto\"\xe8\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2738,7 +2756,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xbb\x05\n" +
+	"\rStatusRequest\"\x8f\x06\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -2757,7 +2775,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"some_unled\x18\x19 \x03(\v2\x1f.tenure.v1.StatusResponse.UnledR\tsomeUnled\x12/\n" +
 	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\x129\n" +
-	"\vrebalancing\x18\xa0\x01 \x01(\v2\x16.tenure.v1.RebalancingR\vrebalancing\x129\n" +
+	"\vrebalancing\x18\xa0\x01 \x01(\v2\x16.tenure.v1.RebalancingR\vrebalancing\x12)\n" +
+	"\x06pauses\x18\xaa\x01 \x03(\v2\x10.tenure.v1.PauseR\x06pauses\x12'\n" +
+	"\x05fleet\x18\xab\x01 \x01(\v2\x10.tenure.v1.FleetR\x05fleet\x129\n" +
 	"\flost_history\x18\x14 \x01(\v2\x16.tenure.v1.LostHistoryR\vlostHistory\x12'\n" +
 	"\x0ftotals_withheld\x18( \x01(\bR\x0etotalsWithheld\x1a/\n" +
 	"\x05Unled\x12\x14\n" +
@@ -2959,6 +2979,8 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*ReshapeResponse_Tolerance)(nil), // 42: tenure.v1.ReshapeResponse.Tolerance
 	(*durationpb.Duration)(nil),       // 43: google.protobuf.Duration
 	(*Rebalancing)(nil),               // 44: tenure.v1.Rebalancing
+	(*Pause)(nil),                     // 45: tenure.v1.Pause
+	(*Fleet)(nil),                     // 46: tenure.v1.Fleet
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
@@ -2974,57 +2996,59 @@ var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	41, // 10: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
 	13, // 11: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
 	44, // 12: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
-	9,  // 13: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
-	10, // 14: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
-	43, // 15: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
-	4,  // 16: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	42, // 17: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	42, // 18: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	42, // 19: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 20: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 21: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 22: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	25, // 23: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
-	2,  // 24: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 25: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 26: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 27: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 28: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	34, // 29: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	3,  // 30: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 31: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	14, // 32: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	16, // 33: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	18, // 34: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	20, // 35: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	11, // 36: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
-	22, // 37: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	26, // 38: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
-	28, // 39: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
-	30, // 40: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
-	32, // 41: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	35, // 42: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	37, // 43: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	39, // 44: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 45: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	15, // 46: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	17, // 47: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	19, // 48: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	21, // 49: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	12, // 50: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
-	23, // 51: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	27, // 52: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
-	29, // 53: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
-	31, // 54: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
-	33, // 55: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	36, // 56: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	38, // 57: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	40, // 58: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	45, // [45:59] is the sub-list for method output_type
-	31, // [31:45] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	45, // 13: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
+	46, // 14: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
+	9,  // 15: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
+	10, // 16: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
+	43, // 17: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	4,  // 18: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	42, // 19: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	42, // 20: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	42, // 21: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	4,  // 22: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	4,  // 23: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 24: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	25, // 25: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	2,  // 26: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 27: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 28: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 29: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 30: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	34, // 31: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	3,  // 32: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	7,  // 33: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	14, // 34: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	16, // 35: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	18, // 36: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	20, // 37: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	11, // 38: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
+	22, // 39: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	26, // 40: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	28, // 41: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	30, // 42: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
+	32, // 43: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	35, // 44: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	37, // 45: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	39, // 46: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 47: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	15, // 48: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	17, // 49: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	19, // 50: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	21, // 51: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	12, // 52: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	23, // 53: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	27, // 54: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	29, // 55: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	31, // 56: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
+	33, // 57: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	36, // 58: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	38, // 59: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	40, // 60: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	47, // [47:61] is the sub-list for method output_type
+	33, // [33:47] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -3033,6 +3057,7 @@ func file_tenure_v1_cluster_proto_init() {
 		return
 	}
 	file_tenure_v1_balance_proto_init()
+	file_tenure_v1_fleet_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

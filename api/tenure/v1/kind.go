@@ -55,6 +55,10 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
 	case *Call_Move, *Call_Drain, *Call_Ban:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
+	case *Call_Pause, *Call_Resume:
+		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
+	case *Call_Forget:
+		return Kind{Grants, candidacies, ByOperator, Idempotent, Logged}
 	case *Call_Revoke: // It names a token, which can be revoked only once.
 		return Kind{Grants, 1, ByOperator, AtMostOnce, Logged}
 
@@ -63,6 +67,13 @@ func (c *Call) Kind() Kind {
 		return Kind{Metadata, 1 + size/1024, ByNode, withID(r.Put, Unrepeatable), Write}
 	case *Call_Delete:
 		return Kind{Metadata, 1, ByNode, withID(r.Delete, Unrepeatable), Write}
+	case *Call_Retire: // It is small, but the store may delete megabytes for it.
+		if r.Retire.GetDryRun() {
+			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | NeedsStore}
+		}
+		return Kind{Metadata, page, ByOperator, Idempotent, Write}
+	case *Call_FindLeases, *Call_Failovers:
+		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_GetLease:
 		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly | anyServerUnless(r.GetLease.GetExplain())}
 	case *Call_Check:

@@ -98,6 +98,13 @@ type Lease struct {
 	// The bound that its candidates have asked for, and the last known position, from which that is measured.
 	MaxLag        *uint64 `protobuf:"varint,10,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
 	KnownPosition uint64  `protobuf:"varint,11,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
+	// Of a vacant shard, as far as the leader remembers: who held it last, and how that ended.
+	LastHolder string    `protobuf:"bytes,170,opt,name=last_holder,json=lastHolder,proto3" json:"last_holder,omitempty"`
+	Failover   *Failover `protobuf:"bytes,171,opt,name=failover,proto3" json:"failover,omitempty"`
+	// It is granted to nobody, and an acquire is INVALID.
+	Retired bool `protobuf:"varint,172,opt,name=retired,proto3" json:"retired,omitempty"`
+	// When asked to explain: it has no holder or candidate, and the leader remembers none. The name may be mistyped.
+	Unknown       bool `protobuf:"varint,173,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +214,34 @@ func (x *Lease) GetKnownPosition() uint64 {
 		return x.KnownPosition
 	}
 	return 0
+}
+
+func (x *Lease) GetLastHolder() string {
+	if x != nil {
+		return x.LastHolder
+	}
+	return ""
+}
+
+func (x *Lease) GetFailover() *Failover {
+	if x != nil {
+		return x.Failover
+	}
+	return nil
+}
+
+func (x *Lease) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *Lease) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 type AcquireRequest struct {
@@ -1064,6 +1099,137 @@ func (x *ListLeasesResponse) GetNext() string {
 	return ""
 }
 
+// The pages are in no order of names, and may be short or empty, as in a list. They are the leader's opinion, and a cursor is good
+// only while it leads. After that the call is CONFLICT: start again.
+type FindLeasesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Exactly one of these two is required.
+	Unled         bool   `protobuf:"varint,2,opt,name=unled,proto3" json:"unled,omitempty"`
+	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	After         string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLeasesRequest) Reset() {
+	*x = FindLeasesRequest{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLeasesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLeasesRequest) ProtoMessage() {}
+
+func (x *FindLeasesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLeasesRequest.ProtoReflect.Descriptor instead.
+func (*FindLeasesRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindLeasesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *FindLeasesRequest) GetUnled() bool {
+	if x != nil {
+		return x.Unled
+	}
+	return false
+}
+
+func (x *FindLeasesRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *FindLeasesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *FindLeasesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type FindLeasesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leases        []*Lease               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLeasesResponse) Reset() {
+	*x = FindLeasesResponse{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLeasesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLeasesResponse) ProtoMessage() {}
+
+func (x *FindLeasesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLeasesResponse.ProtoReflect.Descriptor instead.
+func (*FindLeasesResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindLeasesResponse) GetLeases() []*Lease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *FindLeasesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type MoveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1077,7 +1243,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1255,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1268,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveRequest) GetShard() string {
@@ -1134,7 +1300,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1312,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1325,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
 }
 
 // It names the token, so that a late copy cannot strike the next holder. If that lease has ended, it is
@@ -1174,7 +1340,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1352,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1365,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeRequest) GetShard() string {
@@ -1224,7 +1390,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1402,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1415,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 type WatchRequest struct {
@@ -1269,7 +1435,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1447,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1460,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -1341,7 +1507,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1519,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1532,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchResponse) GetHolders() []*Lease {
@@ -1433,7 +1599,7 @@ type Lease_Candidate struct {
 
 func (x *Lease_Candidate) Reset() {
 	*x = Lease_Candidate{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1611,7 @@ func (x *Lease_Candidate) String() string {
 func (*Lease_Candidate) ProtoMessage() {}
 
 func (x *Lease_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1665,7 @@ type RenewRequest_Held struct {
 
 func (x *RenewRequest_Held) Reset() {
 	*x = RenewRequest_Held{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[23]
+	mi := &file_tenure_v1_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1677,7 @@ func (x *RenewRequest_Held) String() string {
 func (*RenewRequest_Held) ProtoMessage() {}
 
 func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[23]
+	mi := &file_tenure_v1_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1717,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[24]
+	mi := &file_tenure_v1_lease_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1729,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[24]
+	mi := &file_tenure_v1_lease_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1742,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21, 0}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *WatchResponse_Change) GetRevision() uint64 {
@@ -1597,7 +1763,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\"\xf3\x03\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\"\xfd\x04\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1612,7 +1778,12 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\twhy_unled\x18\t \x01(\tR\bwhyUnled\x12\x1c\n" +
 	"\amax_lag\x18\n" +
 	" \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12%\n" +
-	"\x0eknown_position\x18\v \x01(\x04R\rknownPosition\x1a}\n" +
+	"\x0eknown_position\x18\v \x01(\x04R\rknownPosition\x12 \n" +
+	"\vlast_holder\x18\xaa\x01 \x01(\tR\n" +
+	"lastHolder\x120\n" +
+	"\bfailover\x18\xab\x01 \x01(\v2\x13.tenure.v1.FailoverR\bfailover\x12\x19\n" +
+	"\aretired\x18\xac\x01 \x01(\bR\aretired\x12\x19\n" +
+	"\aunknown\x18\xad\x01 \x01(\bR\aunknown\x1a}\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1f\n" +
@@ -1681,6 +1852,15 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"R\n" +
 	"\x12ListLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x81\x01\n" +
+	"\x11FindLeasesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05unled\x18\x02 \x01(\bR\x05unled\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"R\n" +
+	"\x12FindLeasesResponse\x12(\n" +
+	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"r\n" +
 	"\vMoveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
@@ -1706,7 +1886,7 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\rsent_after_us\x18\a \x01(\x04R\vsentAfterUs\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
-	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\x8f\x06\n" +
+	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xd6\b\n" +
 	"\fLeaseService\x12@\n" +
 	"\aAcquire\x12\x19.tenure.v1.AcquireRequest\x1a\x1a.tenure.v1.AcquireResponse\x12=\n" +
 	"\x06Accept\x12\x18.tenure.v1.AcceptRequest\x1a\x19.tenure.v1.AcceptResponse\x12:\n" +
@@ -1715,7 +1895,12 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\vReleaseMany\x12\x1d.tenure.v1.ReleaseManyRequest\x1a\x1e.tenure.v1.ReleaseManyResponse\x123\n" +
 	"\x03Get\x12\x1a.tenure.v1.GetLeaseRequest\x1a\x10.tenure.v1.Lease\x12:\n" +
 	"\x05Check\x12\x17.tenure.v1.CheckRequest\x1a\x18.tenure.v1.CheckResponse\x12C\n" +
-	"\x04List\x12\x1c.tenure.v1.ListLeasesRequest\x1a\x1d.tenure.v1.ListLeasesResponse\x127\n" +
+	"\x04List\x12\x1c.tenure.v1.ListLeasesRequest\x1a\x1d.tenure.v1.ListLeasesResponse\x12C\n" +
+	"\x04Find\x12\x1c.tenure.v1.FindLeasesRequest\x1a\x1d.tenure.v1.FindLeasesResponse\x12F\n" +
+	"\tFailovers\x12\x1b.tenure.v1.FailoversRequest\x1a\x1c.tenure.v1.FailoversResponse\x12:\n" +
+	"\x05Pause\x12\x17.tenure.v1.PauseRequest\x1a\x18.tenure.v1.PauseResponse\x12=\n" +
+	"\x06Resume\x12\x18.tenure.v1.ResumeRequest\x1a\x19.tenure.v1.ResumeResponse\x12=\n" +
+	"\x06Retire\x12\x18.tenure.v1.RetireRequest\x1a\x19.tenure.v1.RetireResponse\x127\n" +
 	"\x04Move\x12\x16.tenure.v1.MoveRequest\x1a\x17.tenure.v1.MoveResponse\x12=\n" +
 	"\x06Revoke\x12\x18.tenure.v1.RevokeRequest\x1a\x19.tenure.v1.RevokeResponse\x12F\n" +
 	"\tRebalance\x12\x1b.tenure.v1.RebalanceRequest\x1a\x1c.tenure.v1.RebalanceResponse\x12<\n" +
@@ -1734,7 +1919,7 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tenure_v1_lease_proto_goTypes = []any{
 	(ReleaseRequest_Why)(0),      // 0: tenure.v1.ReleaseRequest.Why
 	(*Lease)(nil),                // 1: tenure.v1.Lease
@@ -1753,62 +1938,85 @@ var file_tenure_v1_lease_proto_goTypes = []any{
 	(*CheckResponse)(nil),        // 14: tenure.v1.CheckResponse
 	(*ListLeasesRequest)(nil),    // 15: tenure.v1.ListLeasesRequest
 	(*ListLeasesResponse)(nil),   // 16: tenure.v1.ListLeasesResponse
-	(*MoveRequest)(nil),          // 17: tenure.v1.MoveRequest
-	(*MoveResponse)(nil),         // 18: tenure.v1.MoveResponse
-	(*RevokeRequest)(nil),        // 19: tenure.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 20: tenure.v1.RevokeResponse
-	(*WatchRequest)(nil),         // 21: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),        // 22: tenure.v1.WatchResponse
-	(*Lease_Candidate)(nil),      // 23: tenure.v1.Lease.Candidate
-	(*RenewRequest_Held)(nil),    // 24: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil), // 25: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),  // 26: google.protobuf.Duration
-	(*Description)(nil),          // 27: tenure.v1.Description
-	(*RebalanceRequest)(nil),     // 28: tenure.v1.RebalanceRequest
-	(*RebalanceResponse)(nil),    // 29: tenure.v1.RebalanceResponse
+	(*FindLeasesRequest)(nil),    // 17: tenure.v1.FindLeasesRequest
+	(*FindLeasesResponse)(nil),   // 18: tenure.v1.FindLeasesResponse
+	(*MoveRequest)(nil),          // 19: tenure.v1.MoveRequest
+	(*MoveResponse)(nil),         // 20: tenure.v1.MoveResponse
+	(*RevokeRequest)(nil),        // 21: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 22: tenure.v1.RevokeResponse
+	(*WatchRequest)(nil),         // 23: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),        // 24: tenure.v1.WatchResponse
+	(*Lease_Candidate)(nil),      // 25: tenure.v1.Lease.Candidate
+	(*RenewRequest_Held)(nil),    // 26: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil), // 27: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),  // 28: google.protobuf.Duration
+	(*Failover)(nil),             // 29: tenure.v1.Failover
+	(*Description)(nil),          // 30: tenure.v1.Description
+	(*FailoversRequest)(nil),     // 31: tenure.v1.FailoversRequest
+	(*PauseRequest)(nil),         // 32: tenure.v1.PauseRequest
+	(*ResumeRequest)(nil),        // 33: tenure.v1.ResumeRequest
+	(*RetireRequest)(nil),        // 34: tenure.v1.RetireRequest
+	(*RebalanceRequest)(nil),     // 35: tenure.v1.RebalanceRequest
+	(*FailoversResponse)(nil),    // 36: tenure.v1.FailoversResponse
+	(*PauseResponse)(nil),        // 37: tenure.v1.PauseResponse
+	(*ResumeResponse)(nil),       // 38: tenure.v1.ResumeResponse
+	(*RetireResponse)(nil),       // 39: tenure.v1.RetireResponse
+	(*RebalanceResponse)(nil),    // 40: tenure.v1.RebalanceResponse
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
-	26, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
-	23, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
-	26, // 2: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	26, // 3: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	24, // 4: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 5: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	0,  // 6: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	1,  // 7: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 8: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	25, // 9: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	27, // 10: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
-	1,  // 11: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 12: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 13: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 14: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 15: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 16: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
-	12, // 17: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	13, // 18: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	15, // 19: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	17, // 20: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	19, // 21: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	28, // 22: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
-	21, // 23: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 24: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 25: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 26: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 27: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	11, // 28: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
-	1,  // 29: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	14, // 30: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	16, // 31: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	18, // 32: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	20, // 33: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	29, // 34: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
-	22, // 35: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	24, // [24:36] is the sub-list for method output_type
-	12, // [12:24] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	28, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
+	25, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
+	29, // 2: tenure.v1.Lease.failover:type_name -> tenure.v1.Failover
+	28, // 3: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	28, // 4: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 5: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	0,  // 6: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	0,  // 7: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	1,  // 8: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 9: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 10: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	27, // 11: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	30, // 12: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	1,  // 13: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 14: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 15: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 16: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 17: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 18: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
+	12, // 19: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	13, // 20: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	15, // 21: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	17, // 22: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
+	31, // 23: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
+	32, // 24: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
+	33, // 25: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
+	34, // 26: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
+	19, // 27: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	21, // 28: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	35, // 29: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	23, // 30: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 31: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 32: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 33: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 34: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	11, // 35: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
+	1,  // 36: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	14, // 37: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	16, // 38: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	18, // 39: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
+	36, // 40: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
+	37, // 41: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
+	38, // 42: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
+	39, // 43: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
+	20, // 44: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	22, // 45: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	40, // 46: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	24, // 47: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	31, // [31:48] is the sub-list for method output_type
+	14, // [14:31] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -1818,16 +2026,17 @@ func file_tenure_v1_lease_proto_init() {
 	}
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
+	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tenure_v1_lease_proto_msgTypes[16].OneofWrappers = []any{}
-	file_tenure_v1_lease_proto_msgTypes[22].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_lease_proto_rawDesc), len(file_tenure_v1_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,11 @@ const (
 	LeaseService_Get_FullMethodName         = "/tenure.v1.LeaseService/Get"
 	LeaseService_Check_FullMethodName       = "/tenure.v1.LeaseService/Check"
 	LeaseService_List_FullMethodName        = "/tenure.v1.LeaseService/List"
+	LeaseService_Find_FullMethodName        = "/tenure.v1.LeaseService/Find"
+	LeaseService_Failovers_FullMethodName   = "/tenure.v1.LeaseService/Failovers"
+	LeaseService_Pause_FullMethodName       = "/tenure.v1.LeaseService/Pause"
+	LeaseService_Resume_FullMethodName      = "/tenure.v1.LeaseService/Resume"
+	LeaseService_Retire_FullMethodName      = "/tenure.v1.LeaseService/Retire"
 	LeaseService_Move_FullMethodName        = "/tenure.v1.LeaseService/Move"
 	LeaseService_Revoke_FullMethodName      = "/tenure.v1.LeaseService/Revoke"
 	LeaseService_Rebalance_FullMethodName   = "/tenure.v1.LeaseService/Rebalance"
@@ -55,6 +60,17 @@ type LeaseServiceClient interface {
 	// Check succeeds only if the token is the shard's live one.
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 	List(ctx context.Context, in *ListLeasesRequest, opts ...grpc.CallOption) (*ListLeasesResponse, error)
+	// Find lists the shards that count as unled, with the reasons, or those that one node holds.
+	Find(ctx context.Context, in *FindLeasesRequest, opts ...grpc.CallOption) (*FindLeasesResponse, error)
+	// Failovers tells of the latest ends of leases. Every server keeps them in memory, so they outlive an election.
+	Failovers(ctx context.Context, in *FailoversRequest, opts ...grpc.CallOption) (*FailoversResponse, error)
+	// Pause keeps each shard of a prefix for its last holder, for a time. Leases still run out, and a move still overrides
+	// it. A prefix that no shard has is NOT_FOUND.
+	Pause(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*PauseResponse, error)
+	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error)
+	// Retire has shards granted no more, whoever stands for them, and deletes their metadata. One that has a lease is HELD. The last
+	// 1,048,576 names are remembered.
+	Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*RetireResponse, error)
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked. If it dies
 	// or is late instead, the move is called off, and the furthest candidate is chosen. A move overrides every
@@ -159,6 +175,56 @@ func (c *leaseServiceClient) List(ctx context.Context, in *ListLeasesRequest, op
 	return out, nil
 }
 
+func (c *leaseServiceClient) Find(ctx context.Context, in *FindLeasesRequest, opts ...grpc.CallOption) (*FindLeasesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindLeasesResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Find_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) Failovers(ctx context.Context, in *FailoversRequest, opts ...grpc.CallOption) (*FailoversResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FailoversResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Failovers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) Pause(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*PauseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PauseResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Pause_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResumeResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Resume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*RetireResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetireResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Retire_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaseServiceClient) Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MoveResponse)
@@ -230,6 +296,17 @@ type LeaseServiceServer interface {
 	// Check succeeds only if the token is the shard's live one.
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	List(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
+	// Find lists the shards that count as unled, with the reasons, or those that one node holds.
+	Find(context.Context, *FindLeasesRequest) (*FindLeasesResponse, error)
+	// Failovers tells of the latest ends of leases. Every server keeps them in memory, so they outlive an election.
+	Failovers(context.Context, *FailoversRequest) (*FailoversResponse, error)
+	// Pause keeps each shard of a prefix for its last holder, for a time. Leases still run out, and a move still overrides
+	// it. A prefix that no shard has is NOT_FOUND.
+	Pause(context.Context, *PauseRequest) (*PauseResponse, error)
+	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
+	// Retire has shards granted no more, whoever stands for them, and deletes their metadata. One that has a lease is HELD. The last
+	// 1,048,576 names are remembered.
+	Retire(context.Context, *RetireRequest) (*RetireResponse, error)
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked. If it dies
 	// or is late instead, the move is called off, and the furthest candidate is chosen. A move overrides every
@@ -277,6 +354,21 @@ func (UnimplementedLeaseServiceServer) Check(context.Context, *CheckRequest) (*C
 }
 func (UnimplementedLeaseServiceServer) List(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedLeaseServiceServer) Find(context.Context, *FindLeasesRequest) (*FindLeasesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Find not implemented")
+}
+func (UnimplementedLeaseServiceServer) Failovers(context.Context, *FailoversRequest) (*FailoversResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Failovers not implemented")
+}
+func (UnimplementedLeaseServiceServer) Pause(context.Context, *PauseRequest) (*PauseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pause not implemented")
+}
+func (UnimplementedLeaseServiceServer) Resume(context.Context, *ResumeRequest) (*ResumeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
+}
+func (UnimplementedLeaseServiceServer) Retire(context.Context, *RetireRequest) (*RetireResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Retire not implemented")
 }
 func (UnimplementedLeaseServiceServer) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Move not implemented")
@@ -455,6 +547,96 @@ func _LeaseService_List_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LeaseService_Find_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindLeasesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Find(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Find_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Find(ctx, req.(*FindLeasesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_Failovers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FailoversRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Failovers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Failovers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Failovers(ctx, req.(*FailoversRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_Pause_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Pause(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Pause_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Pause(ctx, req.(*PauseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_Resume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResumeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Resume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Resume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Resume(ctx, req.(*ResumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_Retire_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Retire(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Retire_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Retire(ctx, req.(*RetireRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LeaseService_Move_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MoveRequest)
 	if err := dec(in); err != nil {
@@ -558,6 +740,26 @@ var LeaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "List",
 			Handler:    _LeaseService_List_Handler,
+		},
+		{
+			MethodName: "Find",
+			Handler:    _LeaseService_Find_Handler,
+		},
+		{
+			MethodName: "Failovers",
+			Handler:    _LeaseService_Failovers_Handler,
+		},
+		{
+			MethodName: "Pause",
+			Handler:    _LeaseService_Pause_Handler,
+		},
+		{
+			MethodName: "Resume",
+			Handler:    _LeaseService_Resume_Handler,
+		},
+		{
+			MethodName: "Retire",
+			Handler:    _LeaseService_Retire_Handler,
 		},
 		{
 			MethodName: "Move",

@@ -1614,7 +1614,7 @@ var File_tenure_v1_node_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xf7\x01\n" +
+	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15tenure/v1/fleet.proto\"\xf7\x01\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1729,13 +1729,14 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"#\n" +
 	"\rLeaveResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done2\x92\x04\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done2\xd1\x04\n" +
 	"\vNodeService\x12C\n" +
 	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
 	"\n" +
 	"Deregister\x12\x1c.tenure.v1.DeregisterRequest\x1a\x1d.tenure.v1.DeregisterResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.tenure.v1.HeartbeatRequest\x1a\x1c.tenure.v1.HeartbeatResponse\x12:\n" +
-	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x124\n" +
+	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x12=\n" +
+	"\x06Forget\x12\x18.tenure.v1.ForgetRequest\x1a\x19.tenure.v1.ForgetResponse\x124\n" +
 	"\x03Bid\x12\x15.tenure.v1.BidRequest\x1a\x16.tenure.v1.BidResponse\x12A\n" +
 	"\x04List\x12\x1b.tenure.v1.ListNodesRequest\x1a\x1c.tenure.v1.ListNodesResponse\x12:\n" +
 	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponse\x12:\n" +
@@ -1779,6 +1780,8 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*BidRequest_Bid)(nil),           // 21: tenure.v1.BidRequest.Bid
 	(*ListNodesResponse_Node)(nil),   // 22: tenure.v1.ListNodesResponse.Node
 	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
+	(*ForgetRequest)(nil),            // 24: tenure.v1.ForgetRequest
+	(*ForgetResponse)(nil),           // 25: tenure.v1.ForgetResponse
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
 	23, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
@@ -1793,20 +1796,22 @@ var file_tenure_v1_node_proto_depIdxs = []int32{
 	2,  // 9: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
 	4,  // 10: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
 	8,  // 11: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	12, // 12: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	14, // 13: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	16, // 14: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	18, // 15: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
-	1,  // 16: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 17: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 18: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 19: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	13, // 20: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	15, // 21: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	17, // 22: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	19, // 23: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
+	24, // 12: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
+	12, // 13: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	14, // 14: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	16, // 15: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	18, // 16: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 17: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 18: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 19: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 20: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	25, // 21: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	13, // 22: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	15, // 23: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	17, // 24: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	19, // 25: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1817,6 +1822,7 @@ func file_tenure_v1_node_proto_init() {
 	if File_tenure_v1_node_proto != nil {
 		return
 	}
+	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_node_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[2].OneofWrappers = []any{
 		(*DeregisterRequest_ReleaseAll)(nil),

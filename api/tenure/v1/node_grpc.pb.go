@@ -23,6 +23,7 @@ const (
 	NodeService_Deregister_FullMethodName = "/tenure.v1.NodeService/Deregister"
 	NodeService_Heartbeat_FullMethodName  = "/tenure.v1.NodeService/Heartbeat"
 	NodeService_Stand_FullMethodName      = "/tenure.v1.NodeService/Stand"
+	NodeService_Forget_FullMethodName     = "/tenure.v1.NodeService/Forget"
 	NodeService_Bid_FullMethodName        = "/tenure.v1.NodeService/Bid"
 	NodeService_List_FullMethodName       = "/tenure.v1.NodeService/List"
 	NodeService_Drain_FullMethodName      = "/tenure.v1.NodeService/Drain"
@@ -59,6 +60,9 @@ type NodeServiceClient interface {
 	// its shards falls vacant, and has about a second to answer. A shard whose candidates have all failed to
 	// answer may be acquired by any node.
 	Stand(ctx context.Context, in *StandRequest, opts ...grpc.CallOption) (*StandResponse, error)
+	// Forget removes a node, with its candidacies and its drain. It is RESERVED while the node is heard from, and HELD until
+	// its leases have run out. A node that returns must register again, and its incarnation and tokens still rise.
+	Forget(ctx context.Context, in *ForgetRequest, opts ...grpc.CallOption) (*ForgetResponse, error)
 	Bid(ctx context.Context, in *BidRequest, opts ...grpc.CallOption) (*BidResponse, error)
 	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
@@ -116,6 +120,16 @@ func (c *nodeServiceClient) Stand(ctx context.Context, in *StandRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StandResponse)
 	err := c.cc.Invoke(ctx, NodeService_Stand_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeServiceClient) Forget(ctx context.Context, in *ForgetRequest, opts ...grpc.CallOption) (*ForgetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForgetResponse)
+	err := c.cc.Invoke(ctx, NodeService_Forget_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -192,6 +206,9 @@ type NodeServiceServer interface {
 	// its shards falls vacant, and has about a second to answer. A shard whose candidates have all failed to
 	// answer may be acquired by any node.
 	Stand(context.Context, *StandRequest) (*StandResponse, error)
+	// Forget removes a node, with its candidacies and its drain. It is RESERVED while the node is heard from, and HELD until
+	// its leases have run out. A node that returns must register again, and its incarnation and tokens still rise.
+	Forget(context.Context, *ForgetRequest) (*ForgetResponse, error)
 	Bid(context.Context, *BidRequest) (*BidResponse, error)
 	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
@@ -226,6 +243,9 @@ func (UnimplementedNodeServiceServer) Heartbeat(context.Context, *HeartbeatReque
 }
 func (UnimplementedNodeServiceServer) Stand(context.Context, *StandRequest) (*StandResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Stand not implemented")
+}
+func (UnimplementedNodeServiceServer) Forget(context.Context, *ForgetRequest) (*ForgetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Forget not implemented")
 }
 func (UnimplementedNodeServiceServer) Bid(context.Context, *BidRequest) (*BidResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Bid not implemented")
@@ -332,6 +352,24 @@ func _NodeService_Stand_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_Forget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForgetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Forget(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Forget_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Forget(ctx, req.(*ForgetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _NodeService_Bid_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BidRequest)
 	if err := dec(in); err != nil {
@@ -426,6 +464,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Stand",
 			Handler:    _NodeService_Stand_Handler,
+		},
+		{
+			MethodName: "Forget",
+			Handler:    _NodeService_Forget_Handler,
 		},
 		{
 			MethodName: "Bid",

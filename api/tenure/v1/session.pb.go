@@ -109,6 +109,12 @@ type Call struct {
 	//	*Call_Accept
 	//	*Call_Deregister
 	//	*Call_Revoke
+	//	*Call_Pause
+	//	*Call_Resume
+	//	*Call_Forget
+	//	*Call_Retire
+	//	*Call_FindLeases
+	//	*Call_Failovers
 	//	*Call_AcceptLoss
 	//	*Call_Ban
 	//	*Call_Bans
@@ -411,6 +417,60 @@ func (x *Call) GetRevoke() *RevokeRequest {
 	return nil
 }
 
+func (x *Call) GetPause() *PauseRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Pause); ok {
+			return x.Pause
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetResume() *ResumeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Resume); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetForget() *ForgetRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetRetire() *RetireRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetFindLeases() *FindLeasesRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_FindLeases); ok {
+			return x.FindLeases
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetFailovers() *FailoversRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Failovers); ok {
+			return x.Failovers
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetAcceptLoss() *AcceptLossRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_AcceptLoss); ok {
@@ -578,6 +638,30 @@ type Call_Revoke struct {
 	Revoke *RevokeRequest `protobuf:"bytes,30,opt,name=revoke,proto3,oneof"`
 }
 
+type Call_Pause struct {
+	Pause *PauseRequest `protobuf:"bytes,170,opt,name=pause,proto3,oneof"`
+}
+
+type Call_Resume struct {
+	Resume *ResumeRequest `protobuf:"bytes,171,opt,name=resume,proto3,oneof"`
+}
+
+type Call_Forget struct {
+	Forget *ForgetRequest `protobuf:"bytes,172,opt,name=forget,proto3,oneof"`
+}
+
+type Call_Retire struct {
+	Retire *RetireRequest `protobuf:"bytes,173,opt,name=retire,proto3,oneof"`
+}
+
+type Call_FindLeases struct {
+	FindLeases *FindLeasesRequest `protobuf:"bytes,174,opt,name=find_leases,json=findLeases,proto3,oneof"`
+}
+
+type Call_Failovers struct {
+	Failovers *FailoversRequest `protobuf:"bytes,175,opt,name=failovers,proto3,oneof"`
+}
+
 type Call_AcceptLoss struct {
 	AcceptLoss *AcceptLossRequest `protobuf:"bytes,41,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
@@ -655,6 +739,18 @@ func (*Call_Accept) isCall_Request() {}
 func (*Call_Deregister) isCall_Request() {}
 
 func (*Call_Revoke) isCall_Request() {}
+
+func (*Call_Pause) isCall_Request() {}
+
+func (*Call_Resume) isCall_Request() {}
+
+func (*Call_Forget) isCall_Request() {}
+
+func (*Call_Retire) isCall_Request() {}
+
+func (*Call_FindLeases) isCall_Request() {}
+
+func (*Call_Failovers) isCall_Request() {}
 
 func (*Call_AcceptLoss) isCall_Request() {}
 
@@ -748,6 +844,9 @@ type Answer struct {
 	//	*Answer_Cancel
 	//	*Answer_Transfer
 	//	*Answer_Accept
+	//	*Answer_Retire
+	//	*Answer_FindLeases
+	//	*Answer_Failovers
 	//	*Answer_AcceptLoss
 	//	*Answer_Bans
 	//	*Answer_ReleaseMany
@@ -985,6 +1084,33 @@ func (x *Answer) GetAccept() *AcceptResponse {
 	return nil
 }
 
+func (x *Answer) GetRetire() *RetireResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetFindLeases() *FindLeasesResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_FindLeases); ok {
+			return x.FindLeases
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetFailovers() *FailoversResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Failovers); ok {
+			return x.Failovers
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetAcceptLoss() *AcceptLossResponse {
 	if x != nil {
 		if x, ok := x.Response.(*Answer_AcceptLoss); ok {
@@ -1106,6 +1232,18 @@ type Answer_Accept struct {
 	Accept *AcceptResponse `protobuf:"bytes,20,opt,name=accept,proto3,oneof"`
 }
 
+type Answer_Retire struct {
+	Retire *RetireResponse `protobuf:"bytes,173,opt,name=retire,proto3,oneof"`
+}
+
+type Answer_FindLeases struct {
+	FindLeases *FindLeasesResponse `protobuf:"bytes,174,opt,name=find_leases,json=findLeases,proto3,oneof"`
+}
+
+type Answer_Failovers struct {
+	Failovers *FailoversResponse `protobuf:"bytes,175,opt,name=failovers,proto3,oneof"`
+}
+
 type Answer_AcceptLoss struct {
 	AcceptLoss *AcceptLossResponse `protobuf:"bytes,41,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
@@ -1161,6 +1299,12 @@ func (*Answer_Cancel) isAnswer_Response() {}
 func (*Answer_Transfer) isAnswer_Response() {}
 
 func (*Answer_Accept) isAnswer_Response() {}
+
+func (*Answer_Retire) isAnswer_Response() {}
+
+func (*Answer_FindLeases) isAnswer_Response() {}
+
+func (*Answer_Failovers) isAnswer_Response() {}
 
 func (*Answer_AcceptLoss) isAnswer_Response() {}
 
@@ -1405,9 +1549,9 @@ var File_tenure_v1_session_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
+	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xe8\x0e\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xb9\x11\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
@@ -1442,7 +1586,14 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"deregister\x18\x1b \x01(\v2\x1c.tenure.v1.DeregisterRequestH\x00R\n" +
 	"deregister\x122\n" +
-	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revoke\x12?\n" +
+	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revoke\x120\n" +
+	"\x05pause\x18\xaa\x01 \x01(\v2\x17.tenure.v1.PauseRequestH\x00R\x05pause\x123\n" +
+	"\x06resume\x18\xab\x01 \x01(\v2\x18.tenure.v1.ResumeRequestH\x00R\x06resume\x123\n" +
+	"\x06forget\x18\xac\x01 \x01(\v2\x18.tenure.v1.ForgetRequestH\x00R\x06forget\x123\n" +
+	"\x06retire\x18\xad\x01 \x01(\v2\x18.tenure.v1.RetireRequestH\x00R\x06retire\x12@\n" +
+	"\vfind_leases\x18\xae\x01 \x01(\v2\x1c.tenure.v1.FindLeasesRequestH\x00R\n" +
+	"findLeases\x12<\n" +
+	"\tfailovers\x18\xaf\x01 \x01(\v2\x1b.tenure.v1.FailoversRequestH\x00R\tfailovers\x12?\n" +
 	"\vaccept_loss\x18) \x01(\v2\x1c.tenure.v1.AcceptLossRequestH\x00R\n" +
 	"acceptLoss\x12)\n" +
 	"\x03ban\x182 \x01(\v2\x15.tenure.v1.BanRequestH\x00R\x03ban\x12,\n" +
@@ -1454,7 +1605,7 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\arequestJ\x04\b\x1a\x10\x1b\"0\n" +
 	"\x0eConfirmRequest\x12\x1e\n" +
 	"\n" +
-	"index_only\x18\x96\x01 \x01(\bR\tindexOnly\"\x80\v\n" +
+	"index_only\x18\x96\x01 \x01(\bR\tindexOnly\"\xb8\f\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1481,7 +1632,11 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\areshape\x18\x11 \x01(\v2\x1a.tenure.v1.ReshapeResponseH\x00R\areshape\x123\n" +
 	"\x06cancel\x18\x12 \x01(\v2\x19.tenure.v1.CancelResponseH\x00R\x06cancel\x129\n" +
 	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransfer\x123\n" +
-	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06accept\x12@\n" +
+	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06accept\x124\n" +
+	"\x06retire\x18\xad\x01 \x01(\v2\x19.tenure.v1.RetireResponseH\x00R\x06retire\x12A\n" +
+	"\vfind_leases\x18\xae\x01 \x01(\v2\x1d.tenure.v1.FindLeasesResponseH\x00R\n" +
+	"findLeases\x12=\n" +
+	"\tfailovers\x18\xaf\x01 \x01(\v2\x1c.tenure.v1.FailoversResponseH\x00R\tfailovers\x12@\n" +
 	"\vaccept_loss\x18) \x01(\v2\x1d.tenure.v1.AcceptLossResponseH\x00R\n" +
 	"acceptLoss\x12-\n" +
 	"\x04bans\x182 \x01(\v2\x17.tenure.v1.BansResponseH\x00R\x04bans\x12D\n" +
@@ -1556,37 +1711,46 @@ var file_tenure_v1_session_proto_goTypes = []any{
 	(*AcceptRequest)(nil),       // 30: tenure.v1.AcceptRequest
 	(*DeregisterRequest)(nil),   // 31: tenure.v1.DeregisterRequest
 	(*RevokeRequest)(nil),       // 32: tenure.v1.RevokeRequest
-	(*AcceptLossRequest)(nil),   // 33: tenure.v1.AcceptLossRequest
-	(*BanRequest)(nil),          // 34: tenure.v1.BanRequest
-	(*BansRequest)(nil),         // 35: tenure.v1.BansRequest
-	(*ReleaseManyRequest)(nil),  // 36: tenure.v1.ReleaseManyRequest
-	(*LeaveRequest)(nil),        // 37: tenure.v1.LeaveRequest
-	(*RebalanceRequest)(nil),    // 38: tenure.v1.RebalanceRequest
-	(*Refusal)(nil),             // 39: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),   // 40: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),    // 41: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),     // 42: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),       // 43: tenure.v1.RenewResponse
-	(*Lease)(nil),               // 44: tenure.v1.Lease
-	(*WriteResponse)(nil),       // 45: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),     // 46: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),    // 47: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil),  // 48: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),   // 49: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),       // 50: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),      // 51: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),     // 52: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),     // 53: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),      // 54: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),    // 55: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),      // 56: tenure.v1.AcceptResponse
-	(*AcceptLossResponse)(nil),  // 57: tenure.v1.AcceptLossResponse
-	(*BansResponse)(nil),        // 58: tenure.v1.BansResponse
-	(*ReleaseManyResponse)(nil), // 59: tenure.v1.ReleaseManyResponse
-	(*LeaveResponse)(nil),       // 60: tenure.v1.LeaveResponse
-	(*RebalanceResponse)(nil),   // 61: tenure.v1.RebalanceResponse
-	(*Notice)(nil),              // 62: tenure.v1.Notice
-	(*Configuration)(nil),       // 63: tenure.v1.Configuration
+	(*PauseRequest)(nil),        // 33: tenure.v1.PauseRequest
+	(*ResumeRequest)(nil),       // 34: tenure.v1.ResumeRequest
+	(*ForgetRequest)(nil),       // 35: tenure.v1.ForgetRequest
+	(*RetireRequest)(nil),       // 36: tenure.v1.RetireRequest
+	(*FindLeasesRequest)(nil),   // 37: tenure.v1.FindLeasesRequest
+	(*FailoversRequest)(nil),    // 38: tenure.v1.FailoversRequest
+	(*AcceptLossRequest)(nil),   // 39: tenure.v1.AcceptLossRequest
+	(*BanRequest)(nil),          // 40: tenure.v1.BanRequest
+	(*BansRequest)(nil),         // 41: tenure.v1.BansRequest
+	(*ReleaseManyRequest)(nil),  // 42: tenure.v1.ReleaseManyRequest
+	(*LeaveRequest)(nil),        // 43: tenure.v1.LeaveRequest
+	(*RebalanceRequest)(nil),    // 44: tenure.v1.RebalanceRequest
+	(*Refusal)(nil),             // 45: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),   // 46: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),    // 47: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),     // 48: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),       // 49: tenure.v1.RenewResponse
+	(*Lease)(nil),               // 50: tenure.v1.Lease
+	(*WriteResponse)(nil),       // 51: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),     // 52: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),    // 53: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),  // 54: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),   // 55: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),       // 56: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),      // 57: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),     // 58: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),     // 59: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),      // 60: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),    // 61: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),      // 62: tenure.v1.AcceptResponse
+	(*RetireResponse)(nil),      // 63: tenure.v1.RetireResponse
+	(*FindLeasesResponse)(nil),  // 64: tenure.v1.FindLeasesResponse
+	(*FailoversResponse)(nil),   // 65: tenure.v1.FailoversResponse
+	(*AcceptLossResponse)(nil),  // 66: tenure.v1.AcceptLossResponse
+	(*BansResponse)(nil),        // 67: tenure.v1.BansResponse
+	(*ReleaseManyResponse)(nil), // 68: tenure.v1.ReleaseManyResponse
+	(*LeaveResponse)(nil),       // 69: tenure.v1.LeaveResponse
+	(*RebalanceResponse)(nil),   // 70: tenure.v1.RebalanceResponse
+	(*Notice)(nil),              // 71: tenure.v1.Notice
+	(*Configuration)(nil),       // 72: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1616,48 +1780,57 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	30, // 24: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
 	31, // 25: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
 	32, // 26: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
-	33, // 27: tenure.v1.Call.accept_loss:type_name -> tenure.v1.AcceptLossRequest
-	34, // 28: tenure.v1.Call.ban:type_name -> tenure.v1.BanRequest
-	35, // 29: tenure.v1.Call.bans:type_name -> tenure.v1.BansRequest
-	2,  // 30: tenure.v1.Call.confirm:type_name -> tenure.v1.ConfirmRequest
-	36, // 31: tenure.v1.Call.release_many:type_name -> tenure.v1.ReleaseManyRequest
-	37, // 32: tenure.v1.Call.leave:type_name -> tenure.v1.LeaveRequest
-	38, // 33: tenure.v1.Call.rebalance:type_name -> tenure.v1.RebalanceRequest
-	39, // 34: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	40, // 35: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	41, // 36: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	42, // 37: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	43, // 38: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	44, // 39: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	45, // 40: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	46, // 41: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	47, // 42: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	48, // 43: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	49, // 44: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	50, // 45: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	51, // 46: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	52, // 47: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	53, // 48: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	54, // 49: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	55, // 50: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	56, // 51: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	57, // 52: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
-	58, // 53: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
-	59, // 54: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
-	60, // 55: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
-	61, // 56: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
-	3,  // 57: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	62, // 58: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	6,  // 59: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	5,  // 60: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	63, // 61: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 62: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	4,  // 63: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	63, // [63:64] is the sub-list for method output_type
-	62, // [62:63] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	33, // 27: tenure.v1.Call.pause:type_name -> tenure.v1.PauseRequest
+	34, // 28: tenure.v1.Call.resume:type_name -> tenure.v1.ResumeRequest
+	35, // 29: tenure.v1.Call.forget:type_name -> tenure.v1.ForgetRequest
+	36, // 30: tenure.v1.Call.retire:type_name -> tenure.v1.RetireRequest
+	37, // 31: tenure.v1.Call.find_leases:type_name -> tenure.v1.FindLeasesRequest
+	38, // 32: tenure.v1.Call.failovers:type_name -> tenure.v1.FailoversRequest
+	39, // 33: tenure.v1.Call.accept_loss:type_name -> tenure.v1.AcceptLossRequest
+	40, // 34: tenure.v1.Call.ban:type_name -> tenure.v1.BanRequest
+	41, // 35: tenure.v1.Call.bans:type_name -> tenure.v1.BansRequest
+	2,  // 36: tenure.v1.Call.confirm:type_name -> tenure.v1.ConfirmRequest
+	42, // 37: tenure.v1.Call.release_many:type_name -> tenure.v1.ReleaseManyRequest
+	43, // 38: tenure.v1.Call.leave:type_name -> tenure.v1.LeaveRequest
+	44, // 39: tenure.v1.Call.rebalance:type_name -> tenure.v1.RebalanceRequest
+	45, // 40: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	46, // 41: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	47, // 42: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	48, // 43: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	49, // 44: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	50, // 45: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	51, // 46: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	52, // 47: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	53, // 48: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	54, // 49: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	55, // 50: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	56, // 51: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	57, // 52: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	58, // 53: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	59, // 54: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	60, // 55: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	61, // 56: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	62, // 57: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	63, // 58: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
+	64, // 59: tenure.v1.Answer.find_leases:type_name -> tenure.v1.FindLeasesResponse
+	65, // 60: tenure.v1.Answer.failovers:type_name -> tenure.v1.FailoversResponse
+	66, // 61: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	67, // 62: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
+	68, // 63: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
+	69, // 64: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
+	70, // 65: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
+	3,  // 66: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	71, // 67: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	6,  // 68: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	5,  // 69: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	72, // 70: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 71: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	4,  // 72: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	72, // [72:73] is the sub-list for method output_type
+	71, // [71:72] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1667,6 +1840,7 @@ func file_tenure_v1_session_proto_init() {
 	}
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
+	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_lease_proto_init()
 	file_tenure_v1_meta_proto_init()
 	file_tenure_v1_node_proto_init()
@@ -1697,6 +1871,12 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Accept)(nil),
 		(*Call_Deregister)(nil),
 		(*Call_Revoke)(nil),
+		(*Call_Pause)(nil),
+		(*Call_Resume)(nil),
+		(*Call_Forget)(nil),
+		(*Call_Retire)(nil),
+		(*Call_FindLeases)(nil),
+		(*Call_Failovers)(nil),
 		(*Call_AcceptLoss)(nil),
 		(*Call_Ban)(nil),
 		(*Call_Bans)(nil),
@@ -1724,6 +1904,9 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_Cancel)(nil),
 		(*Answer_Transfer)(nil),
 		(*Answer_Accept)(nil),
+		(*Answer_Retire)(nil),
+		(*Answer_FindLeases)(nil),
+		(*Answer_Failovers)(nil),
 		(*Answer_AcceptLoss)(nil),
 		(*Answer_Bans)(nil),
 		(*Answer_ReleaseMany)(nil),

@@ -40,6 +40,10 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.reached(k.Reached)
 	case *wire.Command_Rebalanced:
 		t.rebalanced(k.Rebalanced)
+	case *wire.Command_CountPauses:
+		t.countPauses(now, k.CountPauses)
+	case *wire.Command_Pin:
+		t.pinLate(k.Pin)
 	case *wire.Command_Evict:
 		t.evict(now, k.Evict)
 	case *wire.Command_Bar:
@@ -62,6 +66,8 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		return refused(t.Fence(r.Put))
 	case *pb.Call_Delete:
 		return refused(t.Fence(r.Delete))
+	case *pb.Call_Retire:
+		return refused(t.retire(r.Retire))
 	case *pb.Call_Register:
 		if refusal := cmp.Or(t.restored.refuseRegister(), t.RefuseRegister(r.Register), t.roomForNode(r.Register.Node)); refusal != nil {
 			return refusal.Answer()
@@ -78,7 +84,9 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	case *pb.Call_Rebalance:
 		refusal = t.rebalance(r.Rebalance)
 	case *pb.Call_Deregister:
+		t.history.deregistering = true
 		refusal = t.deregister(now, r.Deregister)
+		t.history.deregistering = false
 	case *pb.Call_Drain:
 		refusal = t.drain(r.Drain)
 	case *pb.Call_Release:
@@ -87,6 +95,12 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		refusal = t.stand(r.Stand, c.Within())
 	case *pb.Call_Move:
 		refusal = t.move(r.Move)
+	case *pb.Call_Pause:
+		refusal = t.pause(now, r.Pause)
+	case *pb.Call_Resume:
+		refusal = t.resume(r.Resume)
+	case *pb.Call_Forget:
+		refusal = t.forgetNode(now, r.Forget)
 	case *pb.Call_Ban:
 		return nil
 	default: // No leader proposes one. But a panic here would come again at every replay.
@@ -110,8 +124,12 @@ func refused(r *pb.Refusal) *pb.Answer {
 func (t *Table) useShard(name string) ShardID { return t.use(t.addShard(name)) }
 
 func (t *Table) use(id ShardID) ShardID {
-	if t.Shard(id).unused() {
+	if s := t.Shard(id); s.unused() {
 		t.editShard(id).movedAt = t.date()
+		s.Retired = t.Retired(s.Name)
+		if s.failover == 0 {
+			s.failover = t.history.RefOf(s.Name)
+		}
 	}
 	return id
 }
@@ -134,6 +152,8 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	switch s := t.Shard(id); {
 	case s.unused():
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
+	case s.Retired:
+		return t.refuseRetired(s, r.Shard)
 	case overtaken(r.IfNoneSince, s.movedAt):
 		return tooLate("shard "+r.Shard, n != nil && (s.Successor == n.ID || s.Successor == 0 && s.heldBy(n)))
 	case n != nil && s.heldBy(n):

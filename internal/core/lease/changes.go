@@ -20,7 +20,10 @@ type Changes struct {
 	// What is kept of those, in order. An empty record is deleted.
 	Remains []*wire.Forgotten
 	// In order.
-	Bars []BarChange
+	Bars        []BarChange
+	Retirements []Retirement
+	// Nil if unchanged.
+	Pauses *wire.Pauses
 	// Every change of holder, in order.
 	Holders []HolderChange
 	// The shards that have changed in any way.
@@ -69,6 +72,7 @@ func (t *Table) TakeChanges() Changes {
 		switch {
 		case s.absent():
 			c.Removed = append(c.Removed, s.Name)
+			t.history.Departed(s.Name, s.failover)
 			t.removeShard(touch.Shard)
 		case s.dirty, s.unused():
 			t.record(touch.Shard, &t.scratch)
@@ -96,5 +100,6 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
 		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id), OnlyKept: s.unused() && s.kept > 0,
+		PinnedTo: t.pinnedName(id), Retired: s.Retired,
 	}
 }

@@ -24,7 +24,7 @@ import (
 func (n *Node) dead() bool { return !n.expected() && len(n.Held) == 0 }
 
 // claims counts what keeps shards in the table for a node, apart from its leases.
-func (n *Node) claims() int { return len(n.slots()) + len(n.left) + len(n.knows) }
+func (n *Node) claims() int { return len(n.slots()) + len(n.left) + len(n.knows) + len(n.pinned) }
 
 // A Forgetting is the end of all that is stored of a node.
 type Forgetting struct {
@@ -47,6 +47,7 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 		t.endIncarnation(now, n)
 		t.dropKept(n)
 		t.bequeath(n)
+		t.unpinAll(n)
 		if m.Forget {
 			t.forget(n, record)
 		}
@@ -60,6 +61,7 @@ func (t *Table) forget(n *Node, record *wire.Forgotten) {
 	t.changes.Pages = append(t.changes.Pages, t.takePages()...)
 	t.changes.Forgotten = append(t.changes.Forgotten, Forgetting{t.Revision(), n.Name})
 	t.forgotten.note(n, record)
+	t.history.Forgotten(int32(n.ID))
 	t.removeNode(n)
 }
 

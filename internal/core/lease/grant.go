@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 	case n.Drained && (!s.FallsBackOn(n.ID) || t.former() && t.hasUndrained(s)): // Whether it is the last resort, only the leader can tell.
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 	}
-	return t.roomForLease(n, s)
+	return cmp.Or(t.refuseRetired(s, r.Shard), t.refusePaused(n, s), t.roomForLease(n, s))
 }
 
 // Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
@@ -71,6 +72,7 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 // grant gives a vacant shard to a node, under the present revision.
 func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest) Token {
 	t.unmarkLeft(id)
+	t.pin(id, nil)
 	t.hold(id, n, Token(t.revision))
 	s := t.editShard(id)
 	s.incarnation = n.newest()
@@ -81,6 +83,7 @@ func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireReques
 	s.Successor = 0
 	s.extend(now)
 	t.enrol(n, s)
+	t.noteGrant(s)
 	t.reschedule(n)
 	t.announce(s)
 	return s.Token
@@ -144,7 +147,12 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
 		t.editNode(n).SpentAcquire = s.request
 	}
+	failover := t.noteEnd(n, s, how)
 	t.drop(id)
+	s.failover = failover
+	if t.Paused(s) && !s.Retired {
+		t.pin(id, n)
+	}
 	s.LastHolder = n.ID
 	s.Ending = how
 	s.Continuous = continuous
@@ -187,7 +195,7 @@ func (t *Table) drop(id ShardID) {
 	n.Held[s.slot] = last
 	n.Held = n.Held[:len(n.Held)-1]
 	t.tokens.remove(s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known, dirty: s.dirty, touched: s.touched}
+	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
 }
 
 // enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.

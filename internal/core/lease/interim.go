@@ -83,7 +83,7 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
 	case *wire.Command_Remind: // Its leases are of a node that was suspected, or are no longer its own.
 	case *wire.Command_Evict: // Its nodes were suspected or have ended, and it spares any that is cleared first.
-	case *wire.Command_Step, *wire.Command_LiftEmbargo:
+	case *wire.Command_Step, *wire.Command_LiftEmbargo, *wire.Command_CountPauses, *wire.Command_Pin:
 	default:
 		i.unknown = true
 	}
@@ -119,6 +119,8 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.revision += uint64(len(r.Accept.Shards))
 		i.unsummed[r.Accept.Node] = true
 	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
+	case *pb.Call_Forget: // As an Evict.
+	case *pb.Call_Pause, *pb.Call_Resume, *pb.Call_Retire:
 	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_Ban, *pb.Call_Put, *pb.Call_Delete:
 	default:
 		i.unknown = true

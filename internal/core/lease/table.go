@@ -32,6 +32,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/failovers"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
 )
@@ -68,6 +69,7 @@ type Node struct {
 	revoked  tokenSet // Those of Held that are.
 	left     map[ShardID]bool
 	knows    map[ShardID]bool // The shards whose known position it gave.
+	pinned   map[ShardID]bool // The shards that a pause has pinned to it.
 	dirty    bool
 
 	// The rest is not replicated.
@@ -83,7 +85,7 @@ type Node struct {
 	company     int          // The most candidates that any of its shards has had.
 }
 
-// A Shard is in the Table while it has a holder or a candidate, has been left (left.go) or has a known position (known.go).
+// A Shard is in the Table while it has a holder or a candidate, has been left (left.go), has a known position (known.go) or is pinned (pause.go).
 // Kept candidacies leave it there too, unused (kept.go).
 // Other packages only read it.
 type Shard struct {
@@ -103,6 +105,7 @@ type Shard struct {
 	revoked     bool
 	deserted    bool  // A candidate has withdrawn while the holder was drained.
 	known       bool  // It has a known position.
+	pinned      bool  // To its last holder.
 	late        bool  // It was revoked for its holder's lateness. Not replicated.
 	slot        int32 // Its place in the holder's Held.
 	dirty       bool  // Its record has changed...
@@ -112,6 +115,8 @@ type Shard struct {
 
 	Ending     Ending
 	Continuous bool // The last holder has stood for it ever since, as one process.
+	Retired    bool
+	failover   failovers.Ref // While vacant. Not replicated.
 
 	// Not replicated. It is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
 	// While the shard is vacant, it is when the last lease ended.
@@ -140,6 +145,9 @@ type Table struct {
 	restored  restoration
 	forgotten forgotten
 	bars      bars
+	pauses    pauses
+	retired   retirements
+	history   history
 
 	nodeIndex
 	shardIndex
@@ -167,6 +175,9 @@ func NewTable(head *wire.Head) *Table {
 		restored:   restorationOf(head),
 		forgotten:  forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}},
 		bars:       bars{acceptedAt: head.GetLossAcceptedAt()},
+		pauses:     pauses{pins: map[ShardID]NodeID{}},
+		retired:    retirements{at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
+		history:    history{History: failovers.New()},
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
 		tokens:     newLiveTokens(),
@@ -190,6 +201,13 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 			return false
 		}
 		t.setKnown(id, lastKnown{k.Position, k.MaxLag, t.nodeIDs[k.Node], k.Overruled})
+	}
+	s.Retired = record.Retired
+	if record.PinnedTo != "" {
+		if t.NodeNamed(record.PinnedTo) == nil {
+			return false
+		}
+		t.pin(id, t.NodeNamed(record.PinnedTo))
 	}
 	if record.LeftBy != "" {
 		n := t.NodeNamed(record.LeftBy)
@@ -225,7 +243,7 @@ func (t *Table) Leases() int      { return t.tokens.count }
 // Head returns what NewTable would need, were the table stored as of an entry.
 func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 	return &wire.Head{
-		Applied: applied, Revision: t.Revision(), Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt,
+		Applied: applied, Revision: t.Revision(), Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt, UnretiredAt: t.retired.undoneAt,
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 		Rebalancing: t.rebalancing,
 	}
@@ -236,12 +254,13 @@ func (t *Table) Lease(shard string) *pb.Lease {
 	record := &wire.Shard{}
 	t.record(t.ShardNamed(shard), record)
 	record.Name = shard
+	record.Retired = t.Retired(shard)
 	return Describe(record)
 }
 
 // Describe turns a stored shard into what callers see of it.
 func Describe(s *wire.Shard) *pb.Lease {
-	l := &pb.Lease{Shard: s.Name, Holder: s.Holder, Token: s.Token, Address: s.Address, Successor: s.Successor, Revoked: s.Revoked}
+	l := &pb.Lease{Shard: s.Name, Holder: s.Holder, Token: s.Token, Address: s.Address, Successor: s.Successor, Revoked: s.Revoked, Retired: s.Retired}
 	if s.Token != 0 {
 		l.Ttl = durationpb.New(time.Duration(s.TtlNs))
 	}
@@ -291,8 +310,11 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 }
 
 func (s *Shard) unused() bool {
-	return s.Token == 0 && len(s.Candidates) == 0 && s.LeftBy == 0 && !s.known
+	return s.Token == 0 && len(s.Candidates) == 0 && s.LeftBy == 0 && !s.known && !s.pinned
 }
+
+// Vacant reports whether the shard is waiting for a holder.
+func (s *Shard) Vacant() bool { return s.Token == 0 && len(s.Candidates) > 0 && !s.Retired }
 
 // Revoked reports whether the shard's lease is being waited out.
 func (s *Shard) Revoked() bool { return s.revoked }

@@ -339,7 +339,7 @@ func (c *Chooser) offersFor(v *vacancy, s *lease.Shard, t *trouble) []offer {
 }
 
 func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
-	if candidate == nil || candidate.Unfit {
+	if candidate == nil || candidate.Unfit || s.Retired || c.office.PinnedElsewhere(s, candidate.Node) {
 		return false
 	}
 	n := c.office.Node(candidate.Node)
@@ -361,7 +361,7 @@ func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
 // takers counts the candidates that are live, fit and not drained.
 func (c *Chooser) takers(now mono.Instant, s *lease.Shard) (count int) {
 	for _, candidate := range s.Candidates {
-		if n := c.office.Node(candidate.Node); !candidate.Unfit && !n.Drained && c.office.Live(now, n) {
+		if n := c.office.Node(candidate.Node); !candidate.Unfit && !n.Drained && c.office.Live(now, n) && !c.office.PinnedElsewhere(s, n.ID) {
 			count++
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
@@ -30,6 +32,12 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 		return l
 	}
 	l.WhyUnled = why
+	if l.Retired && l.Token == 0 {
+		l.WhyUnled = "it has been retired"
+	}
+	l.Unknown = !c.office.Known(r.Shard)
+	l.Failover = c.office.OpenFailover(r.Shard)
+	l.LastHolder = c.lastHolder(s, l.Failover)
 	if bound := c.office.Bound(id); bound.Set {
 		l.MaxLag = &bound.MaxLag
 		l.KnownPosition = bound.Position
@@ -44,6 +52,26 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 			Node: n.Name, Live: c.office.Live(now, n), Position: position, Failures: uint32(c.trouble(id).by(n.ID).count),
 		})
 	}
+	return l
+}
+
+func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
+	if last := c.office.LastHolder(s); s.Token == 0 && last != 0 {
+		return c.office.Node(last).Name
+	}
+	return f.GetFrom()
+}
+
+// Unled describes a shard that counts as unled and has the prefix, and returns nil for any other. For one that is led it reads only the shard.
+func (c *Chooser) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
+	s := c.office.Shard(id)
+	if s.Token == 0 && !s.Vacant() || s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {
+		return nil
+	}
+	l := c.office.Lease(s.Name)
+	l.WhyUnled = c.whyUnled(now, id)
+	l.Failover = c.office.OpenFailover(s.Name)
+	l.LastHolder = c.lastHolder(s, l.Failover)
 	return l
 }
 
@@ -91,6 +119,10 @@ func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
 // whyVacant gives the lasting reason before the passing one, since a canvass that fails is begun again and again.
 func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 	switch s, v, t := c.office.Shard(id), c.vacancies.at(id), c.trouble(id); {
+	case c.office.PinnedTo(s) != 0 && !c.hasOther(now, s):
+		pause := c.office.PauseOf(now, s)
+		return fmt.Sprintf("the prefix %q is paused for another %v, so it waits for its last holder, %s",
+			pause.Prefix, pause.Left.AsDuration().Round(time.Second), c.office.Node(c.office.PinnedTo(s)).Name)
 	case len(s.Candidates) == 0:
 		return "no node stands for it"
 	case v == nil:

@@ -141,7 +141,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	}
 }
 
-func vacant(s *lease.Shard) bool { return s.Token == 0 && len(s.Candidates) > 0 }
+func vacant(s *lease.Shard) bool { return s.Vacant() }
 
 // Tick looks for what no event announces: notices that are lost, and nodes that have fallen silent or come back.
 func (c *Chooser) Tick(now mono.Instant) {

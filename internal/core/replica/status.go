@@ -8,6 +8,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/bans"
+	"tenure/internal/core/failovers"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/timing"
 )
@@ -31,7 +32,8 @@ type Status struct {
 	// Some server still needs the entries after this index.
 	Needed uint64
 	// As far as this server has applied the log.
-	Bans bans.List
+	Bans      bans.List
+	Failovers failovers.Totals
 }
 
 // Counts are totals since the replica started.
@@ -70,6 +72,7 @@ func (r *Replica) Status() Status {
 	if r.state != nil {
 		s.Needed = r.peers.Needed(r.state.StoredIndex())
 		s.Bans = r.state.Bans
+		s.Failovers = r.state.Leases.History().Totals()
 	}
 	if r.lead.InOffice() {
 		s.Cluster = r.lead.Status()

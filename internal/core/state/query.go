@@ -45,6 +45,8 @@ func Query(r Reader, c *pb.Call) (*pb.Answer, error) {
 			return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no key %q", req.GetMeta.Shard, req.GetMeta.Key).Answer(), err
 		}
 		return &pb.Answer{Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value, Revision: revision}}}, nil
+	case *pb.Call_Retire:
+		return tryRetire(r, req.Retire)
 	case *pb.Call_ListMeta:
 		page, err := listMeta(r, req.ListMeta)
 		return &pb.Answer{Response: &pb.Answer_ListMeta{ListMeta: page}}, err
@@ -62,11 +64,11 @@ func PageSize(limit uint32) int {
 	return int(min(limit, pb.MaxPage))
 }
 
-// ListLeases returns a page of the shards that are in the table.
+// ListLeases returns a page of the shards that are in the table, but for those that are retired and have no lease.
 func ListLeases(r Reader, req *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
 	page := &pb.ListLeasesResponse{}
 	err := scan(r, shardPrefix+req.Prefix, shardPrefix+req.After, func(s *wire.Shard) bool {
-		if s.OnlyKept {
+		if s.OnlyKept || s.Retired && s.Token == 0 {
 			return true
 		}
 		if len(page.Leases) == PageSize(req.Limit) {

@@ -8,6 +8,7 @@
 //	h                    wire.Head
 //	c                    wire.Membership
 //	b                    wire.Bans
+//	u                    wire.Pauses
 //	n NODE               wire.Node
 //	s SHARD              wire.Shard
 //	t NODE 0x00 PAGE     wire.CandidacyPage; the page is four bytes, big-endian
@@ -17,6 +18,7 @@
 //	d SERIES INDEX       a lineage.Mark: its digest, and a zero byte if it is bare; 1, 8 and 4 bytes, big-endian
 //	k NODE               pb.BarredNode
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
+//	m 0x00 SHARD         the revision at which the shard was retired, likewise
 package state
 
 import (
@@ -39,7 +41,7 @@ import (
 // ErrCorrupt marks a record or an entry that we cannot have written.
 var ErrCorrupt = errors.New("the state is corrupt")
 
-var membershipKey, bansKey = []byte("c"), []byte("b")
+var membershipKey, bansKey, pausesKey = []byte("c"), []byte("b"), []byte("u")
 
 const (
 	nodePrefix      = "n"
@@ -80,7 +82,7 @@ type Update struct {
 	Marks     lineage.Changes
 }
 
-// A Write is a put or a delete that has been through the fence.
+// A Write is a put or a delete that has been through the fence, or a retirement that has been through the table.
 type Write struct {
 	Call     *pb.Call
 	Revision uint64
@@ -109,6 +111,11 @@ func Load(r Reader) (*Memory, error) {
 	if err := errors.Join(loadMarks(r, m.Lineage), loadAll(r, barPrefix, m.Leases.LoadBar)); err != nil {
 		return nil, err
 	}
+	pauses := &wire.Pauses{}
+	if err := errors.Join(get(r, pausesKey, pauses), loadRetirements(r, m.Leases)); err != nil {
+		return nil, err
+	}
+	m.Leases.LoadPauses(pauses)
 	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
 		return nil, err
 	}
@@ -165,6 +172,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	}
 	m.noteProposal(proposalOf(e, batch))
 	answers := make([]*pb.Answer, len(batch.Commands))
+	m.Leases.History().Advance(batch.UnixMs)
 	m.Leases.GoBy(batch.Rules)
 	defer m.Leases.GoBy(wire.Rules) // A leader decides calls by these.
 	for i, cmd := range batch.Commands {

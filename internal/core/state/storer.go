@@ -31,6 +31,15 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	for _, write := range u.Writes {
 		// Servers cut the log into updates at different places, so this must keep the log's order.
 		forgotten = s.forgetBefore(w, write.Revision, forgotten)
+		if write.Call.GetRetire() != nil {
+			answer, err := s.erase(w, write)
+			if err != nil {
+				return nil, err
+			} else if write.Awaited {
+				answers = append(answers, answer)
+			}
+			continue
+		}
 		revision, refusal, err := s.finish(w, write)
 		switch {
 		case err != nil:
@@ -84,6 +93,10 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 		} else {
 			w.Set(key, wire.Encode(f))
 		}
+	}
+	storeRetirements(w, c.Retirements)
+	if c.Pauses != nil {
+		w.Set(pausesKey, wire.Encode(c.Pauses))
 	}
 	for _, bar := range c.Bars {
 		if key := []byte(barPrefix + bar.Node); bar.Record == nil {

@@ -86,7 +86,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -97,7 +97,9 @@ type Batch struct {
 	// The number that the leader's replica drew when it started. A barrier has none.
 	Proposer uint64 `protobuf:"fixed64,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	// The rules by which its commands are applied, on every server and at every replay. Zero means those of format 5.
-	Rules         uint32 `protobuf:"varint,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The leader's wall clock, in milliseconds. It dates the history of failovers, and decides nothing.
+	UnixMs        int64 `protobuf:"varint,170,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *Batch) GetProposer() uint64 {
 func (x *Batch) GetRules() uint32 {
 	if x != nil {
 		return x.Rules
+	}
+	return 0
+}
+
+func (x *Batch) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -231,6 +240,8 @@ type Command struct {
 	//	*Command_Evict
 	//	*Command_Remind
 	//	*Command_Reached
+	//	*Command_CountPauses
+	//	*Command_Pin
 	//	*Command_Bar
 	//	*Command_AcceptLoss
 	//	*Command_Rebalanced
@@ -387,6 +398,24 @@ func (x *Command) GetReached() *Reached {
 	return nil
 }
 
+func (x *Command) GetCountPauses() *Pauses {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CountPauses); ok {
+			return x.CountPauses
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPin() *Pin {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Pin); ok {
+			return x.Pin
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBar() *v1.BarredNode {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Bar); ok {
@@ -475,6 +504,14 @@ type Command_Reached struct {
 	Reached *Reached `protobuf:"bytes,40,opt,name=reached,proto3,oneof"`
 }
 
+type Command_CountPauses struct {
+	CountPauses *Pauses `protobuf:"bytes,170,opt,name=count_pauses,json=countPauses,proto3,oneof"`
+}
+
+type Command_Pin struct {
+	Pin *Pin `protobuf:"bytes,171,opt,name=pin,proto3,oneof"`
+}
+
 type Command_Bar struct {
 	// Ends the node's incarnation, and bars its name.
 	Bar *v1.BarredNode `protobuf:"bytes,50,opt,name=bar,proto3,oneof"`
@@ -511,6 +548,10 @@ func (*Command_Evict) isCommand_Kind() {}
 func (*Command_Remind) isCommand_Kind() {}
 
 func (*Command_Reached) isCommand_Kind() {}
+
+func (*Command_CountPauses) isCommand_Kind() {}
+
+func (*Command_Pin) isCommand_Kind() {}
 
 func (*Command_Bar) isCommand_Kind() {}
 
@@ -901,6 +942,115 @@ func (x *Reached) GetShards() []*Reached_Shard {
 	return nil
 }
 
+// Pauses is the one record of those that are in force. As a command it says how long each has left, and ends any that has nothing.
+type Pauses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By prefix.
+	Pauses []*Pauses_Pause `protobuf:"bytes,1,rep,name=pauses,proto3" json:"pauses,omitempty"`
+	// The revision of the last call that paused or resumed anything.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pauses) Reset() {
+	*x = Pauses{}
+	mi := &file_wire_disk_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pauses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pauses) ProtoMessage() {}
+
+func (x *Pauses) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pauses.ProtoReflect.Descriptor instead.
+func (*Pauses) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Pauses) GetPauses() []*Pauses_Pause {
+	if x != nil {
+		return x.Pauses
+	}
+	return nil
+}
+
+func (x *Pauses) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// Pin names the last holders of shards that were vacant already when they were paused.
+type Pin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is void unless this is still the revision of the Pauses.
+	AsOf          uint64       `protobuf:"varint,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Shards        []*Pin_Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_wire_disk_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Pin) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Pin) GetShards() []*Pin_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // Evict makes room in the table. It ends the incarnation of each of the nodes that has no lease and is suspected.
 type Evict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -915,7 +1065,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1077,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1090,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Evict) GetNodes() []string {
@@ -974,7 +1124,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1136,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1149,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -1020,7 +1170,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1182,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1195,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptLoss) GetRevision() uint64 {
@@ -1071,7 +1221,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1233,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1246,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -1117,7 +1267,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1279,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1292,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -1212,7 +1362,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1374,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1387,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seat) GetServer() uint64 {
@@ -1264,7 +1414,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1426,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1439,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -1320,15 +1470,17 @@ type Head struct {
 	// The revision of the last registration or drain of any node that has been forgotten.
 	Forgotten uint64 `protobuf:"varint,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// Where the last AcceptLoss put the revision.
-	LossAcceptedAt uint64       `protobuf:"varint,40,opt,name=loss_accepted_at,json=lossAcceptedAt,proto3" json:"loss_accepted_at,omitempty"`
-	Rebalancing    *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LossAcceptedAt uint64 `protobuf:"varint,40,opt,name=loss_accepted_at,json=lossAcceptedAt,proto3" json:"loss_accepted_at,omitempty"`
+	// The revision at which a shard's retirement was last undone.
+	UnretiredAt   uint64       `protobuf:"varint,170,opt,name=unretired_at,json=unretiredAt,proto3" json:"unretired_at,omitempty"`
+	Rebalancing   *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1492,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1505,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -1405,6 +1557,13 @@ func (x *Head) GetLossAcceptedAt() uint64 {
 	return 0
 }
 
+func (x *Head) GetUnretiredAt() uint64 {
+	if x != nil {
+		return x.UnretiredAt
+	}
+	return 0
+}
+
 func (x *Head) GetRebalancing() *Rebalancing {
 	if x != nil {
 		return x.Rebalancing
@@ -1426,7 +1585,7 @@ type Rebalancing struct {
 
 func (x *Rebalancing) Reset() {
 	*x = Rebalancing{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1597,7 @@ func (x *Rebalancing) String() string {
 func (*Rebalancing) ProtoMessage() {}
 
 func (x *Rebalancing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1610,7 @@ func (x *Rebalancing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalancing.ProtoReflect.Descriptor instead.
 func (*Rebalancing) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rebalancing) GetAskedAt() uint64 {
@@ -1485,7 +1644,7 @@ type Rebalanced struct {
 
 func (x *Rebalanced) Reset() {
 	*x = Rebalanced{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1656,7 @@ func (x *Rebalanced) String() string {
 func (*Rebalanced) ProtoMessage() {}
 
 func (x *Rebalanced) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1669,7 @@ func (x *Rebalanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalanced.ProtoReflect.Descriptor instead.
 func (*Rebalanced) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rebalanced) GetAskedAt() uint64 {
@@ -1537,7 +1696,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1708,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1721,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1634,7 +1793,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1805,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1818,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Node) GetName() string {
@@ -1792,7 +1951,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1963,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1976,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -1854,14 +2013,17 @@ type Shard struct {
 	Deserted bool   `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
 	Known    *Known `protobuf:"bytes,23,opt,name=known,proto3" json:"known,omitempty"`
 	// It is recorded only because kept candidacies name it, and is not listed.
-	OnlyKept      bool `protobuf:"varint,130,opt,name=only_kept,json=onlyKept,proto3" json:"only_kept,omitempty"`
+	OnlyKept bool `protobuf:"varint,130,opt,name=only_kept,json=onlyKept,proto3" json:"only_kept,omitempty"`
+	// The last holder of a vacant shard that is paused, or has been since it fell vacant. It keeps the shard recorded.
+	PinnedTo      string `protobuf:"bytes,170,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
+	Retired       bool   `protobuf:"varint,171,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2035,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2048,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Shard) GetName() string {
@@ -1987,6 +2149,20 @@ func (x *Shard) GetOnlyKept() bool {
 	return false
 }
 
+func (x *Shard) GetPinnedTo() string {
+	if x != nil {
+		return x.PinnedTo
+	}
+	return ""
+}
+
+func (x *Shard) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 // Known is the last known position of a shard that has a max_lag. It keeps the shard recorded though that has no candidate.
 type Known struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2002,7 +2178,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2190,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2203,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -2071,7 +2247,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2259,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2272,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+	return file_wire_disk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -2135,7 +2311,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2323,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2336,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{26}
+	return file_wire_disk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -2208,7 +2384,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2396,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2409,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{27}
+	return file_wire_disk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2284,7 +2460,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2472,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2485,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{28}
+	return file_wire_disk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2340,7 +2516,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2528,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,6 +2572,119 @@ func (x *Reached_Shard) GetMaxLag() uint64 {
 	return 0
 }
 
+type Pauses_Pause struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// That of the call which began it, or last gave it a time.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	RemainingNs   int64  `protobuf:"varint,3,opt,name=remaining_ns,json=remainingNs,proto3" json:"remaining_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pauses_Pause) Reset() {
+	*x = Pauses_Pause{}
+	mi := &file_wire_disk_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pauses_Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pauses_Pause) ProtoMessage() {}
+
+func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pauses_Pause.ProtoReflect.Descriptor instead.
+func (*Pauses_Pause) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Pauses_Pause) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Pauses_Pause) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Pauses_Pause) GetRemainingNs() int64 {
+	if x != nil {
+		return x.RemainingNs
+	}
+	return 0
+}
+
+type Pin_Shard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin_Shard) Reset() {
+	*x = Pin_Shard{}
+	mi := &file_wire_disk_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin_Shard) ProtoMessage() {}
+
+func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin_Shard.ProtoReflect.Descriptor instead.
+func (*Pin_Shard) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *Pin_Shard) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Pin_Shard) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 type Node_Registration struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RequestId   uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2408,7 +2697,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2709,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2722,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -2461,15 +2750,16 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"k\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"\x85\x01\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x12\x14\n" +
-	"\x05rules\x18\x03 \x01(\rR\x05rules\"P\n" +
+	"\x05rules\x18\x03 \x01(\rR\x05rules\x12\x18\n" +
+	"\aunix_ms\x18\xaa\x01 \x01(\x03R\x06unixMs\"P\n" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x93\x06\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf5\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -2482,7 +2772,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12*\n" +
 	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12-\n" +
 	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x120\n" +
-	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x12)\n" +
+	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x129\n" +
+	"\fcount_pauses\x18\xaa\x01 \x01(\v2\x13.tenure.wire.PausesH\x00R\vcountPauses\x12%\n" +
+	"\x03pin\x18\xab\x01 \x01(\v2\x10.tenure.wire.PinH\x00R\x03pin\x12)\n" +
 	"\x03bar\x182 \x01(\v2\x15.tenure.v1.BarredNodeH\x00R\x03bar\x12:\n" +
 	"\vaccept_loss\x183 \x01(\v2\x17.tenure.wire.AcceptLossH\x00R\n" +
 	"acceptLoss\x12:\n" +
@@ -2519,7 +2811,20 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"S\n" +
+	"\b_max_lag\"\xb7\x01\n" +
+	"\x06Pauses\x121\n" +
+	"\x06pauses\x18\x01 \x03(\v2\x19.tenure.wire.Pauses.PauseR\x06pauses\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x1a^\n" +
+	"\x05Pause\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
+	"\fremaining_ns\x18\x03 \x01(\x03R\vremainingNs\"{\n" +
+	"\x03Pin\x12\x13\n" +
+	"\x05as_of\x18\x01 \x01(\x04R\x04asOf\x12.\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.tenure.wire.Pin.ShardR\x06shards\x1a/\n" +
+	"\x05Shard\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"S\n" +
 	"\x05Evict\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x16\n" +
 	"\x06forget\x18\x02 \x01(\bR\x06forget\x12\x1c\n" +
@@ -2555,7 +2860,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc9\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xed\x02\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -2563,7 +2868,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x14backup_taken_at_unix\x18\x04 \x01(\x03R\x11backupTakenAtUnix\x12%\n" +
 	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\x12\x1c\n" +
 	"\tforgotten\x18\x1e \x01(\x04R\tforgotten\x12(\n" +
-	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\x12;\n" +
+	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\x12\"\n" +
+	"\funretired_at\x18\xaa\x01 \x01(\x04R\vunretiredAt\x12;\n" +
 	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\"\x98\x01\n" +
 	"\vRebalancing\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\x12;\n" +
@@ -2609,7 +2915,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"_kept_from\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"\x8b\x03\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\xc4\x03\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -2625,7 +2931,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\aleft_by\x18\x15 \x01(\tR\x06leftBy\x12\x1a\n" +
 	"\bdeserted\x18\x16 \x01(\bR\bdeserted\x12(\n" +
 	"\x05known\x18\x17 \x01(\v2\x12.tenure.wire.KnownR\x05known\x12\x1c\n" +
-	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\"n\n" +
+	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\x12\x1c\n" +
+	"\tpinned_to\x18\xaa\x01 \x01(\tR\bpinnedTo\x12\x19\n" +
+	"\aretired\x18\xab\x01 \x01(\bR\aretired\"n\n" +
 	"\x05Known\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
@@ -2664,7 +2972,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),                 // 1: tenure.wire.Batch
@@ -2677,79 +2985,87 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Clear)(nil),                 // 8: tenure.wire.Clear
 	(*Revoke)(nil),                // 9: tenure.wire.Revoke
 	(*Reached)(nil),               // 10: tenure.wire.Reached
-	(*Evict)(nil),                 // 11: tenure.wire.Evict
-	(*RaiseRevision)(nil),         // 12: tenure.wire.RaiseRevision
-	(*AcceptLoss)(nil),            // 13: tenure.wire.AcceptLoss
-	(*LiftEmbargo)(nil),           // 14: tenure.wire.LiftEmbargo
-	(*Step)(nil),                  // 15: tenure.wire.Step
-	(*Seat)(nil),                  // 16: tenure.wire.Seat
-	(*EntryID)(nil),               // 17: tenure.wire.EntryID
-	(*Head)(nil),                  // 18: tenure.wire.Head
-	(*Rebalancing)(nil),           // 19: tenure.wire.Rebalancing
-	(*Rebalanced)(nil),            // 20: tenure.wire.Rebalanced
-	(*Membership)(nil),            // 21: tenure.wire.Membership
-	(*Node)(nil),                  // 22: tenure.wire.Node
-	(*Forgotten)(nil),             // 23: tenure.wire.Forgotten
-	(*Shard)(nil),                 // 24: tenure.wire.Shard
-	(*Known)(nil),                 // 25: tenure.wire.Known
-	(*CandidacyPage)(nil),         // 26: tenure.wire.CandidacyPage
-	(*Identity)(nil),              // 27: tenure.wire.Identity
-	(*HighWater)(nil),             // 28: tenure.wire.HighWater
-	(*Bans)(nil),                  // 29: tenure.wire.Bans
-	(*Reached_Shard)(nil),         // 30: tenure.wire.Reached.Shard
-	(*Node_Registration)(nil),     // 31: tenure.wire.Node.Registration
-	(*v1.Call)(nil),               // 32: tenure.v1.Call
-	(*v1.BarredNode)(nil),         // 33: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),          // 34: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 35: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 36: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 37: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 38: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 39: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 40: tenure.v1.Ban
+	(*Pauses)(nil),                // 11: tenure.wire.Pauses
+	(*Pin)(nil),                   // 12: tenure.wire.Pin
+	(*Evict)(nil),                 // 13: tenure.wire.Evict
+	(*RaiseRevision)(nil),         // 14: tenure.wire.RaiseRevision
+	(*AcceptLoss)(nil),            // 15: tenure.wire.AcceptLoss
+	(*LiftEmbargo)(nil),           // 16: tenure.wire.LiftEmbargo
+	(*Step)(nil),                  // 17: tenure.wire.Step
+	(*Seat)(nil),                  // 18: tenure.wire.Seat
+	(*EntryID)(nil),               // 19: tenure.wire.EntryID
+	(*Head)(nil),                  // 20: tenure.wire.Head
+	(*Rebalancing)(nil),           // 21: tenure.wire.Rebalancing
+	(*Rebalanced)(nil),            // 22: tenure.wire.Rebalanced
+	(*Membership)(nil),            // 23: tenure.wire.Membership
+	(*Node)(nil),                  // 24: tenure.wire.Node
+	(*Forgotten)(nil),             // 25: tenure.wire.Forgotten
+	(*Shard)(nil),                 // 26: tenure.wire.Shard
+	(*Known)(nil),                 // 27: tenure.wire.Known
+	(*CandidacyPage)(nil),         // 28: tenure.wire.CandidacyPage
+	(*Identity)(nil),              // 29: tenure.wire.Identity
+	(*HighWater)(nil),             // 30: tenure.wire.HighWater
+	(*Bans)(nil),                  // 31: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 32: tenure.wire.Reached.Shard
+	(*Pauses_Pause)(nil),          // 33: tenure.wire.Pauses.Pause
+	(*Pin_Shard)(nil),             // 34: tenure.wire.Pin.Shard
+	(*Node_Registration)(nil),     // 35: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 36: tenure.v1.Call
+	(*v1.BarredNode)(nil),         // 37: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),          // 38: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 39: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 40: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 41: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 42: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 43: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 44: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	32, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	36, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	14, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	15, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	12, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	16, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	17, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	14, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	9,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
 	7,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
-	11, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
+	13, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
 	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 12: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
-	33, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
-	13, // 14: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	20, // 15: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	30, // 16: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	0,  // 17: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	34, // 18: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	35, // 19: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	16, // 20: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
-	17, // 21: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	19, // 22: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
-	36, // 23: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	36, // 24: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	37, // 25: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	38, // 26: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	17, // 27: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	16, // 28: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
-	17, // 29: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	31, // 30: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	25, // 31: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	39, // 32: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	37, // 33: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	28, // 34: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	40, // 35: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	11, // 13: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
+	12, // 14: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
+	37, // 15: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	15, // 16: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
+	22, // 17: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
+	32, // 18: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	33, // 19: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	34, // 20: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	0,  // 21: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	38, // 22: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	39, // 23: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	18, // 24: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
+	19, // 25: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	21, // 26: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
+	40, // 27: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	40, // 28: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	41, // 29: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	42, // 30: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	19, // 31: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	18, // 32: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
+	19, // 33: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
+	35, // 34: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	27, // 35: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	43, // 36: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	41, // 37: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	30, // 38: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	44, // 39: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -2770,19 +3086,21 @@ func file_wire_disk_proto_init() {
 		(*Command_Evict)(nil),
 		(*Command_Remind)(nil),
 		(*Command_Reached)(nil),
+		(*Command_CountPauses)(nil),
+		(*Command_Pin)(nil),
 		(*Command_Bar)(nil),
 		(*Command_AcceptLoss)(nil),
 		(*Command_Rebalanced)(nil),
 	}
-	file_wire_disk_proto_msgTypes[21].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[29].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[23].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,8 @@ type desk struct {
 
 	office  *lease.Office
 	chooser *placement.Chooser
+	pauser  *lease.Pauser
+	tally   tally
 	routes  map[lease.NodeID]route
 
 	fence      fence
@@ -46,6 +48,7 @@ func newDesk(t *Term) *desk {
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
+	d.pauser = lease.NewPauser(d.office)
 	return d
 }
 
@@ -61,6 +64,8 @@ func (d *desk) tick(slowLog bool) {
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
 	d.chooser.Tick(d.now())
+	d.pauser.Tick(d.now(), slowLog)
+	d.tally.tick(d.now(), d.office)
 	d.room.tick()
 	d.fence.tick()
 	if d.Crowded {
@@ -129,7 +134,7 @@ func (d *desk) mayGrant(a *pb.AcquireRequest) bool {
 }
 
 func (d *desk) permits(shard lease.ShardID, node lease.NodeID) bool {
-	return !d.office.Late(d.now(), d.office.Node(node)) && d.chooser.Permits(d.now(), shard, node)
+	return !d.office.PinnedElsewhere(d.office.Shard(shard), node) && !d.office.Late(d.now(), d.office.Node(node)) && d.chooser.Permits(d.now(), shard, node)
 }
 
 // bid acts at once, since an invitation gives no rights. Only the answer waits for a batch, and no refusal may then say that it had no effect.
@@ -292,6 +297,10 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.confirm(c, req.Confirm)
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(c.Call))
+	case *pb.Call_FindLeases:
+		d.Requests.Answer(c, d.findLeases(c.Call))
+	case *pb.Call_Failovers:
+		d.Requests.Answer(c, d.failovers(req.Failovers))
 	case *pb.Call_Bans:
 		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Bans{Bans: &pb.BansResponse{Bans: d.State.Bans.GetBans()}}})
 	default:
@@ -352,6 +361,9 @@ func (d *desk) answerOrMakeRoom(c *requests.Call, a *pb.Answer) {
 func (d *desk) reserved(req *pb.AcquireRequest) *pb.Refusal {
 	if d.office.Late(d.now(), d.office.NodeNamed(req.Node)) {
 		return pb.Refuse(pb.Reason_RESERVED, "node %s says that its answers come too late to use", req.Node)
+	}
+	if s := d.office.Shard(d.office.ShardNamed(req.Shard)); d.office.PinnedElsewhere(s, d.office.NodeNamed(req.Node).ID) {
+		return d.office.RefusalForPause(s)
 	}
 	if d.office.Draining(d.office.NodeNamed(req.Node)) {
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", req.Node)

@@ -81,9 +81,12 @@ func shows(c *pb.Call, n *lease.Node) bool {
 }
 
 // withoutTotals takes out of a status what it tells of other teams' shards.
-func withoutTotals(s *pb.StatusResponse) *pb.StatusResponse {
+func withoutTotals(s *pb.StatusResponse, within pb.Prefixes) *pb.StatusResponse {
+	pauses := slices.DeleteFunc(s.Pauses, func(p *pb.Pause) bool {
+		return !within.Cover(p.Prefix) && !slices.ContainsFunc(within, pb.Prefixes{p.Prefix}.Cover)
+	})
 	return &pb.StatusResponse{
 		ClusterId: s.ClusterId, Config: s.Config, Leader: s.Leader, Servers: s.Servers, Change: s.Change, Progress: s.Progress,
-		Term: s.Term, Revision: s.Revision, Tolerates: s.Tolerates, TotalsWithheld: true,
+		Term: s.Term, Revision: s.Revision, Tolerates: s.Tolerates, TotalsWithheld: true, Pauses: pauses,
 	}
 }

@@ -40,7 +40,7 @@ type Post struct {
 	Disks    *latency.Gauge
 	Election *election.Elector
 	Requests *requests.Table
-	// The wall clock, which is used only to raise a restored cluster's revision.
+	// The wall clock, which raises a restored cluster's revision, and dates failovers.
 	Wall func() time.Time
 	// How long to stay in each phase of a reshape.
 	Linger time.Duration

@@ -82,7 +82,7 @@ func (p *proposals) flush(office *lease.Office) {
 	}
 	for commands := office.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
-		batch := &wire.Batch{Commands: commands[:len(calls)], Rules: wire.Rules, Proposer: p.Env.Boot}
+		batch := &wire.Batch{Commands: commands[:len(calls)], Rules: wire.Rules, UnixMs: p.Wall().UnixMilli(), Proposer: p.Env.Boot}
 		encoded := wire.Encode(batch)
 		p.Raft.Propose(encoded)
 		p.record(batch, calls, len(encoded))

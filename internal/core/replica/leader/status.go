@@ -25,7 +25,7 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 	if c.Within().All() {
 		status.SomeUnled = d.chooser.SomeUnled(d.now())
 	} else {
-		status = withoutTotals(status)
+		status = withoutTotals(status, c.Within())
 	}
 	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}
 }
@@ -41,8 +41,8 @@ func (d *desk) status() *pb.StatusResponse {
 		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
 		Tolerates: uint32(d.followers.tolerated()),
 		Nodes:     uint32(d.office.NodeCount()), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
-		LostHistory: d.office.LostHistory(),
-		Granting:    &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
+		LostHistory: d.office.LostHistory(), Pauses: d.office.Pauses(d.now()), Fleet: d.tally.last,
+		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
 	if asked := d.office.Rebalancing(); asked != nil {
 		status.Rebalancing = &pb.Rebalancing{Automatic: asked.Automatic, Once: asked.Once}

@@ -1,0 +1,48 @@
+package tenurev1
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// MaxPause bounds what a pause that was forgotten, or typed with the wrong unit, can cost.
+	MaxPause = 7 * 24 * time.Hour
+	// MaxRetired is how many shards one call may retire. The store seeks for the metadata of each.
+	MaxRetired = 256
+)
+
+// validPrefix refuses one that no shard's name could begin with.
+func validPrefix(prefix string) *Refusal {
+	if prefix == "" {
+		return nil
+	}
+	return ValidName("prefix", prefix)
+}
+
+func (r *RetireRequest) validate() *Refusal {
+	switch {
+	case len(r.GetShards()) == 0:
+		return Refuse(Reason_INVALID, "the call names no shard")
+	case r.Undo && r.KeepMetadata:
+		return Refuse(Reason_INVALID, "an undo deletes nothing, so it takes no keep_metadata")
+	}
+	return cmp.Or(validShards(r.Shards, itself, MaxRetired), validText("cursor", r.After, MaxKeyBytes))
+}
+
+func (r *FindLeasesRequest) validate() *Refusal {
+	switch {
+	case r.GetUnled() == (r.GetNode() != ""):
+		return Refuse(Reason_INVALID, "ask for the unled shards or for those of a node, and not both")
+	case r.Unled:
+		return validPage(r)
+	}
+	return cmp.Or(ValidName("node", r.Node), validPage(r))
+}
+
+func (r *FailoversRequest) validate() *Refusal {
+	if r.GetShard() == "" {
+		return nil
+	}
+	return ValidName("shard", r.Shard)
+}

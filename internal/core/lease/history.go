@@ -1,0 +1,70 @@
+package lease
+
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/failovers"
+)
+
+// This file tells package failovers what happens to the table, and answers from it. None of it is replicated, or bears on safety.
+
+var causes = [...]pb.Failover_Cause{
+	Lost: pb.Failover_EXPIRED, TooLate: pb.Failover_TOO_LATE, Released: pb.Failover_RELEASED, ReplicaDown: pb.Failover_REPLICA_DOWN,
+	NeverLed: pb.Failover_NEVER_LED, HandedOver: pb.Failover_HANDED_OVER, Ousted: pb.Failover_REVOKED,
+}
+
+type history struct {
+	*failovers.History
+	deregistering bool // The command that is being applied ends leases with no wait.
+}
+
+// History is for dating commands, and for the totals.
+func (t *Table) History() *failovers.History { return t.history.History }
+
+// noteEnd takes a lease of the node's that is about to be dropped.
+func (t *Table) noteEnd(n *Node, s *Shard, how Ending) failovers.Ref {
+	end := failovers.End{Shard: s.Name, Node: int32(n.ID), Name: n.Name, Zone: n.Zone, Cause: causes[how]}
+	switch {
+	case how == Lost && t.history.deregistering:
+		end.Cause = pb.Failover_DEREGISTERED
+	case how == Lost && s.incarnation != n.newest():
+		end.Cause = pb.Failover_RESTARTED
+		end.Waited = s.ttl
+	case how == Lost, s.revoked:
+		end.Waited = s.ttl
+	}
+	return t.history.Ended(end)
+}
+
+// noteGrant takes a shard that has just been granted.
+func (t *Table) noteGrant(s *Shard) {
+	t.history.Granted(s.Name, s.failover, int32(s.Holder))
+	s.failover = 0
+}
+
+// OpenFailover returns how a vacant shard's last lease ended, or nil. The shard need not be in the table.
+func (t *Table) OpenFailover(shard string) *pb.Failover {
+	if id := t.ShardNamed(shard); id != 0 {
+		return t.history.Open(shard, t.Shard(id).failover)
+	}
+	return t.history.Open(shard, t.history.RefOf(shard))
+}
+
+// Known reports whether there is any trace of a shard in memory.
+func (t *Table) Known(shard string) bool {
+	return t.ShardNamed(shard) != 0 || t.Retired(shard) || t.history.RefOf(shard) != 0
+}
+
+// Failovers answers with at most so many.
+func (t *Table) Failovers(r *pb.FailoversRequest, limit int) *pb.FailoversResponse {
+	response := &pb.FailoversResponse{Since: t.history.Since()}
+	if r.Shard == "" {
+		response.Failovers = t.history.Losses(r.Planned, limit)
+		return response
+	}
+	if open := t.OpenFailover(r.Shard); open != nil {
+		response.Failovers = append(response.Failovers, open)
+		limit--
+	}
+	response.Failovers = append(response.Failovers, t.history.Of(r.Shard, limit, func(node int32) string { return t.name(NodeID(node)) })...)
+	return response
+}

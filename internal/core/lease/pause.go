@@ -1,0 +1,227 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// While a prefix is paused, each of its shards is pinned to its last holder. That only refuses grants, so it cannot make two holders,
+// and leases end just as they would otherwise.
+//
+// The last holder of a shard that falls vacant during a pause is replicated, and keeps the shard in the table, since a node that restarts
+// stands for nothing for a moment. That lasts until the shard is granted or retired, or the node is evicted. Other shards pay nothing for it.
+// A pause is in force until the log ends it, and every server counts its time down (pauser.go).
+
+// maxPauses bounds the search for a shard's pause, and the record, which is stored whole.
+const maxPauses = 64
+
+type pauses struct {
+	all      []pause // By prefix.
+	revision uint64  // Of the last call that changed them.
+	pins     map[ShardID]NodeID
+}
+
+type pause struct {
+	prefix    string
+	revision  uint64
+	remaining time.Duration // As the log has last said.
+	until     mono.Instant  // Not replicated.
+}
+
+// Paused reports whether a pause covers the shard. With none in force it does not even read the shard.
+func (t *Table) Paused(s *Shard) bool {
+	return len(t.pauses.all) > 0 && t.pauses.covering(s.Name) != nil
+}
+
+// covering returns the pause of the shard that ends last, or nil.
+func (ps *pauses) covering(shard string) (last *pause) {
+	for i := range ps.all {
+		if p := &ps.all[i]; strings.HasPrefix(shard, p.prefix) && (last == nil || p.until > last.until) {
+			last = p
+		}
+	}
+	return last
+}
+
+// PinnedTo returns the node to which a pause pins the shard, or zero. Of a shard that was vacant before it was paused, only this
+// server's memory may know.
+func (t *Table) PinnedTo(s *Shard) NodeID {
+	switch {
+	case !t.Paused(s):
+		return 0
+	case s.Token != 0:
+		return s.Holder
+	}
+	return t.LastHolder(s)
+}
+
+// LastHolder returns that of a vacant shard, or zero if it is not known or has been forgotten.
+func (t *Table) LastHolder(s *Shard) NodeID {
+	if s.pinned {
+		return t.pauses.pins[t.ShardNamed(s.Name)]
+	}
+	// The id may have been given to another node, whose name the failover would not have.
+	if s.LastHolder != 0 && t.name(s.LastHolder) != "" && t.history.LostBy(s.failover, t.name(s.LastHolder)) {
+		return s.LastHolder
+	}
+	return 0
+}
+
+// PinnedElsewhere reports whether a pause rules the node out as the shard's next holder. An operator's move overrides it.
+func (t *Table) PinnedElsewhere(s *Shard, n NodeID) bool {
+	if len(t.pauses.all) == 0 {
+		return false
+	}
+	owner := t.PinnedTo(s)
+	return owner != 0 && owner != n && s.Successor != n
+}
+
+// refusePaused is PinnedElsewhere, by what all servers know.
+func (t *Table) refusePaused(n *Node, s *Shard) *pb.Refusal {
+	if s.pinned && t.PinnedElsewhere(s, n.ID) {
+		return t.RefusalForPause(s)
+	}
+	return nil
+}
+
+// RefusalForPause is for a node that the shard is PinnedElsewhere.
+func (t *Table) RefusalForPause(s *Shard) *pb.Refusal {
+	return pb.Refuse(pb.Reason_RESERVED, "shard %s is paused, and is kept for node %s", s.Name, t.name(t.PinnedTo(s)))
+}
+
+// pin takes nil for a shard that is pinned to nobody.
+func (t *Table) pin(id ShardID, n *Node) {
+	s := t.Shard(id)
+	if s.pinned {
+		delete(t.nodes[t.pauses.pins[id]].pinned, id)
+		delete(t.pauses.pins, id)
+	}
+	s.pinned = n != nil
+	if n != nil {
+		if n.pinned == nil {
+			n.pinned = map[ShardID]bool{}
+		}
+		n.pinned[id] = true
+		t.pauses.pins[id] = n.ID
+	}
+}
+
+// unpinAll takes a node that is being evicted.
+func (t *Table) unpinAll(n *Node) {
+	for _, id := range slices.Sorted(maps.Keys(n.pinned)) {
+		t.editShard(id)
+		t.pin(id, nil)
+	}
+}
+
+func (t *Table) pinnedName(id ShardID) string {
+	if !t.Shard(id).pinned {
+		return ""
+	}
+	return t.name(t.pauses.pins[id])
+}
+
+// pinLate applies the command. While the pauses are as they were, a shard that has had another holder since is pinned already.
+func (t *Table) pinLate(m *wire.Pin) {
+	for _, k := range m.Shards {
+		id, n := t.ShardNamed(k.Name), t.NodeNamed(k.Node)
+		if s := t.Shard(id); m.AsOf == t.pauses.revision && n != nil && !s.unused() && s.Token == 0 && !s.pinned && !s.Retired && t.Paused(s) {
+			t.editShard(id)
+			t.pin(id, n)
+		}
+	}
+}
+
+func (ps *pauses) find(prefix string) (int, bool) {
+	return slices.BinarySearchFunc(ps.all, prefix, func(p pause, prefix string) int { return strings.Compare(p.prefix, prefix) })
+}
+
+func (t *Table) pause(now mono.Instant, r *pb.PauseRequest) *pb.Refusal {
+	i, found := t.pauses.find(r.Prefix)
+	switch {
+	case overtaken(r.IfNoneSince, t.pauses.revision):
+		return tooLate("the list of pauses", found && t.pauses.all[i].revision > *r.IfNoneSince)
+	case !found && len(t.pauses.all) >= maxPauses:
+		return pb.Refuse(pb.Reason_INVALID, "%d prefixes are paused already; resume some, or pause a shorter prefix", maxPauses)
+	case !found:
+		t.pauses.all = slices.Insert(t.pauses.all, i, pause{})
+	}
+	length := r.Duration.AsDuration()
+	t.pauses.all[i] = pause{r.Prefix, t.Revision(), length, now.Add(length)}
+	t.pauses.revision = t.Revision()
+	t.changes.Pauses = t.pauses.record()
+	return nil
+}
+
+func (t *Table) resume(r *pb.ResumeRequest) *pb.Refusal {
+	i, found := t.pauses.find(r.Prefix)
+	switch {
+	case overtaken(r.IfNoneSince, t.pauses.revision):
+		return tooLate("the list of pauses", !found)
+	case !found:
+		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no pause of the prefix %q; `tenure cluster status` lists those that are in force", r.Prefix)
+	}
+	t.pauses.all = slices.Delete(t.pauses.all, i, i+1)
+	t.pauses.revision = t.Revision()
+	t.changes.Pauses = t.pauses.record()
+	return nil
+}
+
+// countPauses applies the command. It says nothing of a pause that has been given a new time since.
+func (t *Table) countPauses(now mono.Instant, m *wire.Pauses) {
+	for _, counted := range m.Pauses {
+		if i, found := t.pauses.find(counted.Prefix); found && t.pauses.all[i].revision == counted.Revision {
+			p := &t.pauses.all[i]
+			p.remaining = time.Duration(counted.RemainingNs)
+			p.until = min(p.until, now.Add(p.remaining))
+		}
+	}
+	t.pauses.all = slices.DeleteFunc(t.pauses.all, func(p pause) bool { return p.remaining == 0 })
+	t.changes.Pauses = t.pauses.record()
+}
+
+func (ps *pauses) record() *wire.Pauses {
+	record := &wire.Pauses{Revision: ps.revision}
+	for _, p := range ps.all {
+		record.Pauses = append(record.Pauses, &wire.Pauses_Pause{Prefix: p.prefix, Revision: p.revision, RemainingNs: int64(p.remaining)})
+	}
+	return record
+}
+
+// LoadPauses counts on from what was stored. How long we were down is unknown, so none of that counts.
+func (t *Table) LoadPauses(record *wire.Pauses) {
+	t.pauses.revision = record.GetRevision()
+	for _, p := range record.GetPauses() {
+		remaining := time.Duration(p.RemainingNs)
+		t.pauses.all = append(t.pauses.all, pause{p.Prefix, p.Revision, remaining, mono.Instant(remaining)})
+	}
+}
+
+func (p *pause) left(now mono.Instant) time.Duration {
+	return max(0, p.until.Sub(now))
+}
+
+func (p *pause) describe(now mono.Instant) *pb.Pause {
+	return &pb.Pause{Prefix: p.prefix, Left: durationpb.New(p.left(now).Round(time.Millisecond))}
+}
+
+// Pauses describes those that are in force.
+func (t *Table) Pauses(now mono.Instant) (all []*pb.Pause) {
+	for _, p := range t.pauses.all {
+		all = append(all, p.describe(now))
+	}
+	return all
+}
+
+// PauseOf describes the last to end of those that cover a shard which is Paused.
+func (t *Table) PauseOf(now mono.Instant, s *Shard) *pb.Pause {
+	return t.pauses.covering(s.Name).describe(now)
+}

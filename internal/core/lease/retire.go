@@ -1,0 +1,158 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
+	"tenure/internal/core/wire"
+)
+
+// An operator forgets nodes and retires shards. Neither ends a lease: a node that has one is not forgotten, and the metadata of a
+// shard that has one is not deleted. Tokens are revisions, so a name that returns gets higher ones than it has ever had.
+//
+// A retired name is remembered, so that a node with an old map is not granted a shard that has been split. That node's candidacy is left
+// alone. To refuse its stand would cost it its other shards, and if the candidacy were dropped, nothing would tell it to stand again after an undo.
+
+// maxRetired is about 100 MB of names. Beyond it the oldest are dropped.
+const maxRetired = maxShards / 4
+
+type retirements struct {
+	at map[string]uint64 // The revision of each.
+	// The oldest first, and then by name. One that is not as in the map has been undone.
+	order    []Retirement
+	undoneAt uint64
+}
+
+// A Retirement is a name to store. With no revision, its record is deleted.
+type Retirement struct {
+	Shard    string
+	Revision uint64
+}
+
+// Retired reports whether a name is, whether or not it is in the table.
+func (t *Table) Retired(shard string) bool { return len(t.retired.at) > 0 && t.retired.at[shard] != 0 }
+
+// LoadRetirements takes them in any order.
+func (t *Table) LoadRetirements(all []Retirement) {
+	slices.SortFunc(all, func(a, b Retirement) int {
+		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Shard, b.Shard))
+	})
+	t.retired.order = all
+	for _, r := range all {
+		t.retired.at[r.Shard] = r.Revision
+	}
+}
+
+// refuseRetired takes a name too, for a shard that is not in the table.
+func (t *Table) refuseRetired(s *Shard, name string) *pb.Refusal {
+	if s.Retired || s.Name == "" && t.Retired(name) {
+		return pb.Refuse(pb.Reason_INVALID, "shard %s has been retired; `tenure lease retire --undo` lets its name be used again", cmp.Or(name, s.Name))
+	}
+	return nil
+}
+
+// retire returns nil if the metadata may be deleted, or if the request deletes none and has been carried out.
+func (t *Table) retire(r *pb.RetireRequest) *pb.Refusal {
+	if r.Undo {
+		return t.unretire(r)
+	}
+	if overtaken(r.IfNoneSince, t.retired.undoneAt) { // A late copy would delete what a name that has returned has written.
+		return pb.Refuse(pb.Reason_TOO_OLD, "a retirement has been undone since the revision given; ask again with a later one")
+	}
+	for _, id := range t.ShardsNamed(r.Shards) {
+		if s := t.Shard(id); s.Token != 0 && !r.KeepMetadata {
+			return RefuseRetiringHeld(s.Name, t.name(s.Holder))
+		}
+	}
+	for _, name := range slices.Sorted(slices.Values(r.Shards)) {
+		if !t.Retired(name) {
+			t.retired.order = append(t.retired.order, Retirement{name, t.Revision()})
+			t.setRetired(name, t.Revision())
+		}
+		t.dropClaims(t.ShardNamed(name))
+	}
+	for len(t.retired.at) > maxRetired {
+		if oldest := queue.Shift(&t.retired.order); t.retired.at[oldest.Shard] == oldest.Revision {
+			t.setRetired(oldest.Shard, 0)
+		}
+	}
+	return nil
+}
+
+// RefuseRetiringHeld is the refusal for a shard whose holder may be relying on its metadata.
+func RefuseRetiringHeld(shard, holder string) *pb.Refusal {
+	return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s; have that give it up, or revoke its lease with `tenure lease retire --force`", shard, holder)
+}
+
+func (t *Table) unretire(r *pb.RetireRequest) *pb.Refusal {
+	if overtaken(r.IfNoneSince, t.retired.undoneAt) && !slices.ContainsFunc(r.Shards, t.Retired) {
+		return nil // It may be a copy.
+	}
+	for _, name := range r.Shards {
+		switch {
+		case !t.Retired(name):
+			return RefuseNotRetired(name)
+		case overtaken(r.IfNoneSince, t.retired.at[name]):
+			return tooLate("shard "+name, false)
+		}
+	}
+	for _, name := range r.Shards {
+		t.setRetired(name, 0)
+	}
+	t.retired.undoneAt = t.Revision()
+	return nil
+}
+
+// RefuseNotRetired is the refusal of an undo.
+func RefuseNotRetired(shard string) *pb.Refusal {
+	return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s is not retired", shard)
+}
+
+// setRetired takes revision zero for a name that may be used again.
+func (t *Table) setRetired(name string, revision uint64) {
+	if revision == 0 {
+		delete(t.retired.at, name)
+	} else {
+		t.retired.at[name] = revision
+	}
+	t.changes.Retirements = append(t.changes.Retirements, Retirement{name, revision})
+	if id := t.ShardNamed(name); id != 0 {
+		t.editShard(id).Retired = revision != 0
+	}
+}
+
+// dropClaims forgets whom a retired shard was meant for, and how far it had got. Should its name return, that is of another life.
+func (t *Table) dropClaims(id ShardID) {
+	if id != 0 {
+		t.editShard(id).Successor = 0
+		t.unmarkLeft(id)
+		t.setKnown(id, lastKnown{})
+		t.pin(id, nil)
+	}
+}
+
+// RefuseForget takes a node that is heard from for a mistake. It would register again, and without its drain.
+func (t *Table) RefuseForget(r *pb.ForgetRequest) *pb.Refusal {
+	switch n := t.NodeNamed(r.Node); {
+	case n == nil:
+		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", r.Node)
+	case overtaken(r.IfNoneSince, n.Incarnation):
+		return tooLate("node "+r.Node, false)
+	case n.expected():
+		return pb.Refuse(pb.Reason_RESERVED, "node %s is being heard from; stop it first", r.Node)
+	case !n.dead():
+		return pb.Refuse(pb.Reason_HELD, "node %s has leases, which must run out first", r.Node)
+	}
+	return nil
+}
+
+func (t *Table) forgetNode(now mono.Instant, r *pb.ForgetRequest) *pb.Refusal {
+	refusal := t.RefuseForget(r)
+	if refusal == nil {
+		t.evict(now, &wire.Evict{Nodes: []string{r.Node}, Forget: true})
+	}
+	return refusal
+}

@@ -1,0 +1,76 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/state"
+)
+
+// A page of unled shards looks at this many, which takes about 2 ms. So 2 million take 16 pages.
+const searchedInPage = 128 << 10
+
+// findLeases goes by the shards' ids, since only the store has them in order of name. Ids mean nothing to another leader, so a cursor has the term.
+func (d *desk) findLeases(c *pb.Call) *pb.Answer {
+	req, term := c.GetFindLeases(), d.Raft.Role().Term
+	var after lease.ShardID
+	if req.After != "" {
+		var of uint64
+		if _, err := fmt.Sscanf(req.After, "%d/%d", &of, &after); err != nil || after < 0 {
+			return pb.Refuse(pb.Reason_INVALID, "the cursor is not the next of an earlier page").Answer()
+		} else if of != term {
+			return pb.Refuse(pb.Reason_CONFLICT, "the cursor is from another leader; start again").Answer()
+		}
+	}
+	page := &pb.FindLeasesResponse{}
+	switch n := d.office.NodeNamed(req.Node); {
+	case req.Unled:
+		page.Leases, after = d.unledAfter(after, req)
+	case n == nil || !shows(c, n):
+		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", req.Node).Answer()
+	default:
+		page.Leases, after = d.heldAfter(after, n, req)
+	}
+	if after != 0 {
+		page.Next = fmt.Sprintf("%d/%d", term, after)
+	}
+	return &pb.Answer{Response: &pb.Answer_FindLeases{FindLeases: page}}
+}
+
+// unledAfter also returns the last shard that it has looked at, or zero if no more are left.
+func (d *desk) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
+	now, size := d.now(), state.PageSize(req.Limit)
+	for looked := 0; id < d.office.LastShard(); looked++ {
+		if looked == searchedInPage || len(found) == size {
+			return found, id
+		}
+		id++
+		if l := d.chooser.Unled(now, id, req.Prefix); l != nil {
+			found = append(found, l)
+		}
+	}
+	return found, 0
+}
+
+// heldAfter is like unledAfter, for a node's leases.
+func (d *desk) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
+	ids := slices.DeleteFunc(slices.Clone(n.Held), func(id lease.ShardID) bool { return id <= after })
+	slices.Sort(ids)
+	if size := state.PageSize(req.Limit); len(ids) > size {
+		ids = ids[:size]
+		last = ids[size-1]
+	}
+	for _, id := range ids {
+		if name := d.office.Shard(id).Name; strings.HasPrefix(name, req.Prefix) {
+			found = append(found, d.office.Lease(name))
+		}
+	}
+	return found, last
+}
+
+func (d *desk) failovers(req *pb.FailoversRequest) *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Failovers{Failovers: d.office.Failovers(req, state.PageSize(req.Limit))}}
+}

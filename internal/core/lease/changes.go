@@ -88,7 +88,8 @@ func (t *Table) TakeChanges() Changes {
 	}
 	c.Pages = append(c.Pages, t.takePages()...)
 	c.Touched = slices.Clone(t.touched)
-	t.changes = Changes{}
+	t.changes = Changes{Holders: c.Holders[:0]} // Growing a new slice for each update would copy every change several times.
+	c.Holders = append([]HolderChange(nil), c.Holders...)
 	t.touched = t.touched[:0]
 	return c
 }

@@ -109,7 +109,6 @@ func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 
 func (t *Table) expire(now mono.Instant, m *wire.Expire) {
 	t.prefetchLeases(m.Tokens)
-	t.changes.Holders = slices.Grow(t.changes.Holders, len(m.Tokens))
 	for i, token := range m.Tokens {
 		if i > 0 {
 			t.revision++ // A watcher may resume between any two changes.

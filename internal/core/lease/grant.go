@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -97,7 +96,6 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 		return refusal.Answer()
 	}
 	tokens := make([]uint64, len(r.Shards))
-	t.changes.Holders = slices.Grow(t.changes.Holders, len(r.Shards))
 	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
 	for i, id := range t.ShardsNamed(r.Shards) {
 		switch s := t.Shard(id); {
@@ -176,6 +174,7 @@ func (t *Table) hold(id ShardID, n *Node, token Token) {
 	s.Holder = n.ID
 	s.slot = int32(len(n.Held))
 	n.Held = append(n.Held, id)
+	t.glances[n.ID].Held++
 	t.tokens.add(token, id)
 }
 
@@ -194,6 +193,7 @@ func (t *Table) drop(id ShardID) {
 	t.Shard(last).slot = s.slot
 	n.Held[s.slot] = last
 	n.Held = n.Held[:len(n.Held)-1]
+	t.glances[n.ID].Held--
 	t.tokens.remove(s.Token)
 	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
 }

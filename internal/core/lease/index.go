@@ -17,6 +17,7 @@ type nodeIndex struct {
 	byName     []*Node
 	nodeIDs    map[string]NodeID
 	dirtyNodes []NodeID
+	glances    []Glance // By id. Only an Office reads them.
 
 	freeNodes []NodeID // The ids of those that were forgotten, oldest first.
 	resting   int      // So many of them are not used again yet.
@@ -33,6 +34,7 @@ func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
 		n = free
 	} else {
 		x.nodes = append(x.nodes, n)
+		x.glances = append(x.glances, Glance{})
 	}
 	x.nodeIDs[n.Name] = n.ID
 	x.byName = slices.Insert(x.byName, x.placeOf(n.Name), n)
@@ -45,6 +47,7 @@ func (x *nodeIndex) removeNode(n *Node) {
 	x.byName = slices.Delete(x.byName, place, place+1)
 	delete(x.nodeIDs, n.Name)
 	x.freeNodes = append(x.freeNodes, n.ID)
+	x.glances[n.ID] = Glance{}
 	*n = Node{Node: &wire.Node{Deregistered: true}, ID: n.ID, horizon: noHorizon, visit: n.visit}
 }
 
@@ -75,6 +78,7 @@ func (x *nodeIndex) name(id NodeID) string {
 
 // editNode is the way to a node that a command changes, so that it gets stored.
 func (x *nodeIndex) editNode(n *Node) *Node {
+	x.glances[n.ID].until = 0
 	if !n.dirty {
 		n.dirty = true
 		x.dirtyNodes = append(x.dirtyNodes, n.ID)
@@ -117,7 +121,9 @@ func (x *shardIndex) ShardIDs(yield func(ShardID) bool) {
 }
 
 // Shard is good until the next command. The shard with id zero is vacant and has no candidates.
-func (x *shardIndex) Shard(id ShardID) *Shard { return &x.shards[id/shardsInBlock][id%shardsInBlock] }
+func (x *shardIndex) Shard(id ShardID) *Shard {
+	return &x.shards[uint32(id)/shardsInBlock][uint32(id)%shardsInBlock]
+}
 
 // LastShard is the highest id that a shard has had.
 func (x *shardIndex) LastShard() ShardID { return x.lastID }

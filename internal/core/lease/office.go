@@ -8,6 +8,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
 	"tenure/internal/core/wire"
 )
 
@@ -71,6 +72,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 		// We have followed no leader since we started, so the cluster may have been down for any time.
 		t.NoteOutage(Absence{now, oneReturn})
 	}
+	clear(t.glances)
 	for _, n := range t.Nodes() {
 		if !n.suspected() {
 			n.kept = now // Our predecessor may have renewed its leases a moment ago, and so may our Interim.
@@ -203,6 +205,7 @@ func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node,
 	}
 	o.noteReturn(now, n)
 	n.heard = now
+	o.glances[n.ID].until = 0
 	if n.suspected() {
 		// Other servers are counting down its leases. They must stop before we promise more time.
 		o.proposeClear(n)
@@ -329,13 +332,19 @@ func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 
 // Narrow returns the accept as it should be proposed: with a blank, which wins nothing, for each shard
 // that the node is not permitted to take and has not already won by this request.
-func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func(ShardID, NodeID) bool) *pb.AcceptRequest {
+func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func([]ShardID, NodeID) []bool) *pb.AcceptRequest {
 	o.hear(now, r.Node, r.Incarnation) // If that proposes to clear the node, that goes ahead of the accept.
-	narrowed := &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId, Shards: slices.Clone(r.Shards)}
+	narrowed := &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId, Shards: make([]string, len(r.Shards))}
 	n := o.NodeNamed(r.Node)
-	for i, id := range o.ShardsNamed(r.Shards) {
-		if s := o.Shard(id); n == nil || !s.wonBy(n, r) && (s.Token != 0 || !permitted(id, n.ID)) {
-			narrowed.Shards[i] = ""
+	if n == nil {
+		return narrowed
+	}
+	ids := o.ShardsNamed(r.Shards)
+	vacant := slices.DeleteFunc(slices.Clone(ids), func(id ShardID) bool { return o.Shard(id).Token != 0 })
+	verdicts := permitted(vacant, n.ID)
+	for i, id := range ids {
+		if s := o.Shard(id); s.wonBy(n, r) || s.Token == 0 && queue.Shift(&verdicts) {
+			narrowed.Shards[i] = r.Shards[i]
 		}
 	}
 	return narrowed

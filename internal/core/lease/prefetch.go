@@ -8,7 +8,7 @@ func (x *shardIndex) prefetch(ids []ShardID) {
 	sum := 0
 	for _, id := range ids {
 		s := x.Shard(id)
-		sum += len(s.Name) + int(s.incarnation) + int(s.ownDeadline) + int(s.room[2].slot)
+		sum += len(s.Name) + int(s.request) + int(s.room[2].slot)
 	}
 	x.prefetched = sum
 }
@@ -32,7 +32,7 @@ func (t *Table) prefetchLeases(tokens []uint64) {
 	t.prefetchNames(ids)
 }
 
-// PrefetchCandidates fetches the shards, and what a choice needs to know of their candidates. It appends those to nodes.
+// PrefetchCandidates fetches the shards, and the Glance of each of their candidates. It appends those to nodes.
 func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
 	t.prefetch(ids)
 	for _, id := range ids {
@@ -42,12 +42,7 @@ func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
 	}
 	sum := 0
 	for _, id := range nodes {
-		n := t.nodes[id]
-		sum += len(n.Held) + int(n.heard) + int(n.Absence.Ended) + n.Restart.Company
-	}
-	for _, id := range nodes {
-		n := t.nodes[id]
-		sum += int(n.HeartbeatIntervalNs + n.SuspectRemainingNs + int64(n.LastStand))
+		sum += int(t.glances[id].Held)
 	}
 	t.prefetched = sum
 	return nodes

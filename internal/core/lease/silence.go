@@ -44,6 +44,7 @@ func (o *Office) Inherit(now mono.Instant, silences []*wire.Silence, crowd *wire
 		}
 		silence := max(0, silentFor[n.Incarnation], o.silenceIn(crowd, place))
 		n.heard = now.Add(-max(min(silence, n.patience()-maxCredit), silence-maxCredit))
+		o.glances[n.ID].until = 0
 		o.reschedule(n)
 		o.unheard = append(o.unheard, unheard{n.ID, n.heard, now.Add(-silence), place})
 	}

@@ -149,9 +149,9 @@ func (s *story) command() *wire.Command {
 	case "accept": // NODE SHARD,SHARD [permitted=SHARD,SHARD]
 		terms, permitted := s.acquire(), strings.Split(cmp.Or(s.option("permitted"), s.words[2]), ",")
 		r := &pb.AcceptRequest{Node: node, Incarnation: terms.Incarnation, Shards: strings.Split(terms.Shard, ","), Ttl: terms.Ttl, RequestId: id}
-		c.Request = &pb.Call_Accept{Accept: s.office.Narrow(s.clock(s.leader), r, func(shard ShardID, _ NodeID) bool {
+		c.Request = &pb.Call_Accept{Accept: s.office.Narrow(s.clock(s.leader), r, each(func(shard ShardID) bool {
 			return slices.Contains(permitted, s.office.Shard(shard).Name)
-		})}
+		}))}
 	case "release":
 		c.Request = &pb.Call_Release{Release: &pb.ReleaseRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
 	case "put":
@@ -355,4 +355,13 @@ func (s *story) duration(word string) time.Duration {
 		s.t.Fatal(err)
 	}
 	return d
+}
+
+func each(permitted func(ShardID) bool) func([]ShardID, NodeID) []bool {
+	return func(shards []ShardID, _ NodeID) (verdicts []bool) {
+		for _, id := range shards {
+			verdicts = append(verdicts, permitted(id))
+		}
+		return verdicts
+	}
 }

@@ -178,7 +178,7 @@ func NewTable(head *wire.Head) *Table {
 		pauses:     pauses{pins: map[ShardID]NodeID{}},
 		retired:    retirements{at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
 		history:    history{History: failovers.New()},
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
 		tokens:     newLiveTokens(),
 		bounds:     bounds{map[candidacy]uint64{}, map[ShardID]lastKnown{}},

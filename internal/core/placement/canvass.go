@@ -21,22 +21,23 @@ const (
 // bids. At most one of those is invited.
 type vacancy struct {
 	name  string
-	shard lease.ShardID
+	bids  []bid
 	since uint64 // A revision by which the last holder had gone.
+	shard lease.ShardID
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned    bool
-	begunAt    mono.Instant // The present canvass. A decline may be as old as that.
 	askedTwice bool         // A canvass has been repeated for a candidate that did not answer.
-	// Why its last canvass led to no invitation, and the bids in that one. They are kept only to be shown.
-	obstacle obstacle
-	lastBids []bid
+	obstacle   obstacle     // Why its last canvass led to no invitation.
+	begunAt    mono.Instant // The present canvass. A decline may be as old as that.
+
+	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines.
+
+	lastBids *[]bid // Those of the last canvass that led to no invitation. They are kept only to be shown.
 	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
 	in    *queue[wait]
 	until mono.Instant
-	bids  []bid
-	room  [3]bid // For the usual number of bids, which are then a cache miss nearer.
 }
 
 // A bid is one candidate's part in one canvass.
@@ -74,7 +75,12 @@ func (v *vacancy) bid(n lease.NodeID) *bid {
 }
 
 func (v *vacancy) has(s stage) bool {
-	return slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage == s })
+	for i := range v.bids {
+		if v.bids[i].stage == s {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *vacancy) waitIn(q *queue[wait], until mono.Instant) {
@@ -190,7 +196,7 @@ func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
 	s := c.office.Shard(shard)
-	if s.FallsBackOn(node) && c.office.Draining(c.office.Node(node)) && !c.lastResort(now, s) {
+	if c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s) {
 		return false
 	}
 	if b := v.bid(node); b.mayAccept() {
@@ -207,6 +213,16 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.
 	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit
 	return v != nil && v.ignored || !c.hasOther(now, s) && !returns
+}
+
+// PermitsEach is Permits for the shards of an accept.
+func (c *Chooser) PermitsEach(now mono.Instant, shards []lease.ShardID, node lease.NodeID) []bool {
+	verdicts := make([]bool, len(shards))
+	c.vacanciesOf(shards)
+	for i, id := range shards {
+		verdicts[i] = !c.office.PinnedElsewhere(c.office.Shard(id), node) && c.Permits(now, id, node)
+	}
+	return verdicts
 }
 
 // Invites reports whether an invitation that the node was sent for the shard still stands.
@@ -263,7 +279,7 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, s *lease.Shard, candidate 
 // conclude ends a canvass in which nobody is left to answer, with an invitation or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	t := c.trouble(v.shard)
-	offers := c.offersFor(v, s, t)
+	offers := c.offersFor(now, v, s, t)
 	t.giveATurn(now, offers)
 	best := choose(offers, c.office.Bound(v.shard))
 	mayBeBehind := best != nil && v.bid(best.node).positioned
@@ -284,7 +300,7 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 		c.dismiss(v)
 		c.canvass(now, v) // At once, since the first has taken long.
 		return
-	case mayBeBehind && !v.askedTwice && len(v.lastBids) == 0 && c.mayHaveStumbled(now, v, s, t, best): // Only in the first canvass.
+	case mayBeBehind && !v.askedTwice && v.lastBids == nil && c.mayHaveStumbled(now, v, s, t, best): // Only in the first canvass.
 	case now < t.by(best.node).pausedUntil():
 		v.obstacle = pausing
 	default:
@@ -292,7 +308,7 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 		c.enter(now, v, v.bid(best.node), invited)
 		return
 	}
-	v.lastBids = append(v.lastBids[:0], v.bids...)
+	v.lastBids = new(slices.Clone(v.bids))
 	c.dismiss(v)
 	v.waitIn(&c.idle, now.Add(retryAfter))
 }
@@ -313,16 +329,16 @@ func (c *Chooser) mayHaveStumbled(now mono.Instant, v *vacancy, s *lease.Shard, 
 }
 
 // offersFor returns what the rule of choice needs to know of each bid that stands. That is good until the next call.
-func (c *Chooser) offersFor(v *vacancy, s *lease.Shard, t *trouble) []offer {
+func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *trouble) []offer {
 	c.scratch.offers = c.scratch.offers[:0]
 	for _, b := range v.bids {
 		if b.stage != offered {
 			continue
 		}
-		n, failed := c.office.Node(b.node), t.by(b.node)
+		n, failed := c.office.Glance(now, b.node), t.by(b.node)
 		o := offer{
 			node: b.node, position: b.position, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
-			priority: s.Candidate(b.node).Priority, load: len(n.Held) + c.node(b.node).invited,
+			priority: s.Candidate(b.node).Priority, load: int(n.Held + c.node(b.node).invited),
 			heir: c.handovers.heirs[v.shard] == b.node,
 		}
 		switch {
@@ -342,8 +358,8 @@ func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Ca
 	if candidate == nil || candidate.Unfit || s.Retired || c.office.PinnedElsewhere(s, candidate.Node) {
 		return false
 	}
-	n := c.office.Node(candidate.Node)
-	return (!n.Drained || c.lastResort(now, s)) && c.office.Live(now, n)
+	n := c.office.Glance(now, candidate.Node)
+	return n.Live && (!n.Drained || c.lastResort(now, s))
 }
 
 // lastResort reports whether a shard may go to a drained node that stands for it or has left it: it is vacant, and no other can take it or has been willing to.
@@ -361,7 +377,7 @@ func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
 // takers counts the candidates that are live, fit and not drained.
 func (c *Chooser) takers(now mono.Instant, s *lease.Shard) (count int) {
 	for _, candidate := range s.Candidates {
-		if n := c.office.Node(candidate.Node); !candidate.Unfit && !n.Drained && c.office.Live(now, n) && !c.office.PinnedElsewhere(s, n.ID) {
+		if n := c.office.Glance(now, candidate.Node); !candidate.Unfit && !n.Drained && n.Live && !c.office.PinnedElsewhere(s, candidate.Node) {
 			count++
 		}
 	}
@@ -400,7 +416,7 @@ func (c *Chooser) enter(now mono.Instant, v *vacancy, b *bid, next stage) {
 	}
 }
 
-func (n *node) count(b *bid, by int) {
+func (n *node) count(b *bid, by int32) {
 	if b.awaited() {
 		n.awaited += by
 	}

@@ -80,8 +80,8 @@ func (v *vacancy) position(n lease.NodeID) *uint64 {
 	if b := v.bid(n); b != nil && b.positioned {
 		return new(b.position)
 	}
-	for i := 0; v != nil && i < len(v.lastBids); i++ {
-		if b := v.lastBids[i]; b.node == n && b.positioned {
+	for i := 0; v != nil && v.lastBids != nil && i < len(*v.lastBids); i++ {
+		if b := (*v.lastBids)[i]; b.node == n && b.positioned {
 			return &b.position
 		}
 	}

@@ -24,11 +24,12 @@ const failoverTTL = 3 * time.Second
 // A failover is a leader whose fleet is in three zones, with a replica of every shard in each. Its nodes answer each notice at once,
 // and it times only what the leader's loop would do.
 type failover struct {
-	now     mono.Instant
-	office  *lease.Office
-	chooser *Chooser
-	living  []*lease.Node
-	request uint64
+	now      mono.Instant
+	office   *lease.Office
+	chooser  *Chooser
+	living   []*lease.Node
+	request  uint64
+	tickedAt mono.Instant
 
 	inbox   [][]byte // Calls, as they arrive.
 	notices []addressed
@@ -41,61 +42,66 @@ type addressed struct {
 	notice *pb.Notice
 }
 
+// newFailover begins as the first zone is lost. Each node had been granted its shards in one accept.
 func newFailover(nodes, shards int) *failover {
-	f := &failover{office: lease.NewTable(&wire.Head{}).TakeOffice(0)}
-	f.chooser = New(0, f.office, func(lease.NodeID) bool { return true })
+	table := lease.NewTable(&wire.Head{Revision: uint64(nodes + shards + 1)})
 	rng := rand.New(rand.NewPCG(1, 1))
-	replicas := make([][]int, nodes)
+	stands, holds := make([][]*pb.Candidacy, nodes), make([][]string, nodes)
 	for shard := range shards {
+		c, holder := &pb.Candidacy{Shard: fmt.Sprintf("orders/%03d/shard-%d", shard%1000, shard)}, rng.IntN(3)
 		for zone := range 3 {
 			n := zone*(nodes/3) + rng.IntN(nodes/3)
-			replicas[n] = append(replicas[n], shard)
+			if stands[n] = append(stands[n], c); zone == holder {
+				holds[n] = append(holds[n], c.Shard)
+			}
 		}
 	}
-	for _, n := range rng.Perm(nodes) {
-		name := fmt.Sprint("node-", n)
-		f.office.Propose(command(pb.CallOf(&pb.RegisterRequest{Node: name, Address: name + ":5432", HeartbeatInterval: durationpb.New(time.Second)})))
-		f.commit()
-		stand := &pb.StandRequest{Node: name, Incarnation: f.office.Revision()}
-		for _, shard := range replicas[n] {
-			stand.Candidacies = append(stand.Candidacies, &pb.Candidacy{Shard: fmt.Sprintf("orders/%03d/shard-%d", shard%1000, shard)})
+	var records []*wire.Shard
+	for n := range nodes {
+		node := table.LoadNode(&wire.Node{Name: fmt.Sprint("node-", n), Incarnation: uint64(n + 1), HeartbeatIntervalNs: int64(time.Second)})
+		for _, shard := range holds[n] {
+			records = append(records, &wire.Shard{Name: shard, Token: uint64(nodes + 1 + len(records)), Holder: node.Name, Incarnation: node.Incarnation, TtlNs: int64(failoverTTL)})
 		}
-		f.office.Propose(command(pb.CallOf(stand)))
-		f.commit()
 	}
-	f.living = f.office.NodesFrom("")
-	f.runUntil(func() bool { return f.office.Leases() == shards })
-	f.living = nil
-	for n := nodes / 3; n < nodes; n++ {
-		f.living = append(f.living, f.office.NodeNamed(fmt.Sprint("node-", n)))
+	rng.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+	for _, record := range records {
+		table.LoadShard(record)
 	}
+	for n, node := range table.Nodes() {
+		for first := 0; first < len(stands[n]); first += 128 {
+			table.LoadPage(&wire.CandidacyPage{Node: node.Name, Page: uint32(first / 128), Candidacies: stands[n][first:min(first+128, len(stands[n]))]})
+		}
+	}
+	f := &failover{now: mono.Instant(time.Second), living: table.Nodes()} // Any sooner, the leader would take its start for an outage.
+	f.office = table.TakeOffice(f.now)
+	f.chooser = New(f.now, f.office, func(lease.NodeID) bool { return true })
 	return f
 }
 
+// runUntil lets the fleet's time pass as the loop works, and at least a millisecond for each turn.
 func (f *failover) runUntil(done func() bool) {
-	for !done() {
-		f.now = f.now.Add(tick)
-		for i := int(f.now.Sub(0) % time.Second / tick); i < len(f.living); i += int(time.Second / tick) {
-			f.office.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: f.living[i].Name, Incarnation: f.living[i].Incarnation, KeepAll: true}))
+	for beats := int(f.now.Sub(0) * time.Duration(len(f.living)) / time.Second); !done(); {
+		for ; time.Duration(beats)*time.Second/time.Duration(len(f.living)) < f.now.Sub(0); beats++ {
+			n := f.living[beats*7919%len(f.living)]
+			f.office.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
 		}
-		f.loop(func() {
-			f.office.Sweep(f.now, false)
-			f.chooser.Tick(f.now)
-		})
-		for range 10 { // So that the fleet's time keeps about the pace of the processor's.
-			f.turn()
+		before := f.busy
+		if f.now.Sub(f.tickedAt) >= tick {
+			f.tickedAt = f.now
+			f.loop(func() {
+				f.office.Sweep(f.now, false)
+				f.chooser.Tick(f.now)
+			})
 		}
+		f.turn()
+		f.now = f.now.Add(min(max(f.busy-before, time.Millisecond), 100*time.Millisecond))
 	}
 }
 
 // loop labels its work, so that `go tool pprof -tagfocus part=loop` shows nothing else.
 func (f *failover) loop(work func()) {
 	began := time.Now()
-	if f.office.Leases() > 0 && len(f.living) < f.office.NodeCount() {
-		pprof.Do(context.Background(), pprof.Labels("part", "loop"), func(context.Context) { work() })
-	} else {
-		work()
-	}
+	pprof.Do(context.Background(), pprof.Labels("part", "loop"), func(context.Context) { work() })
 	f.busy += time.Since(began)
 }
 
@@ -134,8 +140,7 @@ func (f *failover) serve(c *pb.Call) {
 	if bid := c.GetBid(); bid != nil {
 		f.chooser.Bid(f.now, f.office.NodeNamed(bid.Node), bid.Bids)
 	} else if !f.office.Repeats(c) {
-		f.chooser.Prefetch(c.GetAccept().Shards)
-		permits := func(shard lease.ShardID, n lease.NodeID) bool { return f.chooser.Permits(f.now, shard, n) }
+		permits := func(shards []lease.ShardID, n lease.NodeID) []bool { return f.chooser.PermitsEach(f.now, shards, n) }
 		f.office.Propose(command(pb.CallOf(f.office.Narrow(f.now, c.GetAccept(), permits))))
 	}
 }
@@ -155,31 +160,40 @@ func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
 	}
 }
 
-// BenchmarkFailover times the leader's loop for each shard of a lost zone, from its expiry to its grant. Use -benchtime 1x.
+// BenchmarkFailover times the leader's loop for each shard of a lost zone, from its expiry to its grant, and gives how long the last would
+// be unled if the loop had nothing else to do. The zone's leases run out over a second, or together as after an election. Use -benchtime 1x.
 func BenchmarkFailover(b *testing.B) {
 	for _, size := range [][2]int{{3999, 120_000}, {19_998, 2_000_000}} {
-		b.Run(fmt.Sprint(size[1]), func(b *testing.B) {
-			for b.Loop() {
-				f := newFailover(size[0], size[1])
-				runtime.GC()
-				var before, after runtime.MemStats
-				runtime.ReadMemStats(&before)
-				f.runUntil(func() bool { return f.office.Leases() < size[1] })
-				f.busy, f.calls = 0, 0
-				filled, lost := f.chooser.Progress(f.now).Filled, 0
-				for _, n := range f.office.Nodes() {
-					if !f.office.Live(f.now, n) {
-						lost += len(n.Held)
+		for _, how := range []string{"spread", "together"} {
+			b.Run(fmt.Sprint(size[1], "/", how), func(b *testing.B) {
+				for b.Loop() {
+					f := newFailover(size[0], size[1])
+					if how == "spread" {
+						f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
 					}
+					f.loseZone(b)
 				}
-				lost += size[1] - f.office.Leases()
-				f.runUntil(func() bool { return f.chooser.Progress(f.now).Filled >= filled+uint64(lost) })
-				runtime.ReadMemStats(&after)
-				b.ReportMetric(float64(f.busy.Nanoseconds())/float64(lost), "ns/shard")
-				b.ReportMetric(float64(lost)/float64(f.calls), "grants/call")
-				b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/float64(lost), "B/shard")
-				b.ReportMetric(float64(before.HeapAlloc>>20), "MB-live")
-			}
-		})
+			})
+		}
 	}
+}
+
+func (f *failover) loseZone(b *testing.B) {
+	lost, began, leases := 0, f.now, f.office.Leases()
+	for _, n := range f.living[:len(f.living)/3] {
+		lost += len(n.Held)
+	}
+	f.living = f.living[len(f.living)/3:]
+	runtime.GC()
+	f.runUntil(func() bool { return f.office.Leases() < leases })
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.busy, f.calls = 0, 0
+	f.runUntil(func() bool { return f.chooser.Progress(f.now).Filled >= uint64(lost) })
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(f.now.Sub(began).Seconds(), "s-unled")
+	b.ReportMetric(float64(f.busy.Nanoseconds())/float64(lost), "ns/shard")
+	b.ReportMetric(float64(lost)/float64(f.calls), "grants/call")
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/float64(lost), "B/shard")
+	b.ReportMetric(float64(before.HeapAlloc>>20), "MB-live")
 }

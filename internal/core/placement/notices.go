@@ -19,8 +19,8 @@ const (
 // A node is what the Chooser has to say to one, and expects of it.
 type node struct {
 	id      lease.NodeID
-	awaited int // Its bids that are asked or invited.
-	invited int // Of those, the invitations, which count as load.
+	awaited int32 // Its bids that are asked or invited.
+	invited int32 // Of those, the invitations, which count as load.
 
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
 	queued bool

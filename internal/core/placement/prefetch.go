@@ -27,7 +27,7 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 	sum := 0
 	for _, v := range found {
 		if v != nil {
-			sum += len(v.name) + len(v.bids) + int(v.room[0].position+v.room[2].position)
+			sum += len(v.bids) + int(v.room[0].position) + int(v.until)
 		}
 	}
 	c.scratch.found, c.scratch.sum = found, sum
@@ -38,13 +38,10 @@ func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {
 	c.scratch.nodes = c.office.PrefetchCandidates(shards, c.scratch.nodes[:0])
 	sum := 0
 	for _, id := range c.scratch.nodes {
-		sum += c.node(id).awaited
+		sum += int(c.node(id).awaited)
 	}
 	c.scratch.sum = sum
 }
-
-// Prefetch readies the Chooser to be asked whether it Permits each of the shards.
-func (c *Chooser) Prefetch(shards []string) { c.vacanciesOf(c.office.ShardsNamed(shards)) }
 
 // lastToBid returns the shards whose canvasses wait only for the node, so that its bids will lead to a choice.
 func (c *Chooser) lastToBid(found []*vacancy, n lease.NodeID) []lease.ShardID {

@@ -32,14 +32,14 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		if o.tookLastWrites(s) {
 			return false
 		}
-		n := c.office.Node(o.node)
+		n := c.office.Glance(now, o.node)
 		allBackBy = max(allBackBy, n.Absence.Ended)
 		if restartedSinceVacancy(now, s, n.Restart) {
 			allBackBy = max(allBackBy, n.Restart.At)
 			company = max(company, n.Restart.Company)
 		} else {
 			allWereAway = allWereAway && justOver(now, n.Absence)
-			gap = min(gap, redialTime+5*n.Interval())
+			gap = min(gap, redialTime+5*n.Interval)
 		}
 	}
 	outage := c.office.Outage()

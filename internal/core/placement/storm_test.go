@@ -117,7 +117,7 @@ func (s *storm) serve(c timed[*pb.Call]) {
 		s.chooser.Bid(s.now, s.office.NodeNamed(bid.Node), bid.Bids)
 		return
 	}
-	permits := func(shard lease.ShardID, n lease.NodeID) bool { return s.chooser.Permits(s.now, shard, n) }
+	permits := func(shards []lease.ShardID, n lease.NodeID) []bool { return s.chooser.PermitsEach(s.now, shards, n) }
 	s.office.Propose(command(&pb.Call{Request: &pb.Call_Accept{Accept: s.office.Narrow(s.now, accept, permits)}}))
 }
 

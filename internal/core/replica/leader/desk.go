@@ -130,11 +130,14 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 }
 
 func (d *desk) mayGrant(a *pb.AcquireRequest) bool {
-	return d.office.Grantable(d.now(), a) && d.permits(d.office.ShardNamed(a.Shard), d.office.NodeNamed(a.Node).ID)
+	return d.office.Grantable(d.now(), a) && d.permits([]lease.ShardID{d.office.ShardNamed(a.Shard)}, d.office.NodeNamed(a.Node).ID)[0]
 }
 
-func (d *desk) permits(shard lease.ShardID, node lease.NodeID) bool {
-	return !d.office.PinnedElsewhere(d.office.Shard(shard), node) && !d.office.Late(d.now(), d.office.Node(node)) && d.chooser.Permits(d.now(), shard, node)
+func (d *desk) permits(shards []lease.ShardID, node lease.NodeID) []bool {
+	if d.office.Late(d.now(), d.office.Node(node)) {
+		return make([]bool, len(shards))
+	}
+	return d.chooser.PermitsEach(d.now(), shards, node)
 }
 
 // bid acts at once, since an invitation gives no rights. Only the answer waits for a batch, and no refusal may then say that it had no effect.
@@ -168,7 +171,6 @@ func (d *desk) propose(c *requests.Call) {
 	}
 	logged := &pb.Call{Request: c.Request, Certificate: c.Certificate}
 	if accept := c.GetAccept(); accept != nil {
-		d.chooser.Prefetch(accept.Shards)
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
 	}
 	if release := c.GetReleaseMany(); release != nil {

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -48,26 +49,20 @@ func encodeBatch(b part, of subject) encoding {
 	return e
 }
 
-// They are kept apart, since to empty one that has made a page of a list takes longer than to encode a small batch.
-var batchWriters, listWriters = sync.Pool{New: newWriter}, sync.Pool{New: newWriter}
-
-func newWriter() any { return &routes.Writer{} }
+var writers = sync.Pool{New: func() any { return &routes.Writer{} }}
 
 func packBatch(b part) (e encoding) {
-	page := batchWriters.Get().(*routes.Writer)
-	defer batchWriters.Put(page)
+	page := writers.Get().(*routes.Writer)
+	defer writers.Put(page)
 	for i, c := range b.changes {
-		if overtaken := i+1 < len(b.changes) && b.changes[i+1].shard == c.shard; overtaken {
+		shard, held := b.shard(c), &b.terms[c.terms]
+		if overtaken := i+1 < len(b.changes) && bytes.Equal(b.shard(b.changes[i+1]), shard); overtaken {
 			continue
 		}
 		if page.Full() {
 			e.pieces = append(e.pieces, pack(page, 0))
 		}
-		if c.terms == nil {
-			routes.Add(page, c.shard, "", "", 0)
-		} else {
-			routes.Add(page, c.shard, c.node, c.address, c.revision)
-		}
+		routes.Add(page, shard, held.node, held.address, c.token())
 	}
 	e.pieces = append(e.pieces, pack(page, b.last))
 	return e
@@ -87,8 +82,8 @@ func encodeList(from state.Reader, of subject) encoding {
 }
 
 func packList(from state.Reader, of subject) (e encoding) {
-	page, scanned := listWriters.Get().(*routes.Writer), 0
-	defer listWriters.Put(page)
+	page, scanned := writers.Get().(*routes.Writer), 0
+	defer writers.Put(page)
 	e.err = state.ScanHolders(from, of.prefix, of.after, func(shard, node, address []byte, token uint64) bool {
 		if token != 0 {
 			routes.Add(page, shard, node, address, token)

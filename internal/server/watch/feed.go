@@ -1,25 +1,21 @@
 package watch
 
 import (
-	"cmp"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/queue"
-	"tenure/internal/routes"
 )
 
 const (
-	// Enough for half a million shards to fall vacant and be granted again: 32 MB. A watcher that is further behind
+	// Enough for a million shards to fall vacant and be granted again, if their names take 14 bytes. A watcher that is further behind
 	// is served about as cheaply by a new list.
-	keptChanges = 1 << 20
-	// A batch takes as much memory as this many changes, besides its own.
-	batchWeight = 3
+	keptBytes = 64 << 20
+	// A batch has at most this many changes. With the longest names it takes half of that memory.
+	maxBatch = 128 << 10
 	// A watcher looks at this many batches at a time.
 	maxLooks = 256
 )
@@ -36,34 +32,9 @@ type Feed struct {
 
 	mu       sync.RWMutex
 	batches  []*batch // They have every change after floor, up to revision.
-	weight   int
+	bytes    int
 	floor    uint64
 	revision uint64
-}
-
-// A batch is the changes of a run of revisions. They are sorted when they are first looked at, which a server with no watchers never does.
-type batch struct {
-	part
-	sorting sync.Once
-}
-
-// A part is some of a batch's changes, by shard and then by revision, so that those of a prefix are together.
-type part struct {
-	first, last uint64 // The revisions of the whole batch.
-	changes     []change
-}
-
-// A change is a grant, whose token is its revision, or with no terms the end of a lease.
-type change struct {
-	shard    string
-	revision uint64
-	*terms
-}
-
-// Terms are shared by the grants of one accept.
-type terms struct {
-	node, address string
-	ttl           time.Duration
 }
 
 // NewFeed starts a feed after the given revision.
@@ -95,8 +66,10 @@ func (f *Feed) seal(sealed func(*batch)) {
 	added, first, revision := f.added, f.first, f.applied
 	f.added = nil
 	f.adding.Unlock()
-	for changes := range slices.Chunk(flatten(added), routes.PageShards) {
-		b := &batch{part: part{changes[0].revision, changes[len(changes)-1].revision, slices.Clone(changes)}}
+	for len(added) > 0 {
+		var taken [][]lease.HolderChange
+		taken, added = takeBatch(added)
+		b := newBatch(taken)
 		f.advance(first, b.last, b)
 		sealed(b)
 	}
@@ -118,22 +91,21 @@ func (f *Feed) skipQuiet() uint64 {
 	return revision
 }
 
-func flatten(added [][]lease.HolderChange) (changes []change) {
-	last := &terms{}
-	for _, some := range added {
-		changes = slices.Grow(changes, len(some))
-		for _, c := range some {
-			if c.Token == 0 {
-				changes = append(changes, change{c.Shard, c.Revision, nil})
-				continue
+// takeBatch takes the changes for one batch from the front of what was added.
+func takeBatch(added [][]lease.HolderChange) (taken, left [][]lease.HolderChange) {
+	room := maxBatch
+	for i, some := range added {
+		if len(some) >= room {
+			taken = append(slices.Clone(added[:i]), some[:room])
+			added[i] = some[room:]
+			if len(added[i]) == 0 {
+				i++
 			}
-			if *last != (terms{c.Holder, c.Address, c.TTL}) {
-				last = &terms{c.Holder, c.Address, c.TTL}
-			}
-			changes = append(changes, change{c.Shard, c.Revision, last})
+			return taken, added[i:]
 		}
+		room -= len(some)
 	}
-	return changes
+	return added, nil
 }
 
 func (f *Feed) advance(first, revision uint64, batches ...*batch) {
@@ -142,11 +114,11 @@ func (f *Feed) advance(first, revision uint64, batches ...*batch) {
 	f.revision = revision
 	for _, b := range batches {
 		f.batches = append(f.batches, b)
-		f.weight += len(b.changes) + batchWeight
+		f.bytes += b.bytes()
 	}
-	for f.weight > keptChanges {
+	for f.bytes > keptBytes {
 		oldest := queue.Shift(&f.batches)
-		f.weight -= len(oldest.changes) + batchWeight
+		f.bytes -= oldest.bytes()
 		f.floor = oldest.last
 	}
 	f.floor = max(f.floor, first)
@@ -170,7 +142,7 @@ func (f *Feed) after(revision uint64, prefix string) (backlog, *pb.Refusal) {
 	unseen, next, refusal := f.batchesAfter(revision)
 	for _, b := range unseen {
 		if changes := b.under(prefix); len(changes) > 0 {
-			next.parts = append(next.parts, part{b.first, b.last, changes})
+			next.parts = append(next.parts, part{b, changes})
 		}
 	}
 	return next, refusal
@@ -190,32 +162,6 @@ func (f *Feed) batchesAfter(revision uint64) ([]*batch, backlog, *pb.Refusal) {
 		next = backlog{through: unseen[maxLooks-1].last, more: true}
 	}
 	return slices.Clone(unseen), next, nil
-}
-
-// under returns the changes to shards with the prefix.
-func (b *batch) under(prefix string) []change {
-	b.sorting.Do(func() {
-		slices.SortFunc(b.changes, func(a, b change) int {
-			return cmp.Or(strings.Compare(a.shard, b.shard), cmp.Compare(a.revision, b.revision))
-		})
-	})
-	from := b.changes[sort.Search(len(b.changes), func(i int) bool { return b.changes[i].shard >= prefix }):]
-	return from[:sort.Search(len(from), func(i int) bool { return !strings.HasPrefix(from[i].shard, prefix) })]
-}
-
-// since returns the changes after a revision, in their order.
-func (p part) since(revision uint64) []*pb.WatchResponse_Change {
-	unseen := slices.DeleteFunc(slices.Clone(p.changes), func(c change) bool { return c.revision <= revision })
-	slices.SortFunc(unseen, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
-	described := make([]*pb.WatchResponse_Change, len(unseen))
-	for i, c := range unseen {
-		whole := lease.HolderChange{Shard: c.shard}
-		if c.terms != nil {
-			whole = lease.HolderChange{Shard: c.shard, Token: c.revision, Holder: c.node, Address: c.address, TTL: c.ttl}
-		}
-		described[i] = &pb.WatchResponse_Change{Revision: c.revision, Lease: whole.Lease()}
-	}
-	return described
 }
 
 // After returns the next changes to shards with the prefix, for a host that has no Hub, as the simulator's.

@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "tenure/api/tenure/v1"
@@ -72,6 +74,30 @@ func TestNoRevisionIsSkippedWhileAChangeBeforeItIsUnsealed(t *testing.T) {
 	}
 }
 
+func TestABatchIsSortedByShardAndThenByRevision(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, count := range []int{1, leastCounted - 1, leastCounted, 5000} {
+		want := changes(1, uint64(count))
+		for i := range want {
+			want[i].Shard = "db/"
+			for range dice.IntN(7) { // Many are equal, or begin others.
+				want[i].Shard += []string{"\x01", "a", "ab", "é", "tenant"}[dice.IntN(5)]
+			}
+		}
+		b := newBatch([][]lease.HolderChange{want})
+		slices.SortStableFunc(want, func(a, b lease.HolderChange) int { return strings.Compare(a.Shard, b.Shard) })
+		same := func(got change, want lease.HolderChange) bool {
+			return got.revision == want.Revision && string(b.shard(got)) == want.Shard
+		}
+		for _, prefix := range []string{"", "db/a", "db/tenanté", "e"} {
+			under := slices.DeleteFunc(slices.Clone(want), func(c lease.HolderChange) bool { return !strings.HasPrefix(c.Shard, prefix) })
+			if !slices.EqualFunc(b.under(prefix), under, same) {
+				t.Errorf("of %d changes, those under %q are out of order, or are not all there", count, prefix)
+			}
+		}
+	}
+}
+
 // The opening list comes from the store, which may be written before the feed is sealed.
 func TestAWatcherAheadOfTheFeedIsNotSentBack(t *testing.T) {
 	f := NewFeed(0)
@@ -84,6 +110,7 @@ func TestAWatcherAheadOfTheFeedIsNotSentBack(t *testing.T) {
 }
 
 func TestAWatcherThatTheFeedHasLeftBehindIsToldSo(t *testing.T) {
+	const keptChanges = keptBytes / 22
 	const count = keptChanges * 9 / 8
 	f := sealed(NewFeed(0), count, changes(1, count))
 	floor, _ := f.reach()

@@ -1,6 +1,7 @@
 // Package watch serves the map of holders, at any server, from what that server has applied.
 //
 //	feed.go       the latest changes, in batches
+//	batch.go      one of those, and how it is sorted
 //	views.go      the views of the store that opening lists share
 //	encodings.go  the bytes of each batch and each page of a list, made once for all who want them
 //	confirm.go    how a server knows that its map is current, and what it does when it does not
@@ -23,8 +24,9 @@ import (
 )
 
 const (
-	// Changes gather for this long after a batch, since a message costs a server as much as thousands of changes in it.
-	batchEvery = 50 * time.Millisecond
+	// Changes gather for a time in this range after a batch, since a message costs a server as much as hundreds of changes in it.
+	// The longest is well short of maxLag, since a confirmation waits for the next batch.
+	minGather, maxGather = 50 * time.Millisecond, 200 * time.Millisecond
 	// An encoding that nobody asks for is kept for one or two of these.
 	ageEvery = 5 * time.Second
 )
@@ -82,9 +84,7 @@ func (h *Hub) Run(ctx context.Context) {
 	for aging := time.Tick(ageEvery); ctx.Err() == nil; {
 		select {
 		case <-h.grown:
-			began := time.Now()
-			h.feed.seal(h.announce)
-			sleep(ctx, batchEvery-time.Since(began))
+			h.sendBatch(ctx)
 		case <-aging:
 			h.encodings.age()
 		case <-ctx.Done():
@@ -95,6 +95,19 @@ func (h *Hub) Run(ctx context.Context) {
 	h.closed = closed
 	h.mu.Unlock()
 	h.endWatches(closed, time.Now())
+}
+
+// sendBatch returns when the next may be sent, which is once news has had no more than half of the budget since this one. So a storm
+// makes larger batches, and not a queue of them at each watcher.
+func (h *Hub) sendBatch(ctx context.Context) {
+	began, used := time.Now(), h.Budget.Used(budget.News)
+	h.feed.seal(h.announce)
+	for wait := minGather - time.Since(began); sleep(ctx, wait); {
+		wait = min(2*(h.Budget.Used(budget.News)-used), maxGather) - time.Since(began)
+		if wait <= 0 {
+			return
+		}
+	}
 }
 
 // announce wakes the watchers that a batch concerns, and no others.

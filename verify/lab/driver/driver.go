@@ -38,6 +38,9 @@ type tenure struct {
 	authority   *certs.Authority // Nil for plain text.
 	handshakes  handshakes
 	operatorTLS func() (*tls.Config, error)
+	// listing lets one router of a process decode its list at a time. Real ones have machines of their own. Here a router that
+	// has filled would otherwise wait behind hundreds that have not, at each of the three goroutines that its news passes.
+	listing sync.Mutex
 }
 
 func open(s system.Settings) (_ system.System, err error) {

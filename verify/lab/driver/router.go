@@ -25,9 +25,16 @@ func (t *tenure) Follow(ctx context.Context, view system.View) error {
 			view.Sees(system.Lease{Shard: shard, Token: route.Token}, number(nodePrefix, route.Node))
 		}
 	}
+	var listing bool
 	return conn.Follow(ctx, prefix, func(u *client.Update) error {
 		if u.Anew {
 			view.Anew()
+			listing = true
+		}
+		if listing {
+			t.listing.Lock()
+			defer t.listing.Unlock()
+			listing = u.Revision == 0
 		}
 		err := u.Each(see)
 		if err == nil && u.Revision != 0 {

@@ -58,7 +58,7 @@ func (w *World) record(n *Node, op *holder.Op) {
 // Probe sends a read straight to the server, and records the answer for the judge.
 func (s *Server) Probe(call *pb.Call) {
 	sent := s.w.now
-	s.Call(call, func(a *pb.Answer) { s.w.recordCall(history.Op{Node: -1, Sent: sent, Ended: s.w.now}, call, a) })
+	s.Read(call, func(a *pb.Answer) { s.w.recordCall(history.Op{Node: -1, Sent: sent, Ended: s.w.now}, call, a) })
 }
 
 // WriteOnce sends one copy of a put with no request id, as a client in another language might. It must

@@ -25,7 +25,9 @@ import (
 // The compressor makes a channel when it is first used, which must not belong to any one bubble.
 func init() {
 	page := &routes.Writer{}
-	routes.Add(page, strings.Repeat("s", pb.MaxNameBytes), "", "", 0)
+	for i := range 10 {
+		routes.Add(page, []byte(strings.Repeat(fmt.Sprint(i), pb.MaxNameBytes)), "", "", 0)
+	}
 	page.Page()
 }
 

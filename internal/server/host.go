@@ -64,6 +64,9 @@ type host struct {
 	short    atomic.Bool // The disk has no room for puts.
 	littered atomic.Bool // Metadata may have been deleted or overwritten since the state was last compacted.
 
+	lastRoom atomic.Pointer[int64] // Nil if the disk will not say.
+	patience hosting.Patience      // Only trim uses it.
+
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
 	publishedAt   mono.Instant

@@ -68,7 +68,7 @@ type Options struct {
 	SnapshotRate int64
 	// The most bytes a second to send to all watchers and backups together.
 	WatchRate int64
-	// The most bytes of log to keep for a server that is catching up.
+	// The most bytes of log to keep for a server that is catching up, however much room the disk has.
 	LogLimit int64
 	// How many bytes of the log stay in memory for followers.
 	LogCache int
@@ -184,7 +184,7 @@ func open(opts Options) (s *server, err error) {
 	}
 	s.disk.Log = s.Log
 	size, _ := s.disk.Space(opts.DataDir)
-	s.disk.Budget = disk.BudgetFor(size)
+	s.disk.Budget = cmp.Or(s.disk.Budget, disk.BudgetFor(size))
 	s.disk.OpenFiles = stateFiles()
 	s.callers = callers.NewLedger(callers.Limits{Cores: runtime.GOMAXPROCS(0), Connections: maxConnections(), Bytes: maxHeldBytes, Log: s.Log})
 	s.itself = ownConn(s.callers)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"tenure/internal/core/hosting"
@@ -53,6 +54,7 @@ func (h *host) room() *int64 {
 		room = min(room, 0)
 	}
 	h.short.Store(room <= 0)
+	h.lastRoom.Store(&room)
 	if room <= 0 && !was {
 		h.Log.Warn("the disk is down to its reserve; delete metadata or enlarge it", "directory", h.DataDir, "free", free, "reserve", reserve, "state", state)
 	}
@@ -67,21 +69,22 @@ func (h *host) watchRoom() {
 	}
 }
 
-// trim cuts the log. A server that is short of room keeps no more of it for others than it would anyway.
+// trim cuts the log.
 func (h *host) trim() error {
 	budget := h.disk.Shares()
-	limit, most := cmp.Or(h.LogLimit, budget.LogLimit), max(h.LogLimit, budget.LogLimit)
-	if h.short.Load() {
-		limit = min(limit, budget.KeptLog)
-		most = budget.KeptLog
-	}
+	limit := h.patience.Limit(hosting.Backlog{
+		Downloading: h.status.Load().Downloading || h.refetchFrom.Load() != 0,
+		Size:        h.log.Size(), Keep: budget.KeptLog, Slack: cmp.Or(h.LogLimit, budget.LogSlack),
+		Room: *cmp.Or(h.lastRoom.Load(), new(int64(math.MaxInt64))),
+	})
 	// The log is kept until the state is flushed, and overwrites of a few keys never fill a memory table.
-	if h.log.Size() > most+budget.KeptLog/2 {
+	if h.log.Size() > max(limit, budget.KeptLog)+budget.KeptLog/2 {
 		if err := h.store.Flush(); err != nil {
 			return err
 		}
 	}
-	base, err := h.log.Trim(hosting.Retention{Flushed: h.store.Synced(), Needed: h.needed(), Keep: min(budget.KeptLog, limit), Limit: limit})
+	most := cmp.Or(h.LogLimit, math.MaxInt64)
+	base, err := h.log.Trim(hosting.Retention{Flushed: h.store.Synced(), Needed: h.needed(), Keep: min(budget.KeptLog, most), Limit: min(limit, most)})
 	if err == nil {
 		h.post(func(r *replica.Replica, _ mono.Instant) { r.Trimmed(base) })
 	}

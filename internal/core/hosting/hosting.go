@@ -18,7 +18,7 @@ type Retention struct {
 	// Needed is the last entry that no other server is waiting for.
 	Needed uint64
 	// At least the newest Keep stays, so that a short absence costs no snapshot. No more than the newest Limit
-	// stays for the sake of another server.
+	// stays for the sake of another server; a Patience says how much that is.
 	Keep, Limit int64
 }
 

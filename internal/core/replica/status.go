@@ -31,6 +31,8 @@ type Status struct {
 	Load        Load
 	// Some server still needs the entries after this index.
 	Needed uint64
+	// Some other server is getting on with a snapshot.
+	Downloading bool
 	// As far as this server has applied the log.
 	Bans      bans.List
 	Failovers failovers.Totals
@@ -70,7 +72,7 @@ func (r *Replica) Status() Status {
 	}
 	s.Ready = s.View.Serving && r.life.KeepsUp(r.lead.InOffice())
 	if r.state != nil {
-		s.Needed = r.peers.Needed(r.state.StoredIndex())
+		s.Needed, s.Downloading = r.peers.Needed(r.state.StoredIndex())
 		s.Bans = r.state.Bans
 		s.Failovers = r.state.Leases.History().Totals()
 	}

@@ -12,8 +12,8 @@ type Budget struct {
 	// Puts are refused rather than take this much, which is for leases, deletes and restarts. It holds what memory
 	// tables have yet to write, the write-ahead logs that a start turns into tables, and a compaction.
 	Reserve int64
-	// At least the first stays of the log, and at most the second for a server that is catching up.
-	KeptLog, LogLimit int64
+	// At least the first stays of the log, and the second for a server that is falling behind; see hosting.Patience.
+	KeptLog, LogSlack int64
 	MemTable          int64
 	// Deleted values may stay in their file for this long.
 	GarbageAge time.Duration
@@ -23,7 +23,7 @@ type Budget struct {
 var UsualBudget = Budget{
 	Reserve:  512 << 20,
 	KeptLog:  256 << 20, // A server that is away for half a minute needs no snapshot.
-	LogLimit: 2 << 30,   // Five minutes of Harrowgate's writes.
+	LogSlack: 2 << 30,   // Five minutes of Harrowgate's writes.
 	// Five seconds of ordinary traffic. Starting one costs the log two more syncs in a row, so with a smaller one a disk
 	// whose syncs take a second would fall behind. See journal/interim.md for what a larger one costs.
 	MemTable:   32 << 20,
@@ -38,7 +38,7 @@ func BudgetFor(size int64) Budget {
 	}
 	b.Reserve = min(b.Reserve, size/4)
 	b.KeptLog = min(b.KeptLog, size/16)
-	b.LogLimit = min(b.LogLimit, size/8)
+	b.LogSlack = min(b.LogSlack, size/8)
 	b.MemTable = min(b.MemTable, max(size/64, 1<<20))
 	b.GarbageAge = min(b.GarbageAge, time.Duration(size>>20)*2*time.Millisecond) // In which 60 MB a second write an eighth of it.
 	return b

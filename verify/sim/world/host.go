@@ -39,6 +39,7 @@ type host struct {
 	appending, updating, saving bool
 
 	download *download
+	patience hosting.Patience
 	policy   backpressure.Policy
 	intake   intake
 	loop     *loop // Nil, like poller, unless the world has Hardware.
@@ -292,7 +293,11 @@ func (h *host) trim() {
 		return
 	}
 	h.disk.state, h.flushedAt = h.store.clone(), h.w.now
-	retention := hosting.Retention{Flushed: h.disk.state.applied.Index, Needed: h.Status().Needed, Keep: int64(h.w.KeepEntries), Limit: int64(h.w.LimitEntries)}
+	status, size, keep := h.Status(), int64(len(h.disk.Entries)), int64(h.w.KeepEntries)
+	limit := h.patience.Limit(hosting.Backlog{
+		Downloading: status.Downloading, Size: size, Keep: keep, Slack: int64(h.w.LimitEntries), Room: 2*int64(h.w.LimitEntries+h.w.SpareEntries+1) - size,
+	})
+	retention := hosting.Retention{Flushed: h.disk.state.applied.Index, Needed: status.Needed, Keep: keep, Limit: limit}
 	through := h.disk.Base.Index
 	for next := through + 1; next <= h.disk.Last() && !retention.Keeps(next, 1, int64(h.disk.Last()-next)); next++ {
 		through = next

@@ -69,9 +69,9 @@ type Physics struct {
 	Download Range // A whole snapshot.
 
 	// The state reaches the disk this often, and the log is then trimmed. It keeps at least
-	// KeepEntries, and up to LimitEntries for a server that needs them.
-	FlushEvery                time.Duration
-	KeepEntries, LimitEntries uint64
+	// KeepEntries, and up to LimitEntries for a server that needs them. The disk has room for SpareEntries more, which a download may take.
+	FlushEvery                              time.Duration
+	KeepEntries, LimitEntries, SpareEntries uint64
 }
 
 // Calm is a world in which nothing is lost, and everything takes the same time every time.

@@ -117,6 +117,26 @@ func TestAVoterThatANewLeaderWaitsForTakesPartStraightAfterItsSnapshot(t *testin
 	s.write(other)
 }
 
+func TestANewcomerNeedsOneSnapshotHoweverMuchIsWrittenMeanwhile(t *testing.T) {
+	s := newStory(t)
+	s.KeepEntries, s.LimitEntries, s.SpareEntries, s.FlushEvery = 5, 40, 10_000, 50*time.Millisecond
+	s.Download = Range{3 * time.Second, 3 * time.Second}
+	s.reshape("s1", "s2", "s4")
+	for began := s.now; s.Change() != nil; s.Run(10 * time.Millisecond) {
+		if s.now-began > 20*time.Second {
+			t.Fatal("the change has not ended")
+		}
+		s.write(s.Server("s1"))
+	}
+	if fetched := strings.Count(s.Trace.(*strings.Builder).String(), "fetches a snapshot"); fetched != 1 {
+		t.Errorf("it fetched %d snapshots", fetched)
+	}
+	s.Run(time.Second)
+	if kept := len(s.Server("s1").disk.Entries); kept > 40 {
+		t.Errorf("%d entries are still kept", kept)
+	}
+}
+
 func TestAStalledLeaderThatCannotHandOverIsDeserted(t *testing.T) {
 	s := newStory(t)
 	leader, near, far := s.Leader(), s.followers()[0], s.followers()[1]

@@ -271,7 +271,7 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case p.Download.GetTrouble() != "":
 		p.Reason = "its download is in trouble: " + p.Download.Trouble
 	case p.Download != nil && p.Download.Index != 0 && p.Download.Index < f.Raft.Base():
-		p.Reason = "the log has outrun its download and passed the size limit; it needs a faster link, fewer writes, or a higher limit"
+		p.Reason = "the log has outrun its download and passed the size limit; it needs a faster link, fewer writes, or more room for the voters' logs"
 	case p.Download != nil || g.GetStage() == pb.Description_JOINING:
 		p.Reason = "it is downloading a snapshot"
 	case g.GetStage() == pb.Description_VERIFYING:

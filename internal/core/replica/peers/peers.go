@@ -244,13 +244,15 @@ func (t *Table) SetAside(id uint64) bool {
 
 // Needed returns the last entry that no server is waiting for, given our own. Every server keeps the log after
 // it, since any may be the leader when a download ends.
-func (t *Table) Needed(own uint64) uint64 {
+// It also reports whether any of them is getting on with a download.
+func (t *Table) Needed(own uint64) (needed uint64, downloading bool) {
 	for _, s := range t.known.GetServers() {
 		if p := t.Get(s.Id); p.Gossip != nil && t.env.Since(p.HeardAt) < Memory {
 			own = min(own, max(p.Gossip.Applied.GetIndex(), p.Gossip.Download.GetIndex()))
+			downloading = downloading || p.Gossip.Download != nil && p.Gossip.Download.Trouble == ""
 		}
 	}
-	return own
+	return own, downloading
 }
 
 // Forget drops the servers that are neither members nor heard from, and says which.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -53,10 +54,33 @@ func (d Disk) Verify(path string) error {
 	if filepath.Ext(path) == valuesExt {
 		verify = verifyValues
 	}
-	if err := verify(f); err != nil {
+	if err := verify(&readAhead{File: f}); err != nil {
 		return Judge(fmt.Errorf("%s: %w", path, err))
 	}
 	return nil
+}
+
+// readAhead serves a run of small reads from one large one. A call for each block of 4 KB would be most of the cost of verifying.
+type readAhead struct {
+	vfs.File
+	window []byte
+	from   int64
+}
+
+func (r *readAhead) ReadAt(p []byte, offset int64) (int, error) {
+	const windowBytes = 256 << 10
+	if len(p) > windowBytes {
+		return r.File.ReadAt(p, offset)
+	}
+	if offset < r.from || offset+int64(len(p)) > r.from+int64(len(r.window)) {
+		r.window = slices.Grow(r.window[:0], windowBytes)
+		n, _ := r.File.ReadAt(r.window[:windowBytes], offset)
+		r.window, r.from = r.window[:n], offset
+	}
+	if rest := r.window[offset-r.from:]; len(rest) >= len(p) {
+		return copy(p, rest), nil
+	}
+	return r.File.ReadAt(p, offset) // Which says what is wrong with these very bytes.
 }
 
 // A borrowed file is one that Pebble's readers must not close.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
-	"tenure/internal/core/wire"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk/disktest"
 )
@@ -24,10 +24,7 @@ func BenchmarkTransfer(b *testing.B) {
 	dir, err := datadir.Open(d, root)
 	must(b, err)
 	defer dir.Close()
-	must(b, dir.Found(func(w state.Writer) error {
-		w.Set(state.HeadKey, wire.Encode(&wire.Head{Applied: &wire.EntryID{Index: 1, Term: 1}}))
-		return nil
-	}))
+	must(b, dir.Found(func(w state.Writer) error { return state.Found(w, &pb.Configuration{ClusterId: "bench", Number: 1}) }))
 	for value, written := make([]byte, 280), 0; written < 2<<30; written += 1000 * len(value) {
 		must(b, dir.Store().Update(func(w state.Writer) error {
 			for range 1000 {
@@ -63,7 +60,7 @@ func BenchmarkTransfer(b *testing.B) {
 		return exec.Command("sh", "-c", `cp -r "$0"/frozen/. "$1" && sync "$1"/*`, root, to).Run()
 	})
 	dial := func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) }
-	for _, rate := range []int64{0, 600, 300} {
+	for _, rate := range []int64{0, 500} {
 		measure(fmt.Sprintf("MiBps=%d", rate), func(to string) error {
 			_, err := NewFetcher(d, to, dial, rate<<20).Fetch(b.Context(), []string{listener.Addr().String()}, 0)
 			return err

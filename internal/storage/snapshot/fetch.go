@@ -54,6 +54,7 @@ func (f *Fetcher) SetRate(bytesPerSecond int64) {
 		return
 	}
 	f.pace.SetLimit(rate.Limit(bytesPerSecond))
+	f.pace.SetBurst(max(4*chunkSize, int(bytesPerSecond/10))) // So that the time which a file's sync has taken is made up.
 }
 
 // Progress describes the Fetch that is running, or is nil. Until a source has listed a checkpoint,

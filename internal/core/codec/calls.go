@@ -168,7 +168,7 @@ func stand(f Fields) *pb.StandRequest {
 	for f.Next() {
 		switch f.Tag {
 		case 3<<3 | Sized:
-			candidacy(f.Inner(), Element(&f, &r.Candidacies))
+			Candidacy(f.Inner(), Element(&f, &r.Candidacies))
 		case 4<<3 | Sized:
 			f.texts(&r.Withdrawn)
 		default:
@@ -178,7 +178,8 @@ func stand(f Fields) *pb.StandRequest {
 	return r
 }
 
-func candidacy(f Fields, c *pb.Candidacy) {
+// Candidacy parses into an empty one.
+func Candidacy(f Fields, c *pb.Candidacy) {
 	for f.Next() {
 		switch f.Tag {
 		case 1<<3 | Sized:

@@ -38,6 +38,9 @@ type walk struct {
 // FieldsOf takes bytes that a server has made.
 func FieldsOf(message []byte) Fields { return Fields{message: message, walk: &walk{}} }
 
+// Another walks over a further message, without FieldsOf's allocation. A fault in either ends both.
+func (f *Fields) Another(message []byte) Fields { return Fields{message: message, walk: f.walk} }
+
 // Inner walks over the message in the present field.
 func (f *Fields) Inner() Fields { return Fields{message: f.Bytes(), walk: f.walk} }
 

@@ -253,12 +253,15 @@ func (t *Table) LoadPage(record *wire.CandidacyPage) bool {
 	if n == nil || len(n.slots()) != int(record.Page)*pageSize {
 		return false
 	}
+	names := make([]string, 0, pageSize)
 	for _, c := range record.Candidacies {
-		id := t.ShardNamed(c.Shard)
+		names = append(names, c.Shard)
+	}
+	for i, id := range t.ShardsNamed(names) {
 		if id == 0 {
 			return false
 		}
-		slot, _ := t.enter(n, id, c)
+		slot, _ := t.enter(n, id, record.Candidacies[i])
 		if int(slot) == len(n.Stands) && (n.KeptFrom == nil || uint32(slot) < *n.KeptFrom) {
 			t.admit(n, t.Shard(id))
 		}

@@ -27,6 +27,7 @@
 package lease
 
 import (
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -190,7 +191,7 @@ func NewTable(head *wire.Head) *Table {
 	}
 }
 
-// LoadShard reports false if the record names a node that the table lacks, or a lease that it has already.
+// LoadShard reports false if the record names a node that the table lacks, or a lease that it has already. Like LoadPage, it keeps none of the record's strings.
 func (t *Table) LoadShard(record *wire.Shard) bool {
 	id := t.addShard(record.Name)
 	s := t.Shard(id)
@@ -226,7 +227,9 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	t.hold(id, n, Token(record.Token))
 	s.incarnation = Incarnation(record.Incarnation)
 	s.ttl = time.Duration(record.TtlNs)
-	s.address = record.Address
+	if s.address = n.Address; record.Address != n.Address {
+		s.address = strings.Clone(record.Address)
+	}
 	s.request = record.RequestId
 	s.deserted = record.Deserted
 	if record.Revoked {

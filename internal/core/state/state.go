@@ -122,10 +122,10 @@ func Load(r Reader) (*Memory, error) {
 	if err := scan(r, forgottenPrefix, "", func(f *wire.Forgotten) bool { m.Leases.LoadForgotten(f); return true }); err != nil {
 		return nil, err
 	}
-	if err := loadAll(r, shardPrefix, m.Leases.LoadShard); err != nil {
+	if err := loadShards(r, m.Leases); err != nil {
 		return nil, err
 	}
-	if err := loadAll(r, pagePrefix, m.Leases.LoadPage); err != nil {
+	if err := loadPages(r, m.Leases); err != nil {
 		return nil, err
 	}
 	return m, nil

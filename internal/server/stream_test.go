@@ -26,6 +26,7 @@ func idleServer() *server {
 	s := &server{started: time.Now()}
 	s.metrics = metrics.New(s.reading)
 	s.Log = slog.New(slog.DiscardHandler)
+	s.callers = callers.NewLedger(callers.Limits{Cores: 1, Connections: 8, Bytes: 1 << 40})
 	s.inbox.open()
 	return s
 }

@@ -44,8 +44,8 @@ type program struct {
 	Dev          dev             `cmd:"" help:"Run three servers and some sample nodes on this machine."`
 	Serve        serve           `cmd:"" help:"Run a server."`
 	Cluster      clusterCommands `cmd:"" help:"Found, inspect and reshape the cluster of servers."`
-	Lease        leaseCommands   `cmd:"" help:"See who holds each shard, and move shards."`
-	Node         nodeCommands    `cmd:"" help:"See and drain the database nodes."`
+	Lease        leaseCommands   `cmd:"" help:"See who holds each shard and why, and move, pause or retire shards."`
+	Node         nodeCommands    `cmd:"" help:"See, drain and forget the database nodes."`
 	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
 	Hold         holdCommand     `cmd:"" help:"Keep leases for a database, and promote and demote it with shell commands."`
 	Watchdog     watchdog        `cmd:"" hidden:""`

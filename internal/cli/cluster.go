@@ -121,6 +121,7 @@ func statusSummary(s *pb.StatusResponse) string {
 	if !s.TotalsWithheld {
 		summary += fmt.Sprintf("%s, %s, %s\n", count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
 	}
+	summary += describeFleet(s)
 	for _, unled := range s.SomeUnled {
 		summary += fmt.Sprintf("%s is unled: %s\n", unled.Shard, unled.Why)
 	}

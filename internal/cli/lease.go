@@ -21,6 +21,11 @@ type leaseCommands struct {
 	Watch  leaseWatch  `cmd:"" help:"List the holders, and then every change as it happens."`
 	Move   leaseMove   `cmd:"" help:"Ask a shard's holder to hand it to another candidate."`
 	Revoke leaseRevoke `cmd:"" help:"Take a shard from a holder that will not yield: renew its lease no more, and wait the ttl out."`
+
+	Failovers leaseFailovers `cmd:"" help:"Show the latest failovers, with their causes and how long they took."`
+	Pause     leasePause     `cmd:"" help:"For a time, let no shard of a prefix go to another node than its last holder."`
+	Resume    leaseResume    `cmd:"" help:"End a pause early."`
+	Retire    leaseRetire    `cmd:"" help:"Have shards granted no more, and delete their metadata."`
 }
 
 type leaseGet struct {
@@ -39,10 +44,11 @@ func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) er
 	if lease.MaxLag != nil {
 		lines = append(lines, fmt.Sprintf("\nThe last known position is %d, and max_lag is %d.", lease.KnownPosition, *lease.MaxLag))
 	}
-	if lease.WhyUnled != "" {
-		lines = append(lines, "\nUnled: "+lease.WhyUnled+".")
+	why, err := explainVacancy(ctx, o, lease)
+	if err != nil {
+		return err
 	}
-	return p.print(lease, lines...)
+	return p.print(lease, append(lines, why...)...)
 }
 
 func candidateTable(candidates []*pb.Lease_Candidate) *table {
@@ -64,10 +70,17 @@ type prefixFlag struct {
 	Prefix string `help:"Only the names that begin with this."`
 }
 
-type leaseList struct{ prefixFlag }
+type leaseList struct {
+	prefixFlag
+	Unled bool   `xor:"which" help:"Only those that count as unled, each with the reason."`
+	Node  string `xor:"which" placeholder:"NAME" help:"Only those that this node holds."`
+}
 
 // Run prints each page as it comes, so its memory does not grow with the list.
 func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	if c.Unled || c.Node != "" {
+		return c.find(ctx, p, o)
+	}
 	out := &pagedOutput{program: p, field: "leases"}
 	t := leaseTable()
 	err := eachPage(leasePages(ctx, o, c.Prefix), func(page *pb.ListLeasesResponse) error {
@@ -125,6 +138,8 @@ func leaseTable(leases ...*pb.Lease) *table {
 func addLeases(t *table, leases []*pb.Lease) *table {
 	for _, l := range leases {
 		switch {
+		case l.Holder == "" && l.Retired:
+			t.add(l.Shard, "(retired)", "", "", "", "")
 		case l.Holder == "":
 			t.add(l.Shard, "(vacant)", "", "", "", l.Successor)
 		case l.Revoked:

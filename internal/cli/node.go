@@ -11,8 +11,9 @@ import (
 )
 
 type nodeCommands struct {
-	List  nodeList  `cmd:"" help:"List the database nodes."`
-	Drain nodeDrain `cmd:"" help:"Move every shard off a node, and grant it only those that no other takes."`
+	List   nodeList   `cmd:"" help:"List the database nodes."`
+	Drain  nodeDrain  `cmd:"" help:"Move every shard off a node, and grant it only those that no other takes."`
+	Forget nodeForget `cmd:"" help:"Remove a node that has stopped for good, with its candidacies."`
 }
 
 type nodeList struct{ prefixFlag }

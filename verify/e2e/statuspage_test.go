@@ -119,3 +119,27 @@ func TestAcceptanceStatusPageShowsLostHistory(t *testing.T) {
 	c.tenure("cluster", "accept-loss").succeeds()
 	b.shows("#lost", `^$`)
 }
+
+func TestAcceptanceStatusPageNamesWhatIsWrong(t *testing.T) {
+	c, b := newCluster(t).steady().founded(), openBrowser(t)
+	lost := c.replica("db<b>1</b>", "east", "orders", "kv/<i>1</i>")
+	c.passesTo("orders", "db<b>1</b>")
+	c.passesTo("kv/<i>1</i>", "db<b>1</b>")
+	c.replica("db2", "west", "orders", "kv/<i>1</i>")
+	c.tenure("lease", "pause", "kv/", "--for=10m").succeeds()
+	_, followers := c.roles()
+	b.do(chromedp.Navigate("http://" + followers[0].httpAddress() + "/"))
+	b.shows("#failovers", "none that the leader remembers")
+	b.shows("#zones", `(?s)east\s+1\s+0\s+0\s+2\s+100%.*west\s+1\s+0\s+0\s+0\s+0%`)
+	b.shows("#pauses", `kv/\s+10 min`)
+
+	lost.Drop()
+	b.shows("#figures", `2\s+nodes, 1 of them silent`)
+	b.shows("#silent", `db<b>1</b> east`)
+	b.shows("#unled", `kv/<i>1</i>\s+the prefix "kv/" is paused`)
+	b.shows("#failovers", `db<b>1</b>\s+east\s+expired`)
+	c.tenure("lease", "resume", "kv/").succeeds()
+	b.shows("#pauses", `^$`)
+	b.shows("#unled", `^$`)
+	b.shows("#zones", `(?s)east\s+1\s+1\s+0\s+0\s+0%.*west\s+1\s+0\s+0\s+2\s+100%`)
+}

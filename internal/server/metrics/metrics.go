@@ -137,8 +137,10 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 	}
 	s.server(reading)
 	s.load(reading.Load)
+	s.failovers(reading.Failovers)
 	if reading.Cluster != nil {
 		s.cluster(reading.Cluster)
+		s.fleet(reading.Cluster)
 	}
 }
 

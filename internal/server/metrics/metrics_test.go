@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/failovers"
 	"tenure/internal/core/replica"
 )
 
@@ -19,8 +20,10 @@ import (
 func repairing() Reading {
 	return Reading{Expires: time.Unix(1e9, 0), Status: &replica.Status{
 		Description: &pb.Description{Stage: pb.Description_MEMBER, Leader: "s1"},
+		Failovers:   failovers.Totals{Vacant: [18]uint64{1: 2, 3: 5, 17: 1}},
 		Cluster: &pb.StatusResponse{
 			Granting: &pb.Granting{Filled: 9, Saturated: durationpb.New(3 * time.Second)},
+			Fleet:    &pb.Fleet{Zones: []*pb.Fleet_Zone{{Name: "east", Nodes: 4, Silent: 1}}},
 			Change:   &pb.Change{Phase: pb.Change_JOINT},
 			Servers:  []*pb.Server{{Id: 2, Name: "s2", Role: pb.Voter}, {Id: 3, Name: "s2", Role: pb.Voter}},
 			Progress: []*pb.Progress{{Id: 2, Name: "s2"}, {Id: 3, Name: "s2", Live: true, Download: &pb.Download{Bytes: 7}}},
@@ -57,6 +60,10 @@ func TestScrape(t *testing.T) {
 		`lease_used_ratio_count 2`,
 		`refusals_total{reason="NO_QUORUM"} 1`,
 		`vacancies_filled_total 9`,
+		`zone_silent_nodes{zone="east"} 1`,
+		`failover_vacant_seconds_bucket{le="0.004"} 2`,
+		`failover_vacant_seconds_bucket{le="0.008"} 7`,
+		`failover_vacant_seconds_count 8`,
 		`granting_saturated_seconds 3`,
 		`change_phase{phase="joint"} 1`,
 		`server_live{id="0000000000000002",role="voter",server="s2"} 0`,
@@ -78,7 +85,7 @@ func TestAlertsUseRealMetricsAndHaveRunbookEntries(t *testing.T) {
 		return string(text)
 	}
 	alerts, runbook, text := read("deploy/alerts.yml"), read("docs/operate/runbook.md"), scraped(t, New(repairing))
-	for _, name := range regexp.MustCompile(`\btenure_\w+`).FindAllString(alerts+runbook+read("docs/operate/production.md"), -1) {
+	for _, name := range regexp.MustCompile(`\btenure_\w+`).FindAllString(alerts+runbook+read("docs/operate/production.md")+read("deploy/dashboard.json"), -1) {
 		if !regexp.MustCompile(`\b` + name + `\b`).MatchString(text) {
 			t.Errorf("there is no metric %s", name)
 		}

@@ -3,13 +3,15 @@
 
 const WINDOW = 60; // Readings of the waits that are kept: a minute's.
 const MATCHES = 12;
+const FAILOVERS = 8;
 const PHASES = ["CATCHING_UP", "JOINT", "HANDING_OVER", "LEAVING"];
 
 const $ = (selector) => document.querySelector(selector);
 const words = (constant) => constant.toLowerCase().replaceAll("_", " ");
 const number = (n = 0) => Math.round(n).toLocaleString("en");
 const megabytes = (bytes = 0) => number(bytes / 1e6);
-const duration = (seconds) => seconds >= 1 ? `${+seconds.toFixed(1)} s` : `${+(seconds * 1000).toPrecision(3)} ms`;
+const duration = (seconds) => seconds >= 7200 ? `${number(seconds / 3600)} h` : seconds >= 120 ? `${number(seconds / 60)} min`
+  : seconds >= 1 ? `${+seconds.toFixed(1)} s` : `${+(seconds * 1000).toPrecision(3)} ms`;
 
 // el("span.chip.good", "live") is <span class="chip good">live</span>.
 function el(kind, ...children) {
@@ -42,7 +44,7 @@ function drawFigures(status) {
   show("#figures",
     figure(status.leader, `leads in term ${status.term}`),
     figure(number(status.tolerates), `more ${status.tolerates === 1 ? "server" : "servers"} may fail`, status.tolerates ? "good" : "bad"),
-    figure(number(status.nodes), "nodes"),
+    figure(number(status.nodes), status.fleet?.silent ? ["nodes, ", el("span.bad", `${number(status.fleet.silent)} of them silent`)] : "nodes"),
     figure(number(status.leases), "leases"),
     figure(number(status.unled), "unled shards", status.unled ? "bad" : "good"));
 }
@@ -53,6 +55,50 @@ function drawLoss({ lost_history: lost }) {
     el("h2.bad", "History is lost", el("small", `${number(lost.barred)} ${lost.barred === 1 ? "node is" : "nodes are"} barred from leases and writes`)),
     el("p", "The cluster lacks what it once told these nodes. Bring back the servers that have it, or run `tenure cluster accept-loss`."),
     table(["Node", "Told of revision", "Said so at revision"], lost.nodes.map((n) => [n.name, n.seen_revision, n.noticed_at])));
+}
+
+const someOf = (shown, all, command) => shown < all ? `${shown} of ${number(all)} · \`${command}\` lists them all` : "";
+
+function drawPauses({ pauses }) {
+  if (!pauses) return show("#pauses");
+  show("#pauses",
+    el("h2.warn", "Paused", el("small", "these shards go to no node but their last holders")),
+    table(["Prefix", "Ends in"], pauses.map((p) => [p.prefix ?? "(all shards)", duration(Math.ceil(parseFloat(p.left)))])));
+}
+
+function drawUnled({ unled, some_unled: some = [] }) {
+  if (!unled) return show("#unled");
+  show("#unled",
+    el("h2.bad", "Unled shards", el("small", someOf(some.length, unled, "tenure lease list --unled"))),
+    some.length && table(["Shard", "Why"], some.map((u) => [u.shard, u.why])));
+}
+
+function drawZones({ fleet: { zones = [] } = {} }) {
+  if (!zones.length) return show("#zones");
+  const total = zones.reduce((sum, z) => sum + (z.leases ?? 0), 0);
+  const share = (leases = 0) => [Object.assign(el("progress"), { max: total || 1, value: leases }), `${number(100 * leases / (total || 1))}%`];
+  show("#zones", heading("Zones"), table(["Zone", "Nodes", "Silent", "Drained", "Leases", "Share"], zones.map((z) =>
+    [z.name ?? "(none)", number(z.nodes), el(`span.${z.silent ? "bad" : ""}`, number(z.silent)), number(z.drained), number(z.leases), share(z.leases)])));
+}
+
+function drawSilent({ fleet: { silent, some_silent: some = [] } = {} }) {
+  if (!silent) return show("#silent");
+  show("#silent",
+    heading("Silent nodes", someOf(some.length, silent, "tenure node list")),
+    el("div.names", some.map((n) => el("p", el("b", n.name), " ", el("small",
+      [n.zone, duration(parseFloat(n.silence)), n.leases && `${number(n.leases)} leases`, n.drained && "drained"].filter(Boolean).join(" · "))))));
+}
+
+function drawFailovers({ failovers }) {
+  if (!failovers) return show("#failovers", heading("Recent failovers", "none that the leader remembers"));
+  const span = (text) => text && duration(parseFloat(text));
+  show("#failovers",
+    heading("Recent failovers", "one line for all that a node lost at once · `tenure lease failovers` has more"),
+    table(["Ended", "Node", "Zone", "Cause", "Shards", "Led again", "TTL waited", "Vacant for"], failovers.map((f) => [
+      f.at && new Date(f.at).toLocaleString("en-CA", { hour12: false }), f.from, f.zone, words(f.cause),
+      [f.shard, f.shards > 1 && el("small", ` and ${number(f.shards - 1)} more`)],
+      f.led_again === f.shards ? el("span.good", "all") : el("span.bad", `${number(f.led_again)} of ${number(f.shards)}`),
+      span(f.waited), span(f.vacant)])));
 }
 
 const byName = (servers) => servers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
@@ -126,12 +172,19 @@ async function refresh() {
   let self;
   try {
     self = await ask("v1/cluster/describe", {});
-    const [status, metrics] = await Promise.all([ask("leader/v1/cluster/status", {}), ask("leader/metrics")]);
+    const [status, metrics, failovers] = await Promise.all([
+      ask("leader/v1/cluster/status", {}), ask("leader/metrics"),
+      ask("leader/v1/lease/failovers", { limit: FAILOVERS }).catch(() => null)]); // A busy leader refuses lists first.
     show("#identity", `cluster ${status.cluster_id} · configuration ${status.config} · seen through ${self.server.name}`);
     drawLoss(status);
     drawFigures(status);
+    drawPauses(status);
+    drawUnled(status);
     drawChange(status);
     drawServers(status);
+    drawZones(status);
+    drawSilent(status);
+    if (failovers) drawFailovers(failovers);
     drawWaits(status.leader, metrics);
     show("#trouble");
   } catch {

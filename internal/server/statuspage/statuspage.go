@@ -22,7 +22,7 @@ var files embed.FS
 
 // reads are all that the page asks of the leader. They are passed on under the follower's own
 // certificate, so nothing may be added here that a reader of all shards may not do.
-var reads = []string{"/v1/cluster/status", "/v1/lease/list", "/v1/node/list", "/metrics"}
+var reads = []string{"/v1/cluster/status", "/v1/lease/list", "/v1/lease/failovers", "/v1/node/list", "/metrics"}
 
 // leaderPatience is the longest that any call may take.
 const leaderPatience = 2 * time.Second

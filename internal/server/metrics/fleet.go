@@ -1,0 +1,37 @@
+package metrics
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/failovers"
+)
+
+// failovers are counted by every server as it applies the log, so a change of leader resets nothing.
+func (s scrape) failovers(t failovers.Totals) {
+	for cause := pb.Failover_EXPIRED; int(cause) < len(t.Ended); cause++ {
+		s.counter("leases_ended_total", "Leases that have ended. Every server counts them all.", t.Ended[cause], "cause", strings.ToLower(cause.String()))
+	}
+	var count uint64
+	buckets := map[float64]uint64{}
+	for i, n := range t.Vacant {
+		count += n
+		if i < len(t.Vacant)-1 {
+			buckets[float64(int(1)<<i)/1000] = count
+		}
+	}
+	const help = "Time from the end of a lease to the shard's next grant, handovers aside. Every server counts them all."
+	s <- prometheus.MustNewConstHistogram(describe("failover_vacant_seconds", help, nil), count, t.VacantFor.Seconds(), buckets)
+}
+
+func (s scrape) fleet(c *pb.StatusResponse) {
+	s.gauge("paused_prefixes", "Pauses in force. Their shards do not fail over.", float64(len(c.Pauses)))
+	for _, z := range c.Fleet.GetZones() {
+		s.gauge("zone_nodes", "Registered nodes, by the zone that they name.", float64(z.Nodes), "zone", z.Name)
+		s.gauge("zone_silent_nodes", "Nodes that the leader has not heard from lately, or whose answers come too late.", float64(z.Silent), "zone", z.Name)
+		s.gauge("zone_drained_nodes", "Nodes that are drained.", float64(z.Drained), "zone", z.Name)
+		s.gauge("zone_leases", "Leases, by the zone of their holder.", float64(z.Leases), "zone", z.Name)
+	}
+}

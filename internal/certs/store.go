@@ -41,16 +41,34 @@ type Store struct {
 }
 
 type credentials struct {
-	pem         []byte // The certificates as they were read, to tell when they change.
+	files       files
 	authorities *x509.CertPool
 	own         tls.Certificate
 	owner       Caller
 	expires     time.Time // The first of own and the authorities that vouch for it.
 }
 
+// files are a directory's, as they were read.
+type files struct{ authorities, cert, key []byte }
+
+func readFiles(dir string) (f files, err error) {
+	if f.authorities, err = readPEM(filepath.Join(dir, AuthorityFile)); err != nil {
+		return f, err
+	}
+	if f.cert, err = readPEM(filepath.Join(dir, CertFile)); err != nil {
+		return f, err
+	}
+	f.key, err = readPEM(filepath.Join(dir, KeyFile))
+	return f, err
+}
+
+func (f files) equal(g files) bool {
+	return bytes.Equal(f.authorities, g.authorities) && bytes.Equal(f.cert, g.cert) && bytes.Equal(f.key, g.key)
+}
+
 // Load opens a directory such as Authority.Issue writes.
 func Load(dir string) (*Store, error) {
-	c, err := readCredentials(dir)
+	c, err := readCredentials(dir, nil)
 	if err != nil {
 		return nil, fmt.Errorf("certificates in %s: %w", dir, err)
 	}
@@ -81,6 +99,7 @@ func (s *Store) ServerConfig() *tls.Config {
 func (s *Store) ClientConfig() *tls.Config {
 	c := baseConfig()
 	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &s.credentials().own, nil }
+	c.CurvePreferences = []tls.CurveID{tls.CurveP256} // Go offers X25519 first if it may, and has that only in slower code.
 	c.InsecureSkipVerify = true // Verified below, by role in place of host name.
 	c.VerifyConnection = func(state tls.ConnectionState) error {
 		other, err := s.credentials().verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
@@ -120,7 +139,7 @@ func (s *Store) reread() {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
-	c, err := readCredentials(s.dir)
+	c, err := readCredentials(s.dir, s.current.Load())
 	if err == nil {
 		err = c.owner.mayReplace(s.current.Load().owner)
 	}
@@ -133,7 +152,7 @@ func (s *Store) reread() {
 	}
 	s.complaint = ""
 	old := s.current.Swap(c)
-	if !bytes.Equal(old.pem, c.pem) {
+	if !old.files.equal(c.files) {
 		log.Info("reloaded the certificates", "dir", s.dir, "expires", c.owner.Expires)
 	}
 }
@@ -146,21 +165,29 @@ func (c Caller) mayReplace(old Caller) error {
 	return nil
 }
 
-// checkOwn makes the checks that peers will make of our certificate, at both ends of a connection, and returns its owner.
-func (c *credentials) checkOwn(chain []*x509.Certificate) (Caller, error) {
-	owner, err := c.verify(chain, x509.ExtKeyUsageClientAuth)
+// checkOwn makes the checks that peers will make of our certificate, at both ends of a connection, and notes its owner and when it expires.
+func (c *credentials) checkOwn(chain []*x509.Certificate) error {
+	paths, err := c.pathsUp(chain, x509.ExtKeyUsageClientAuth)
 	if err != nil {
-		return Caller{}, err
+		return err
 	}
-	if owner.Role == Server {
+	for _, path := range paths { // Any one will do.
+		if expiry := expiryOf(path); expiry.After(c.expires) {
+			c.expires = expiry
+		}
+	}
+	if c.owner, err = ownerOf(chain[0]); err != nil {
+		return err
+	}
+	if c.owner.Role == Server {
 		if _, err := c.verify(chain, x509.ExtKeyUsageServerAuth); err != nil {
-			return Caller{}, fmt.Errorf("a server's certificate must allow server authentication too: %w", err)
+			return fmt.Errorf("a server's certificate must allow server authentication too: %w", err)
 		}
 	}
 	if err := canSignHandshake(&c.own); err != nil {
-		return Caller{}, fmt.Errorf("TLS 1.3 cannot use its key: %w", err)
+		return fmt.Errorf("TLS 1.3 cannot use its key: %w", err)
 	}
-	return owner, nil
+	return nil
 }
 
 // minRSABits is the least that package rsa will sign with.
@@ -176,12 +203,16 @@ func canSignHandshake(own *tls.Certificate) error {
 	return peer.SupportsCertificate(own)
 }
 
-func readCredentials(dir string) (*credentials, error) {
-	authorities, err := readPEM(filepath.Join(dir, AuthorityFile))
+// readCredentials returns the last, if the files are as they were and those have not expired.
+func readCredentials(dir string, last *credentials) (*credentials, error) {
+	read, err := readFiles(dir)
 	if err != nil {
 		return nil, err
 	}
-	own, err := readKeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
+	if last != nil && last.files.equal(read) && time.Now().Before(last.expires) {
+		return last, nil
+	}
+	own, err := tls.X509KeyPair(read.cert, read.key)
 	if err != nil {
 		return nil, err
 	}
@@ -189,24 +220,16 @@ func readCredentials(dir string) (*credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}
-	c := &credentials{pem: append(authorities, own.Leaf.Raw...), own: own}
-	c.authorities, err = parseAuthorities(authorities)
+	c := &credentials{files: read, own: own}
+	c.authorities, err = parseAuthorities(read.authorities)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
 	}
 	// Files that we would refuse from another are from two different rotations, or out of date.
-	c.owner, err = c.checkOwn(chain)
-	if err != nil {
+	if err := c.checkOwn(chain); err != nil {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}
-	paths, err := c.pathsUp(chain, x509.ExtKeyUsageClientAuth)
-	for _, path := range paths { // Any one will do.
-		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-		if first.NotAfter.After(c.expires) {
-			c.expires = first.NotAfter
-		}
-	}
-	return c, err
+	return c, nil
 }
 
 // parseAuthorities differs from CertPool.AppendCertsFromPEM in refusing a file that is cut short.
@@ -233,8 +256,12 @@ func parseAuthorities(text []byte) (*x509.CertPool, error) {
 const maxChain = 6
 
 func (c *credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Caller, error) {
-	if _, err := c.pathsUp(chain, usage); err != nil {
-		return Caller{}, err
+	if q := ask(c.files.authorities, usage, chain); !verified.hold(q, time.Now()) {
+		paths, err := c.pathsUp(chain, usage)
+		if err != nil {
+			return Caller{}, err
+		}
+		verified.add(q, paths)
 	}
 	return ownerOf(chain[0])
 }

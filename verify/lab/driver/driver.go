@@ -28,7 +28,11 @@ import (
 // Tenure is the driver.
 var Tenure = system.Driver{Name: "tenure", Open: open, Serve: serve}
 
-const foundPatience = 10 * time.Second
+const (
+	foundPatience = 10 * time.Second
+	// Syncs that wait together share the disk's time.
+	issuedAtOnce = 32
+)
 
 type tenure struct {
 	system.Settings
@@ -36,7 +40,8 @@ type tenure struct {
 	riding      bool
 	discovery   client.Source
 	authority   *certs.Authority // Nil for plain text.
-	handshakes  handshakes
+	turns       turns
+	issuing     chan struct{} // Has one for each certificate that waits for the disk.
 	operatorTLS func() (*tls.Config, error)
 	// listing lets one router of a process decode its list at a time. Real ones have machines of their own. Here a router that
 	// has filled would otherwise wait behind hundreds that have not, at each of the three goroutines that its news passes.
@@ -45,7 +50,8 @@ type tenure struct {
 
 func open(s system.Settings) (_ system.System, err error) {
 	t := &tenure{Settings: s, riding: s.Style == "riding"}
-	t.handshakes.turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	t.turns.free = max(1, runtime.GOMAXPROCS(0)/2)
+	t.issuing = make(chan struct{}, issuedAtOnce)
 	if s.Style != "" && !t.riding {
 		return nil, fmt.Errorf("tenure has no style %q, only riding", s.Style)
 	}
@@ -67,9 +73,14 @@ func open(s system.Settings) (_ system.System, err error) {
 // processes.
 func (t *tenure) certificate(role certs.Role, name string) (dir string, store *certs.Store, err error) {
 	dir = filepath.Join(t.Dir, "certs", string(role), name)
-	if store, err = certs.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+	t.turns.take(starting)
+	store, err = certs.Load(dir)
+	t.turns.end()
+	if !errors.Is(err, fs.ErrNotExist) {
 		return dir, store, err
 	}
+	t.issuing <- struct{}{}
+	defer func() { <-t.issuing }()
 	err = t.authority.Issue(dir, certs.Request{Role: role, Name: name})
 	if err == nil {
 		store, err = certs.Load(dir)

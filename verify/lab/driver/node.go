@@ -50,15 +50,14 @@ type grant struct {
 
 func (t *tenure) Connect(host system.Host) (system.Node, error) {
 	n := &node{host: host, districts: t.Districts, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]*grant{}}
-	cfg, err := t.configure(n)
-	if err != nil {
-		return nil, err
-	}
 	ctx, giveUp := context.WithCancel(context.Background())
 	n.giveUp = giveUp
 	go func() {
 		defer close(n.joined)
-		n.client, n.err = client.Join(ctx, cfg)
+		var cfg client.Config
+		if cfg, n.err = t.configure(n); n.err == nil {
+			n.client, n.err = client.Join(ctx, cfg)
+		}
 	}()
 	return n, nil
 }

@@ -30,6 +30,7 @@ func (n *Node) wakeWaiter(op *Op) {
 		return
 	}
 	delete(n.waiting, op)
+	n.lastChange.finished(op)
 	if g := n.grants[holder.Token(op.Token)]; g != nil && !n.closing {
 		g.unclaimed = false
 		w.lease = g.current

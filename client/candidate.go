@@ -41,9 +41,10 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 	if n.cfg.OnLease == nil {
 		return errors.New("a candidate needs Config.OnLease, where its leases arrive")
 	}
-	all := make([]*pb.Candidacy, len(candidacies))
+	all, room := make([]*pb.Candidacy, len(candidacies)), make([]pb.Candidacy, len(candidacies))
 	for i, c := range candidacies {
-		all[i] = &pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit}
+		room[i] = pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit}
+		all[i] = &room[i]
 		if c.MaxLag == nil {
 			continue
 		}
@@ -102,6 +103,13 @@ func (n *Node) changeCandidacies(ctx context.Context, candidacies []*pb.Candidac
 type change struct {
 	parts   []*pb.StandRequest
 	waiters []*waiter
+}
+
+// finished lets go of a change whose last part that is.
+func (c *change) finished(op *Op) {
+	if len(c.waiters) > 0 && c.waiters[len(c.waiters)-1].op == op {
+		*c = change{}
+	}
 }
 
 // repeatedBy reports whether the parts ask only for what is still under way. A caller that obeys its hints through an

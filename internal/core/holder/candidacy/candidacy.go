@@ -32,11 +32,16 @@ type Candidate struct {
 
 	canvassed map[string]uint64 // The application is finding its position, for the canvass of this revision.
 	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
-	bids    map[string]*pb.BidRequest_Bid
+	bids    gathering[bid]
 	bidding bool
 	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
 	// Invitations gather in the same way.
-	invitations map[string]bool
+	invitations gathering[struct{}]
+}
+
+type bid struct {
+	position, canvassedAt uint64
+	decline               bool
 }
 
 // A change is a Stand, and the entries of fit that it has replaced or removed.
@@ -50,7 +55,6 @@ func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table,
 		fit: map[string]bool{}, canvassed: map[string]uint64{},
-		bids: map[string]*pb.BidRequest_Bid{}, invitations: map[string]bool{},
 	}
 }
 
@@ -71,6 +75,9 @@ func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
 }
 
 func (c *Candidate) apply(r *pb.StandRequest) change {
+	if len(c.fit) == 0 {
+		c.fit = make(map[string]bool, len(r.Candidacies))
+	}
 	replaced := map[string]bool{}
 	note := func(shard string) {
 		if fit, stands := c.fit[shard]; stands {
@@ -119,6 +126,11 @@ func (c *Candidate) WithdrawAll(now mono.Instant) {
 
 // Canvassed returns those of the shards whose position the application must now find, and give to Bid.
 func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string) {
+	c.bids.expect(len(shards))
+	if c.positions && len(c.canvassed) == 0 && len(shards) > 0 {
+		c.canvassed = make(map[string]uint64, len(shards))
+		wanted = make([]string, 0, len(shards))
+	}
 	for _, shard := range shards {
 		switch _, finding := c.canvassed[shard]; {
 		case !c.fit[shard]:
@@ -135,9 +147,10 @@ func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string
 
 // Invited notes invitations, or declines them.
 func (c *Candidate) Invited(shards []string, revision uint64) {
+	c.invitations.expect(len(shards))
 	for _, shard := range shards {
 		if c.fit[shard] {
-			c.invitations[shard] = true
+			c.invitations.add(shard, struct{}{})
 		} else {
 			c.decline(shard, revision)
 		}
@@ -145,12 +158,11 @@ func (c *Candidate) Invited(shards []string, revision uint64) {
 }
 
 // HasInvitations reports whether any have gathered.
-func (c *Candidate) HasInvitations() bool { return len(c.invitations) > 0 }
+func (c *Candidate) HasInvitations() bool { return !c.invitations.empty() }
 
 // TakeInvitations yields the shards that the node is invited to and is still fit for, and forgets each.
 func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
-	for _, shard := range slices.Sorted(maps.Keys(c.invitations)) {
-		delete(c.invitations, shard)
+	for shard := range c.invitations.take {
 		if c.fit[shard] && !yield(shard) {
 			return
 		}
@@ -159,25 +171,27 @@ func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
 
 // Bid gives the node's position in a shard, or declines if !ok.
 func (c *Candidate) Bid(shard string, position uint64, ok bool) {
-	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Position: position, Decline: !ok || !c.fit[shard], CanvassedAt: c.canvassed[shard]}
+	c.bids.add(shard, bid{position, c.canvassed[shard], !ok || !c.fit[shard]})
 	delete(c.canvassed, shard)
 }
 
 // Offer is Bid for a node that keeps no position. It says so by leaving out the date.
 func (c *Candidate) Offer(shard string) {
-	c.Bid(shard, 0, true)
-	if bid := c.bids[shard]; !bid.Decline {
-		bid.CanvassedAt = 0
+	if c.fit[shard] {
+		c.bids.add(shard, bid{})
+	} else {
+		c.decline(shard, c.canvassed[shard])
 	}
+	delete(c.canvassed, shard)
 }
 
 func (c *Candidate) decline(shard string, revision uint64) {
-	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Decline: true, CanvassedAt: revision}
+	c.bids.add(shard, bid{canvassedAt: revision, decline: true})
 }
 
 // SendBids starts one call with the bids that have gathered, unless one is under way.
 func (c *Candidate) SendBids(now mono.Instant) {
-	if c.bidding || len(c.bids) == 0 || c.calls.Incarnation() == 0 {
+	if c.bidding || c.bids.empty() || c.calls.Incarnation() == 0 {
 		return
 	}
 	c.bidAt = cmp.Or(c.bidAt, now.Add(bidGather))
@@ -185,9 +199,14 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		return
 	}
 	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: uint64(c.calls.Incarnation())}
-	for _, shard := range slices.Sorted(maps.Keys(c.bids))[:min(len(c.bids), pb.MaxShards)] {
-		request.Bids = append(request.Bids, c.bids[shard])
-		delete(c.bids, shard)
+	all := make([]pb.BidRequest_Bid, min(len(c.bids.items), pb.MaxShards))
+	request.Bids = make([]*pb.BidRequest_Bid, 0, len(all))
+	for shard, b := range c.bids.take {
+		next := &all[len(request.Bids)]
+		next.Shard, next.Position, next.CanvassedAt, next.Decline = shard, b.position, b.canvassedAt, b.decline
+		if request.Bids = append(request.Bids, next); len(request.Bids) == len(all) {
+			break
+		}
 	}
 	c.bidding = true
 	c.bidAt = 0

@@ -100,7 +100,7 @@ func (s *Store) ClientConfig() *tls.Config {
 	c := baseConfig()
 	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &s.credentials().own, nil }
 	c.CurvePreferences = []tls.CurveID{tls.CurveP256} // Go offers X25519 first if it may, and has that only in slower code.
-	c.InsecureSkipVerify = true // Verified below, by role in place of host name.
+	c.InsecureSkipVerify = true                       // Verified below, by role in place of host name.
 	c.VerifyConnection = func(state tls.ConnectionState) error {
 		other, err := s.credentials().verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
 		if err == nil && other.Role != Server {

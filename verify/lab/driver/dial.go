@@ -4,32 +4,46 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
-// dialer connects from an address, unless that is not valid. Each node has its own.
-func (t *tenure) dialer(own netip.Addr) func(context.Context, string) (net.Conn, error) {
+type dialFunc = func(context.Context, string) (net.Conn, error)
+
+// dialer connects from an address, unless that is not valid.
+func (t *tenure) dialer(own netip.Addr) dialFunc {
 	if !own.IsValid() {
 		return nil
 	}
 	dialer := &net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(own, 0))}
-	var connected atomic.Bool
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := dialer.DialContext(ctx, "tcp", address)
-		if err != nil || t.authority == nil {
-			return conn, err
-		}
-		return &handshaking{Conn: conn, turns: &t.turns, queues: connected.Swap(true)}, nil
+		return dialer.DialContext(ctx, "tcp", address)
 	}
 }
 
-// turns share one process's cores among its nodes' handshakes. A fleet that restarts has seconds of those to do, and Go has no
-// priorities: were they all runnable at once, each heartbeat would queue behind them. Nobody keeps a turn while it waits for the network,
-// so the servers are sent handshakes as fast as the cores can make them.
-type turns struct {
+// throughGate puts one node's connections behind the gate.
+func (t *tenure) throughGate(dial dialFunc) dialFunc {
+	if dial == nil {
+		return nil
+	}
+	var connected atomic.Bool
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return &gated{Conn: conn, gate: &t.gate, redial: connected.Swap(true) && t.authority != nil}, nil
+	}
+}
+
+// A gate lets one process's costly work through a piece at a time, each behind all that is ready to run. A fleet that restarts has seconds of
+// handshakes and notices to deal with, and Go has no priorities: were they all runnable at once, each heartbeat would queue behind them.
+//
+// It waits only for the CPU, so the servers are sent work as fast as the cores can make it. What waits here counts against them.
+type gate struct {
 	mu      sync.Mutex
-	free    int
+	busy    bool
 	waiting [urgencies][]chan struct{}
 }
 
@@ -37,83 +51,66 @@ type urgency int
 
 // A node waits before it starts, and not in its first dial. There it would blame the server, and dial all the others too.
 const (
-	finishing urgency = iota
+	reading urgency = iota
 	starting
+	standing
 	redialing
 	urgencies
 )
 
-func (t *turns) take(u urgency) {
-	t.mu.Lock()
-	if t.free > 0 {
-		t.free--
-		t.mu.Unlock()
-		return
-	}
-	given := make(chan struct{})
-	t.waiting[u] = append(t.waiting[u], given)
-	t.mu.Unlock()
-	<-given
+func (g *gate) pass(u urgency) {
+	g.enter(u)
+	runtime.Gosched()
+	g.leave()
 }
 
-func (t *turns) end() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for u, queue := range t.waiting {
+func (g *gate) enter(u urgency) {
+	g.mu.Lock()
+	if !g.busy {
+		g.busy = true
+		g.mu.Unlock()
+		return
+	}
+	turn := make(chan struct{})
+	g.waiting[u] = append(g.waiting[u], turn)
+	g.mu.Unlock()
+	<-turn
+}
+
+func (g *gate) leave() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for u, queue := range g.waiting {
 		if len(queue) > 0 {
 			close(queue[0])
-			t.waiting[u] = queue[1:]
+			g.waiting[u] = queue[1:]
 			return
 		}
 	}
-	t.free++
+	g.busy = false
 }
 
-// handshakeWrites is how often a TLS 1.3 client writes in its handshake.
-const handshakeWrites = 2
+// costlyBytes is less than a server's handshake, or the tokens of a hundred grants, and more than most other answers.
+const costlyBytes = 320
 
-// A handshaking connection lets its user compute on what it has read only in turn, until the handshake is over.
-type handshaking struct {
+type gated struct {
 	net.Conn
-	turns   *turns
-	queues  bool // It is not the node's first, so it begins only when no node waits to start.
-	hasTurn atomic.Bool
-	writes  atomic.Int64
-	closed  atomic.Bool
+	gate   *gate
+	redial bool // It has yet to begin a handshake, which is not the node's first.
 }
 
-func (h *handshaking) takeTurn(u urgency) {
-	h.turns.take(u)
-	h.hasTurn.Store(true)
-	if h.closed.Load() {
-		h.endTurn()
+func (c *gated) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n >= costlyBytes {
+		c.gate.pass(reading)
 	}
+	return n, err
 }
 
-func (h *handshaking) endTurn() {
-	if h.hasTurn.Load() && h.hasTurn.Swap(false) {
-		h.turns.end()
+func (c *gated) Write(b []byte) (int, error) {
+	if c.redial {
+		c.redial = false
+		c.gate.pass(redialing)
 	}
-}
-
-func (h *handshaking) Read(b []byte) (int, error) {
-	if h.writes.Load() < handshakeWrites {
-		h.endTurn()
-		defer h.takeTurn(finishing)
-	}
-	return h.Conn.Read(b)
-}
-
-func (h *handshaking) Write(b []byte) (int, error) {
-	if h.writes.Add(1) == 1 && h.queues {
-		h.takeTurn(redialing)
-	}
-	h.endTurn()
-	return h.Conn.Write(b)
-}
-
-func (h *handshaking) Close() error {
-	h.closed.Store(true)
-	h.endTurn()
-	return h.Conn.Close()
+	return c.Conn.Write(b)
 }

@@ -1,45 +1,31 @@
 package driver
 
 import (
-	"io"
-	"net"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"testing/synctest"
 )
 
-// If a handshake kept the only turn, the next would never begin, and the test would be found deadlocked.
-func TestAHandshakeHasItsTurnOnlyWhileItComputes(t *testing.T) {
+func TestTheGateLetsTheMostUrgentThroughFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := &handshakes{turns: make(chan struct{}, 1)}
-		begin := func() (ours, theirs net.Conn) {
-			ours, theirs = net.Pipe()
-			go io.Copy(io.Discard, theirs)
-			return all.begin(ours), theirs
+		var g gate
+		var order []urgency
+		g.enter(reading)
+		for _, u := range []urgency{redialing, starting, reading, standing, starting} {
+			go func() {
+				g.enter(u)
+				order = append(order, u)
+				g.leave()
+			}()
+			synctest.Wait()
 		}
-		abandoned, _ := begin()
-		abandoned.Close()
-
-		waiting, server := begin()
-		defer waiting.Close()
-		waiting.Write([]byte("hello"))
-		var heard atomic.Bool
-		go func() {
-			waiting.Read(make([]byte, 1))
-			heard.Store(true)
-			waiting.Write([]byte("finished"))
-			waiting.Read(make([]byte, 1))
-		}()
-
-		computing, _ := begin()
-		server.Write([]byte{0})
-		if synctest.Wait(); heard.Load() {
-			t.Error("two handshakes computed at once")
+		if len(order) > 0 {
+			t.Fatalf("%v went through while the gate was busy", order)
 		}
-		computing.Close()
-		server.Write([]byte{0})
-		if synctest.Wait(); len(all.turns) != 0 {
-			t.Error("a connection took a turn after its handshake")
+		g.leave()
+		synctest.Wait()
+		if want := []urgency{reading, starting, starting, standing, redialing}; !slices.Equal(order, want) || g.busy {
+			t.Fatalf("the order was %v; want %v", order, want)
 		}
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -40,7 +39,7 @@ type tenure struct {
 	riding      bool
 	discovery   client.Source
 	authority   *certs.Authority // Nil for plain text.
-	turns       turns
+	gate        gate
 	issuing     chan struct{} // Has one for each certificate that waits for the disk.
 	operatorTLS func() (*tls.Config, error)
 	// listing lets one router of a process decode its list at a time. Real ones have machines of their own. Here a router that
@@ -50,7 +49,6 @@ type tenure struct {
 
 func open(s system.Settings) (_ system.System, err error) {
 	t := &tenure{Settings: s, riding: s.Style == "riding"}
-	t.turns.free = max(1, runtime.GOMAXPROCS(0)/2)
 	t.issuing = make(chan struct{}, issuedAtOnce)
 	if s.Style != "" && !t.riding {
 		return nil, fmt.Errorf("tenure has no style %q, only riding", s.Style)
@@ -73,10 +71,7 @@ func open(s system.Settings) (_ system.System, err error) {
 // processes.
 func (t *tenure) certificate(role certs.Role, name string) (dir string, store *certs.Store, err error) {
 	dir = filepath.Join(t.Dir, "certs", string(role), name)
-	t.turns.take(starting)
-	store, err = certs.Load(dir)
-	t.turns.end()
-	if !errors.Is(err, fs.ErrNotExist) {
+	if store, err = certs.Load(dir); !errors.Is(err, fs.ErrNotExist) {
 		return dir, store, err
 	}
 	t.issuing <- struct{}{}

@@ -25,6 +25,7 @@ import (
 // A node is a client.Node, and the observer that records what it does.
 type node struct {
 	host      system.Host
+	gate      *gate
 	districts []int32
 	// epoch is the run's time at which the client's clock read zero.
 	epoch history.Time
@@ -37,23 +38,24 @@ type node struct {
 	err    error
 
 	mu     sync.Mutex
-	grants map[uint64]*grant // By token. A renewal can end after its lease, so they are kept.
+	grants map[uint64]grant // By token. A renewal can end after its lease, so they are kept.
 }
 
 // A grant is a lease that the node has, or had.
 type grant struct {
 	shard int32
-	// handle gets the lease from OnLease, which may come later than the host's wish to release it.
-	handle     chan *client.Lease
+	// handle is nil until OnLease, which may come just after the host's wish to release it.
+	handle     *client.Lease
 	releaseDue history.Time
 }
 
 func (t *tenure) Connect(host system.Host) (system.Node, error) {
-	n := &node{host: host, districts: t.Districts, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]*grant{}}
+	n := &node{host: host, gate: &t.gate, districts: t.Districts, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]grant{}}
 	ctx, giveUp := context.WithCancel(context.Background())
 	n.giveUp = giveUp
 	go func() {
 		defer close(n.joined)
+		t.gate.pass(starting)
 		var cfg client.Config
 		if cfg, n.err = t.configure(n); n.err == nil {
 			n.client, n.err = client.Join(ctx, cfg)
@@ -78,7 +80,7 @@ func (n *node) at(t client.Instant) history.Time { return n.epoch + time.Duratio
 func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	w, self := t.Workload, n.host.Number()
 	cfg = client.Config{
-		Cluster: client.Cluster{Servers: t.Voters, Discovery: t.discovery, Dialer: t.dialer(n.host.Address())},
+		Cluster: client.Cluster{Servers: t.Voters, Discovery: t.discovery, Dialer: t.throughGate(t.dialer(n.host.Address()))},
 		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, Margin: client.NoMargin, OnLease: n.onLease, Position: n.position,
 		Tuning: client.Tuning{
 			HeartbeatInterval: w.HeartbeatInterval, RenewInterval: w.RenewInterval, RenewBatch: w.RenewBatch,
@@ -133,13 +135,15 @@ func (n *node) position(_ context.Context, shard string) (uint64, error) {
 }
 
 func (n *node) onLease(l *client.Lease) {
-	select {
-	case n.grant(l.Token()).handle <- l:
-	default: // It has resumed after a lapse. The first handle can still release it.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if g := n.grants[l.Token()]; g.handle == nil { // Otherwise it has resumed after a lapse. The first handle can still release it.
+		g.handle = l
+		n.grants[l.Token()] = g
 	}
 }
 
-func (n *node) grant(token uint64) *grant {
+func (n *node) grant(token uint64) grant {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.grants[token]
@@ -155,6 +159,7 @@ func (n *node) Join(ctx context.Context) error {
 }
 
 func (n *node) Stand(ctx context.Context, shards []int32) error {
+	n.gate.pass(standing)
 	candidacies := make([]client.Candidacy, len(shards))
 	for i, shard := range shards {
 		candidacies[i].Shard = shardName(n.districts, shard)
@@ -172,15 +177,25 @@ func untilAnswered(ctx context.Context, call func() error) error {
 }
 
 func (n *node) Release(ctx context.Context, l system.Lease, due history.Time) {
-	g := n.grant(l.Token)
-	select {
-	case handle := <-g.handle:
-		n.mu.Lock()
-		g.releaseDue = due
-		n.mu.Unlock()
-		_ = untilAnswered(ctx, func() error { return handle.ReleaseAs(ctx, client.Planned) }) // The observer records how it went.
-	case <-ctx.Done():
+	for n.grant(l.Token).handle == nil {
+		if ctx.Err() != nil {
+			return
+		}
+		time.Sleep(time.Millisecond)
 	}
+	g := n.swapReleaseDue(l.Token, due)
+	_ = untilAnswered(ctx, func() error { return g.handle.ReleaseAs(ctx, client.Planned) }) // The observer records how it went.
+}
+
+// swapReleaseDue returns the grant as it was.
+func (n *node) swapReleaseDue(token uint64, due history.Time) grant {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	was, found := n.grants[token]
+	if found {
+		n.grants[token] = grant{was.shard, was.handle, due}
+	}
+	return was
 }
 
 // submit sends calls that the observer is not to record, and waits for them.

@@ -26,11 +26,7 @@ func (n *node) Started(sent *client.Op) {
 	}
 	if release := sent.Call.GetRelease(); release != nil {
 		op.Kind, op.Shard, op.Token = history.Release, number(shardPrefix, release.Shard), release.Token
-		n.mu.Lock()
-		if g := n.grants[op.Token]; g != nil {
-			op.Due, g.releaseDue = cmp.Or(g.releaseDue, op.Due), 0
-		}
-		n.mu.Unlock()
+		op.Due = cmp.Or(n.swapReleaseDue(op.Token, 0).releaseDue, op.Due)
 		begun = append(begun, n.host.Journal().Begin(op))
 	}
 	if begun != nil {
@@ -127,7 +123,7 @@ func (n *node) Lease(e client.LeaseEvent) {
 	case client.Granted:
 		n.leases++
 		n.mu.Lock()
-		n.grants[e.Token] = &grant{shard: l.Shard, handle: make(chan *client.Lease, 1)}
+		n.grants[e.Token] = grant{shard: l.Shard}
 		n.mu.Unlock()
 		fallthrough
 	case client.Renewed, client.Resumed, client.Lapsed:

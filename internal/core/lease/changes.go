@@ -68,6 +68,9 @@ func (t *Table) TakeChanges() Changes {
 	c.Nodes = t.takeNodes()
 	var encoded []byte
 	for i, touch := range t.touched {
+		if i%Batch == 0 {
+			t.prefetchTouched(t.touched[i:min(i+Batch, len(t.touched))])
+		}
 		s := t.Shard(touch.Shard)
 		switch {
 		case s.absent():

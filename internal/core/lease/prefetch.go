@@ -4,6 +4,18 @@ package lease
 // processor can wait for twenty at once, if they are close together in the program and do not depend on each other. So before a batch
 // of shards is worked on, short loops read a word of every cache line that the work will need. None of them changes anything that matters.
 
+// Batch is how many shards to fetch at once, of a great many. All that they touch must fit the processor's own cache.
+const Batch = 256
+
+func (x *shardIndex) prefetchTouched(batch []Touch) {
+	var ids [Batch]ShardID
+	for i, touch := range batch {
+		ids[i] = touch.Shard
+	}
+	x.prefetch(ids[:len(batch)])
+	x.prefetchNames(ids[:len(batch)])
+}
+
 func (x *shardIndex) prefetch(ids []ShardID) {
 	sum := 0
 	for _, id := range ids {

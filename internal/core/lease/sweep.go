@@ -18,8 +18,8 @@ const (
 	// A sweep stops once it has looked at this many leases, which is a few milliseconds' work. The next goes on.
 	maxSwept = 16_384
 	// It also stops while this many are on their way to expiring, since every write, grant and cleared suspicion waits
-	// behind those in the log. If a commit takes 50 ms, this allows 300,000 a second.
-	maxExpiring = 16_384
+	// behind those in the log. If a commit takes 50 ms, this allows a million a second.
+	maxExpiring = 49_152
 	// A node's leases are looked at no more than this many times in a ttl, although each may run out by itself.
 	looksPerTTL = 100
 )

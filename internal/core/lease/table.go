@@ -88,7 +88,7 @@ type Node struct {
 
 // A Shard is in the Table while it has a holder or a candidate, has been left (left.go), has a known position (known.go) or is pinned (pause.go).
 // Kept candidacies leave it there too, unused (kept.go).
-// Other packages only read it.
+// Other packages only read it. Its fields are in an order that makes it just three cache lines.
 type Shard struct {
 	Name       string
 	Token      Token // Zero while vacant.
@@ -103,21 +103,20 @@ type Shard struct {
 	address     string
 	request     uint64
 	movedAt     uint64
+	slot        int32         // Its place in the holder's Held.
+	failover    failovers.Ref // While vacant. Not replicated.
+	touched     int32         // Its place among the shards that have changed in any way, from one.
+	dirty       bool          // Its record has changed.
 	revoked     bool
 	deserted    bool  // A candidate has withdrawn while the holder was drained.
 	known       bool  // It has a known position.
 	pinned      bool  // To its last holder.
 	late        bool  // It was revoked for its holder's lateness. Not replicated.
-	slot        int32 // Its place in the holder's Held.
-	dirty       bool  // Its record has changed...
-	touched     int32 // ...or at least its candidates have, if this is its place among the touched, from one.
-
-	kept uint8 // Candidacies. See kept.go.
+	kept        uint8 // Candidacies. See kept.go.
 
 	Ending     Ending
 	Continuous bool // The last holder has stood for it ever since, as one process.
 	Retired    bool
-	failover   failovers.Ref // While vacant. Not replicated.
 
 	// Not replicated. It is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
 	// While the shard is vacant, it is when the last lease ended.

@@ -17,8 +17,8 @@ const (
 	retryAfter = 250 * time.Millisecond
 )
 
-// A vacancy is idle until it has a candidate who could be given it, then gathers the others, and then has
-// bids. At most one of those is invited.
+// A vacancy sleeps until it has a candidate who could be given it, then gathers the others, and then has
+// bids. At most one of those is invited. If none is, it rests and begins again.
 type vacancy struct {
 	name  string
 	bids  []bid
@@ -35,7 +35,7 @@ type vacancy struct {
 	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines.
 
 	lastBids *[]bid // Those of the last canvass that led to no invitation. They are kept only to be shown.
-	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
+	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.
 	in    *queue[wait]
 	until mono.Instant
 }
@@ -89,15 +89,18 @@ func (v *vacancy) waitIn(q *queue[wait], until mono.Instant) {
 	q.push(wait{v.shard, until})
 }
 
-// nextIn takes a wait from the queue, and returns its vacancy if that is still waiting there.
-func (c *Chooser) nextIn(q *queue[wait]) *vacancy {
-	w := q.pop()
-	v := c.vacancies.at(w.shard)
-	if v == nil || v.in != q || v.until != w.until {
-		return nil
+// endWaits goes on with some of the vacancies whose wait in a queue is over.
+func (c *Chooser) endWaits(now mono.Instant, q *queue[wait], next func(mono.Instant, *vacancy)) {
+	for budget := sliceSize; budget > 0 && q.len() > 0 && now >= q.first().until; budget -= lease.Batch {
+		c.scratch.shards = slices.AppendSeq(c.scratch.shards[:0], due(q, now, lease.Batch))
+		c.prefetchCandidates(c.scratch.shards)
+		for _, v := range c.vacanciesOf(c.scratch.shards) {
+			if v != nil && v.in == q && now >= v.until {
+				v.in = nil
+				next(now, v)
+			}
+		}
 	}
-	v.in = nil
-	return v
 }
 
 // gather starts the wait for a vacancy's other candidates, once it has one.
@@ -107,39 +110,35 @@ func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 	case !c.office.Embargoed() && c.hasOther(now, c.office.Shard(v.shard)):
 		v.waitIn(&c.gathering, now.Add(gatherTime))
 	case v.in == nil:
-		v.waitIn(&c.idle, now)
+		c.sleep(now, v)
 	}
 }
 
-// wakeIdle looks at fewer while nodes wait for their turns. Most that it looks at have only dead candidates.
-func (c *Chooser) wakeIdle(now mono.Instant) {
-	budget := sliceSize
-	if c.turns.len() > 0 {
-		budget /= 8
+// sleep is for a vacancy that has nobody to ask. It costs nothing until the shard changes, or a candidate is heard from.
+func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
+	s := c.office.Shard(v.shard)
+	if c.office.PinnedTo(s) != 0 { // Nothing announces the end of a pause.
+		v.waitIn(&c.resting, now.Add(retryAfter))
+		return
 	}
-	for range min(c.idle.len(), budget) {
-		switch v := c.nextIn(&c.idle); {
-		case v == nil:
-		case now < v.until:
-			v.waitIn(&c.idle, v.until)
-		default:
-			c.gather(now, v)
+	for _, candidate := range s.Candidates {
+		if !candidate.Unfit {
+			c.node(candidate.Node).missed = true
 		}
 	}
 }
 
-func (c *Chooser) endGatherings(now mono.Instant) {
-	for budget := sliceSize; budget > 0 && c.gathering.len() > 0 && now >= c.gathering.first().until; budget-- {
-		if v := c.nextIn(&c.gathering); v != nil {
-			c.canvass(now, v)
-		}
+// wake takes a shard of a node that some vacancy has missed, and that is back.
+func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
+	if v := c.vacancies.at(id); v != nil && len(v.bids) == 0 && v.in == nil {
+		c.gather(now, v)
 	}
 }
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
 	var reached []*pb.BidRequest_Bid
-	for batch := range slices.Chunk(bids, batchSize) {
+	for batch := range slices.Chunk(bids, lease.Batch) {
 		reached = append(reached, c.takeBids(now, n, batch)...)
 	}
 	c.office.Reached(n, reached)
@@ -170,6 +169,7 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 		} else {
 			b.position = answer.Position
 			b.positioned = answer.CanvassedAt != 0
+			c.node(n.ID).positioned = b.positioned
 			c.enter(now, v, b, offered)
 			if bound := c.office.Bound(v.shard); bound.Set && b.position > bound.Position {
 				reached = append(reached, answer)
@@ -250,6 +250,11 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 		c.enter(now, v, b, invited)
 		return
 	}
+	if len(v.bids) == 0 && c.tooSoonToAsk(now, s) {
+		v.obstacle = returning
+		v.waitIn(&c.resting, now.Add(retryAfter))
+		return
+	}
 	for i := range s.Candidates {
 		c.bidOf(now, v, s, &s.Candidates[i], asked)
 	}
@@ -258,7 +263,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	case len(v.bids) > 0:
 		c.conclude(now, v, s)
 	default:
-		v.waitIn(&c.idle, now)
+		c.sleep(now, v)
 	}
 }
 
@@ -310,7 +315,7 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	}
 	v.lastBids = new(slices.Clone(v.bids))
 	c.dismiss(v)
-	v.waitIn(&c.idle, now.Add(retryAfter))
+	v.waitIn(&c.resting, now.Add(retryAfter))
 }
 
 // mayHaveLostAnswer reports whether a candidate that may be ahead of the best is live, and yet has not answered. A node has one bid
@@ -419,6 +424,9 @@ func (c *Chooser) enter(now mono.Instant, v *vacancy, b *bid, next stage) {
 func (n *node) count(b *bid, by int32) {
 	if b.awaited() {
 		n.awaited += by
+	}
+	if b.awaited() && b.notice != nil {
+		b.notice.open += by
 	}
 	if b.stage == invited {
 		n.invited += by

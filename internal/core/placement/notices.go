@@ -22,6 +22,9 @@ type node struct {
 	awaited int32 // Its bids that are asked or invited.
 	invited int32 // Of those, the invitations, which count as load.
 
+	missed     bool // Some vacancy sleeps for want of it.
+	positioned bool // Its last bid had a position.
+
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
 	queued bool
 	due    []lease.ShardID
@@ -32,9 +35,9 @@ type node struct {
 	// session, and the last that is taken to have gone astray.
 	asked, answered, reroutedAfter, strayed noticeID
 
-	recheck, retell walk
-	drainAt         mono.Instant // When it may next be asked to drain.
-	losses          losses
+	recheck, retell, wake walk
+	drainAt               mono.Instant // When it may next be asked to drain.
+	losses                losses
 }
 
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
@@ -42,7 +45,7 @@ type question struct {
 	due          bool
 	accepted     bool // The node has asked for the shard, and the log has yet to grant it.
 	lost, retold uint8
-	notice       noticeID // The last one that asked it.
+	notice       *notice // The last one that asked it.
 }
 
 func (c *Chooser) node(id lease.NodeID) *node {
@@ -54,6 +57,7 @@ func (c *Chooser) node(id lease.NodeID) *node {
 		n := &node{id: id}
 		n.recheck = walk{node: n, over: stands, visit: (*Chooser).recheck}
 		n.retell = walk{node: n, over: stands, visit: (*Chooser).retell}
+		n.wake = walk{node: n, over: stands, visit: (*Chooser).wake}
 		c.nodes[id] = n
 	}
 	return c.nodes[id]
@@ -98,14 +102,18 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 // last case the notice counts as lost, and takes no room.
 func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	message := &pb.Notice{Yield: takeSome(&n.yield)}
-	sent := notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
+	sent := &notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
 	for i, v := range c.vacanciesOf(sent.shards) {
 		b := v.bid(n.id)
 		if b == nil || !b.due {
 			continue
 		}
 		b.due = false
-		b.notice = sent.id
+		if !b.awaited() {
+			continue
+		}
+		b.notice = sent
+		sent.open++
 		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
 			message.Canvass = append(slices.Grow(message.Canvass, toCome), v.name)
@@ -134,9 +142,11 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 
 // answered notes that a bid's question has had its answer.
 func (c *Chooser) answered(now mono.Instant, b *bid) {
-	n := c.node(b.node)
-	n.answered = max(n.answered, b.notice)
-	c.window.answered(now, b.notice)
+	if b.notice != nil {
+		n := c.node(b.node)
+		n.answered = max(n.answered, b.notice.id)
+		c.window.answered(now, b.notice.id)
+	}
 }
 
 // takeSome takes from the front of a list as much as a notice may name.
@@ -157,22 +167,22 @@ func (c *Chooser) repeat(now mono.Instant) {
 		if !ok {
 			return
 		}
-		budget -= len(sent.shards)
-		switch {
-		case c.node(sent.node).awaited == 0:
+		switch budget--; {
+		case sent.open == 0:
 		case c.office.Accepting(c.office.Node(sent.node)):
 			// It is our log that is slow. The node has answered, or will when its last accept is through.
 			c.window.extend(now, sent)
 		default:
+			budget -= len(sent.shards)
 			c.repeatNotice(now, sent)
 		}
 	}
 }
 
-func (c *Chooser) repeatNotice(now mono.Instant, sent notice) {
+func (c *Chooser) repeatNotice(now mono.Instant, sent *notice) {
 	for _, v := range c.vacanciesOf(sent.shards) {
 		b := v.bid(sent.node)
-		if b == nil || !b.awaited() || b.due || b.notice != sent.id {
+		if b == nil || !b.awaited() || b.due || b.notice != sent {
 			continue
 		}
 		b.lost++
@@ -229,5 +239,5 @@ func (c *Chooser) retell(now mono.Instant, n *node, id lease.ShardID) {
 
 // unansweredSince reports whether the bid's question was last put in that notice or an earlier one, to no effect.
 func (b *bid) unansweredSince(id noticeID) bool {
-	return b.awaited() && !b.accepted && b.notice <= id
+	return b.awaited() && !b.accepted && (b.notice == nil || b.notice.id <= id)
 }

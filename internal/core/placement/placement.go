@@ -48,9 +48,9 @@ type Chooser struct {
 	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
 
 	vacancies vacancies
-	// A vacancy that has no bids is in one of these: it has nobody to ask, or it is about to ask.
-	idle, gathering queue[wait]
-	scratch         scratch
+	// A vacancy that has no bids, and does not sleep, is in one of these: its last canvass has come to nothing, or it is about to ask.
+	resting, gathering queue[wait]
+	scratch            scratch
 
 	nodes    []*node // By NodeID.
 	lastSeen int     // The node at which the last tick stopped.
@@ -89,7 +89,7 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
-	for batch := range slices.Chunk(changes.Touched, batchSize) {
+	for batch := range slices.Chunk(changes.Touched, lease.Batch) {
 		c.scratch.shards = c.scratch.shards[:0]
 		for _, touch := range batch {
 			c.scratch.shards = append(c.scratch.shards, touch.Shard)
@@ -147,7 +147,6 @@ func vacant(s *lease.Shard) bool { return s.Vacant() }
 func (c *Chooser) Tick(now mono.Instant) {
 	c.window.expire(now, c.office.Backlog())
 	c.repeat(now)
-	c.wakeIdle(now)
 	c.repeatMoves(now)
 	c.followHandovers(now)
 	c.repeatProbes(now)
@@ -158,7 +157,8 @@ func (c *Chooser) Tick(now mono.Instant) {
 // TakeNotices hands over the notices for which the window has room.
 func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
 	c.survey(now)
-	c.endGatherings(now)
+	c.endWaits(now, &c.resting, c.gather)
+	c.endWaits(now, &c.gathering, c.canvass)
 	c.followReroutes()
 	c.continueWalks(now)
 	c.shed(now)
@@ -189,6 +189,10 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		if n.awaited > 0 && (!c.office.Live(now, record) || record.Drained && now >= n.drainAt) {
 			c.startWalk(&n.recheck, len(record.Stands))
 		}
+		if n.missed && c.office.Live(now, record) && !c.office.Embargoed() && !n.wake.queued {
+			n.missed = false
+			c.startWalk(&n.wake, len(record.Stands))
+		}
 		if record.Drained && now >= n.drainAt {
 			c.askToDrain(now, record)
 		}
@@ -218,7 +222,9 @@ func (c *Chooser) continueWalks(now mono.Instant) {
 	for budget := sliceSize; budget > 0 && c.walks.len() > 0; budget-- {
 		w := c.walks.pop()
 		shards := w.over(c.office.Node(w.node.id))
-		for w.left = min(w.left, len(shards)); w.left > 0 && budget > 0; budget-- {
+		w.left = min(w.left, len(shards))
+		c.vacanciesOf(shards[max(0, w.left-budget):w.left])
+		for ; w.left > 0 && budget > 0; budget-- {
 			w.left--
 			w.visit(c, now, w.node, shards[w.left])
 		}

@@ -6,8 +6,7 @@ import (
 	"tenure/internal/core/lease"
 )
 
-// These fetch what a batch of shards will need, for the reason that lease/prefetch.go gives. What a batch touches must fit the cache.
-const batchSize = 256
+// These fetch what a batch of shards will need, for the reason that lease/prefetch.go gives.
 
 // scratch is memory that is kept only to spare allocations.
 type scratch struct {

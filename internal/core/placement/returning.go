@@ -50,9 +50,12 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		return true
 	}
 	return allWereAway && c.office.Restarting(now) || slices.ContainsFunc(s.Candidates, func(candidate lease.Candidate) bool {
+		if candidate.Unfit || offeredBy(offers, candidate.Node) {
+			return false
+		}
 		n := c.office.Node(candidate.Node)
 		switch heard := n.LastHeard(); {
-		case candidate.Unfit, n.Drained, offeredBy(offers, n.ID):
+		case n.Drained:
 			return false
 		case allWereAway && heard <= allBackBy:
 			return true
@@ -62,6 +65,23 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 			return justOver(now, outage) && outage.Ended.Add(-outageSlack) <= heard && heard <= outage.Ended.Add(officeSlack)
 		}
 	})
+}
+
+// tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
+// back, canvasses in vain would be most of the leader's work.
+func (c *Chooser) tooSoonToAsk(now mono.Instant, s *lease.Shard) bool {
+	offers := c.scratch.offers[:0]
+	for i, candidate := range s.Candidates {
+		if !c.eligible(now, s, &s.Candidates[i]) {
+			continue
+		}
+		if !c.node(candidate.Node).positioned {
+			return false
+		}
+		offers = append(offers, offer{node: candidate.Node})
+	}
+	c.scratch.offers = offers
+	return len(offers) > 0 && c.awaitsReturn(now, s, offers)
 }
 
 // tookLastWrites is true of the very process that held the shard last. No other is ahead of that.

@@ -46,6 +46,7 @@ type notice struct {
 	id     noticeID
 	node   lease.NodeID
 	shards []lease.ShardID
+	open   int32 // At least as many of its questions as have had no answer.
 	weight int
 	since  mono.Instant // When it was sent; later, when our own queues ceased to explain a lack of answers.
 }
@@ -53,15 +54,15 @@ type notice struct {
 // A window paces notices by their answers, and tells our own slowness from a node's.
 //
 // A notice is in flight while its answer may be in one of our queues. Those are first in, first out, so one
-// answer lands its own notice and every earlier one, like a cumulative acknowledgement in TCP. A node that is
+// answer lands its own *notice and every earlier one, like a cumulative acknowledgement in TCP. A node that is
 // dead or slow thus takes no more room than one that answers. Only after a notice has landed does the time
 // run against its node.
 type window struct {
 	last       noticeID
-	flight     queue[notice]
+	flight     queue[*notice]
 	weight     int          // Of the flight.
 	progressAt mono.Instant // When we were last seen to be working through our queues.
-	landed     queue[notice]
+	landed     queue[*notice]
 }
 
 func (w *window) nextID() noticeID { return w.last + 1 }
@@ -76,7 +77,7 @@ func (w *window) holdsUp(id noticeID) bool {
 	return w.weight >= busyBacklog && id >= w.flight.first().id
 }
 
-func (w *window) add(n notice) {
+func (w *window) add(n *notice) {
 	w.last = n.id
 	w.weight += n.weight
 	w.flight.push(n)
@@ -111,15 +112,15 @@ func (w *window) land(since mono.Instant) {
 }
 
 // extend gives the node of a notice that has landed its time to answer, from now.
-func (w *window) extend(now mono.Instant, n notice) {
+func (w *window) extend(now mono.Instant, n *notice) {
 	n.since = now
 	w.landed.push(n)
 }
 
 // takeOverdue returns a notice whose node has had its time, whether or not it has answered.
-func (w *window) takeOverdue(now mono.Instant) (n notice, ok bool) {
+func (w *window) takeOverdue(now mono.Instant) (n *notice, ok bool) {
 	if w.landed.len() == 0 || now.Sub(w.landed.first().since) < repeatEvery {
-		return notice{}, false
+		return nil, false
 	}
 	return w.landed.pop(), true
 }

@@ -8,6 +8,10 @@ import (
 	"time"
 )
 
+// hugeHeap is the heap of a server with 2 million shards. A failover touches those in no order, and with small pages most of
+// its time would go on finding them.
+const hugeHeap = 1<<31 - 1
+
 // minGarbage is about two seconds of a busy leader's.
 const minGarbage = 128 << 20
 

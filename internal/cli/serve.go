@@ -12,6 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/hugepages"
 	"tenure/internal/logqueue"
 	"tenure/internal/lookup"
 	"tenure/internal/server"
@@ -79,6 +80,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	if p.adjust != nil {
 		p.adjust(&options)
 	}
+	hugepages.Use(hugeHeap)
 	go paceCollector(ctx)
 	return server.Run(ctx, options)
 }

@@ -102,7 +102,7 @@ func (x *nodeIndex) takeNodes() (records []*wire.Node) {
 const shardsInBlock = 256
 
 type shardIndex struct {
-	shards  []*[shardsInBlock]Shard
+	shards  [][]Shard // Not pointers to arrays: to check one of those for nil, Go reads the block's first byte, which is a cache miss.
 	lastID  ShardID
 	free    []ShardID
 	names   *names
@@ -148,7 +148,7 @@ func (x *shardIndex) freeID() ShardID {
 	}
 	x.lastID++
 	if x.lastID%shardsInBlock == 0 {
-		x.shards = append(x.shards, new([shardsInBlock]Shard))
+		x.shards = append(x.shards, make([]Shard, shardsInBlock))
 	}
 	return x.lastID
 }

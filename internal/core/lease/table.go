@@ -179,7 +179,7 @@ func NewTable(head *wire.Head) *Table {
 		retired:    retirements{at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
 		history:    history{History: failovers.New()},
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
-		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
+		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},
 		tokens:     newLiveTokens(),
 		bounds:     bounds{map[candidacy]uint64{}, map[ShardID]lastKnown{}},
 		returns:    returns{restarting: map[NodeID]bool{}},

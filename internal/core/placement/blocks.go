@@ -52,14 +52,14 @@ func due(q *queue[wait], now mono.Instant, most int) iter.Seq[lease.ShardID] {
 
 // vacancies are found by their shards.
 type vacancies struct {
-	blocks  []*[blockSize]*vacancy
+	blocks  [][]*vacancy
 	inBlock []int
 	count   int
 }
 
 func (vs *vacancies) at(id lease.ShardID) *vacancy {
-	if block := int(id / blockSize); block < len(vs.blocks) && vs.blocks[block] != nil {
-		return vs.blocks[block][id%blockSize]
+	if block := int(uint32(id) / blockSize); block < len(vs.blocks) && vs.blocks[block] != nil {
+		return vs.blocks[block][uint32(id)%blockSize]
 	}
 	return nil
 }
@@ -71,7 +71,7 @@ func (vs *vacancies) add(v *vacancy) {
 		vs.inBlock = append(vs.inBlock, 0)
 	}
 	if vs.blocks[block] == nil {
-		vs.blocks[block] = new([blockSize]*vacancy)
+		vs.blocks[block] = make([]*vacancy, blockSize)
 	}
 	vs.blocks[block][v.shard%blockSize] = v
 	vs.inBlock[block]++

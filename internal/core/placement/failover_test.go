@@ -17,6 +17,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
+	"tenure/internal/hugepages"
 )
 
 const failoverTTL = 3 * time.Second
@@ -163,6 +164,7 @@ func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
 // BenchmarkFailover times the leader's loop for each shard of a lost zone, from its expiry to its grant, and gives how long the last would
 // be unled if the loop had nothing else to do. The zone's leases run out over a second, or together as after an election. Use -benchtime 1x.
 func BenchmarkFailover(b *testing.B) {
+	hugepages.Use(1<<31 - 1) // As a server does.
 	for _, size := range [][2]int{{3999, 120_000}, {19_998, 2_000_000}} {
 		for _, how := range []string{"spread", "together"} {
 			b.Run(fmt.Sprint(size[1], "/", how), func(b *testing.B) {

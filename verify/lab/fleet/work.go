@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"tenure/internal/hugepages"
 	"tenure/verify/history"
 	"tenure/verify/lab/clock"
 	"tenure/verify/lab/network"
@@ -79,7 +80,7 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	if err := input.Decode(&a); err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
-	process.UseHugePages(min(workerHugeHeap, hugeHeapEach*(a.Nodes.Len()+a.Routers.Len())))
+	hugepages.Use(min(workerHugeHeap, hugeHeapEach*(a.Nodes.Len()+a.Routers.Len())))
 	c, err := newCrew(a, open)
 	if err != nil {
 		return err

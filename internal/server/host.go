@@ -300,7 +300,7 @@ func (h *host) receive(e *wire.Envelope) {
 		h.inbox.sweep(h.now())
 		h.hearOfBans(e)
 	}
-	if len(e.Calls)+len(e.Replies) == 0 {
+	if calls, replies := e.Relayed(); calls+replies == 0 {
 		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
 	} else {
 		h.inbox.putRelayed(arrival{replica.Request{Arrived: h.now()}, e})

@@ -90,7 +90,7 @@ func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * Defaul
 // Abandoned reports whether relayed calls have waited in the inbox for so long that their relay will give them up before they could be
 // answered. They are dropped unread. To refuse them costs as much as to serve them, so a queue that once stood at that age would stay there.
 func Abandoned(relayed *wire.Envelope, waited time.Duration) bool {
-	return waited > AbandonAfter && relayed != nil && len(relayed.Replies) == 0
+	return waited > AbandonAfter && relayed != nil && len(relayed.Replies)+len(relayed.Renewed) == 0
 }
 
 // AbandonAfter is how long that is.

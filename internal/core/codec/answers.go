@@ -2,7 +2,7 @@ package codec
 
 import pb "tenure/api/tenure/v1"
 
-// Answer parses a pb.Answer.
+// Answer parses a pb.Answer that a server has made.
 func Answer(f Fields) *pb.Answer {
 	var revision uint64
 	var stamp []byte
@@ -15,9 +15,13 @@ func Answer(f Fields) *pb.Answer {
 			stamp = f.Bytes()
 		case f.Tag == 9<<3|Sized && a == nil:
 			a = Written(0)
-			for inner := f.Inner(); inner.Next(); {
-				inner.Merge(a.GetWrite())
-			}
+			mergeAll(f.Inner(), a.GetWrite())
+		case f.Tag == 4<<3|Sized && a == nil:
+			a = (*Room)(nil).Kept()
+			mergeAll(f.Inner(), a.GetHeartbeat())
+		case f.Tag == 7<<3|Sized && a == nil:
+			a = (*Room)(nil).Renewed()
+			mergeAll(f.Inner(), a.GetRenew())
 		case a == nil:
 			a = new(pb.Answer)
 			fallthrough
@@ -30,6 +34,22 @@ func Answer(f Fields) *pb.Answer {
 	}
 	a.Revision, a.Stamp = revision, stamp
 	return a
+}
+
+func mergeAll(f Fields, into generated) { f.err = into.UnmarshalVT(f.message) }
+
+// Kept makes an empty answer to a heartbeat.
+func (r *Room) Kept() *pb.Answer {
+	w := emptied(r, func() *whole[pb.Answer, pb.Answer_Heartbeat, pb.HeartbeatResponse] { return &r.kept })
+	w.outer.Response, w.wrapper.Heartbeat = &w.wrapper, &w.inner
+	return &w.outer
+}
+
+// Renewed makes an empty answer to a renewal by name.
+func (r *Room) Renewed() *pb.Answer {
+	w := emptied(r, func() *whole[pb.Answer, pb.Answer_Renew, pb.RenewResponse] { return &r.renewed })
+	w.outer.Response, w.wrapper.Renew = &w.wrapper, &w.inner
+	return &w.outer
 }
 
 // Written makes the answer to a write, as one object.

@@ -16,7 +16,28 @@ func DecodeCall(encoded []byte) (*pb.Call, error) {
 }
 
 // Call parses a pb.Call.
-func Call(f Fields) *pb.Call {
+func Call(f Fields) *pb.Call { return (*Room)(nil).Call(f) }
+
+// A Room holds one renewal and its answer at a time, so that neither is an object at all. A nil Room makes new ones.
+type Room struct {
+	heartbeat whole[pb.Call, pb.Call_Heartbeat, pb.HeartbeatRequest]
+	renew     whole[pb.Call, pb.Call_Renew, renewal]
+	kept      whole[pb.Answer, pb.Answer_Heartbeat, pb.HeartbeatResponse]
+	renewed   whole[pb.Answer, pb.Answer_Renew, pb.RenewResponse]
+}
+
+// emptied returns a place in the room, or a new one.
+func emptied[T any](r *Room, place func() *T) *T {
+	if r == nil {
+		return new(T)
+	}
+	var zero T
+	*place() = zero
+	return place()
+}
+
+// Call parses a pb.Call. A renewal lasts only until the next is parsed.
+func (r *Room) Call(f Fields) *pb.Call {
 	// Which object to make depends on the request, which generated code puts last.
 	var id, seen uint64
 	var stamp []byte
@@ -30,7 +51,7 @@ func Call(f Fields) *pb.Call {
 		case f.Tag == 40<<3|Sized:
 			stamp = f.Bytes()
 		case c == nil:
-			c = request(&f)
+			c = r.request(&f)
 		default:
 			f.Merge(c)
 		}
@@ -50,10 +71,10 @@ type whole[Outer, Wrapper, Inner any] struct {
 }
 
 // request makes a call of the present field.
-func request(f *Fields) *pb.Call {
+func (r *Room) request(f *Fields) *pb.Call {
 	switch f.Tag {
 	case 3<<3 | Sized:
-		w := new(whole[pb.Call, pb.Call_Heartbeat, pb.HeartbeatRequest])
+		w := emptied(r, func() *whole[pb.Call, pb.Call_Heartbeat, pb.HeartbeatRequest] { return &r.heartbeat })
 		w.outer.Request, w.wrapper.Heartbeat = &w.wrapper, heartbeat(f.Inner(), &w.inner)
 		return &w.outer
 	case 5<<3 | Sized:
@@ -61,7 +82,7 @@ func request(f *Fields) *pb.Call {
 	case 6<<3 | Sized:
 		return &pb.Call{Request: &pb.Call_Bid{Bid: bid(f.Inner())}}
 	case 8<<3 | Sized:
-		w := new(whole[pb.Call, pb.Call_Renew, renewal])
+		w := emptied(r, func() *whole[pb.Call, pb.Call_Renew, renewal] { return &r.renew })
 		w.outer.Request, w.wrapper.Renew = &w.wrapper, renew(f.Inner(), &w.inner)
 		return &w.outer
 	case 12<<3 | Sized:

@@ -10,6 +10,7 @@ package codec
 import (
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -29,6 +30,15 @@ func Append(b []byte, m proto.Message) ([]byte, error) {
 	b = slices.Grow(b, size)[:start+size]
 	_, err := g.MarshalToSizedBufferVT(b[start:])
 	return b, err
+}
+
+// AppendElement adds a message of our own making to an encoded one, as an element of the list in its field 1.
+func AppendElement(b []byte, m generated) []byte {
+	size := m.SizeVT()
+	b = protowire.AppendVarint(append(b, byte(1<<3|Sized)), uint64(size))
+	b = slices.Grow(b, size)[:len(b)+size]
+	_, _ = m.MarshalToSizedBufferVT(b) // It fills the end, and generated code has no way to fail.
+	return b
 }
 
 // Decode fills an empty message from bytes that a server has made. It keeps no reference to them.

@@ -79,6 +79,9 @@ func (f *Fields) Next() bool {
 	return true
 }
 
+// NextElement is Next for a message that is only a list of messages, as AppendElement makes.
+func (f *Fields) NextElement() bool { return f.Next() && f.Tag == 1<<3|Sized }
+
 // varint is protowire.ConsumeVarint in a form that is inlined.
 func varint(b []byte) (value uint64, size int) {
 	for i, c := range b {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/wire"
@@ -19,7 +20,7 @@ const usualHeartbeat = 500 * time.Millisecond // Of a node that has not said.
 //
 //   - take office after applying an entry of the leader's own term, so that the table has all that
 //     earlier leaders committed;
-//   - bring a call to Renew or Acquire only after a ReadIndex that began after the call arrived, so
+//   - bring a call to Renew or Acquire only after a majority has confirmed the leader since the call was sent, so
 //     that any later leader starts its counts after the call was sent;
 //   - put what Propose collects in the log in that order, in that term or never.
 type Office struct {
@@ -215,19 +216,22 @@ func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node,
 }
 
 // Renew answers a Heartbeat or a Renew. It returns nil if the call must wait for a proposal.
-func (o *Office) Renew(now mono.Instant, c *pb.Call) *pb.Answer {
+func (o *Office) Renew(now mono.Instant, c *pb.Call) *pb.Answer { return o.RenewIn(nil, now, c) }
+
+// RenewIn is Renew, with room for the answer.
+func (o *Office) RenewIn(room *codec.Room, now mono.Instant, c *pb.Call) *pb.Answer {
 	node, incarnation := c.Actor()
 	n, refusal := o.hear(now, node, incarnation)
 	if n == nil {
 		return refused(refusal)
 	}
 	if r := c.GetRenew(); r != nil {
-		return o.renewByName(now, n, r.Leases)
+		return o.renewByName(room, now, n, r.Leases)
 	}
-	return o.heartbeat(now, n, c.GetHeartbeat())
+	return o.heartbeat(room, now, n, c.GetHeartbeat())
 }
 
-func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *pb.Answer {
+func (o *Office) heartbeat(room *codec.Room, now mono.Instant, n *Node, r *pb.HeartbeatRequest) *pb.Answer {
 	o.revokeIfLate(now, n, r.Late)
 	var stale, ending []uint64
 	for _, token := range r.Tokens {
@@ -246,7 +250,9 @@ func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *p
 		return &pb.Answer{}
 	}
 	revoked, kept := n.mayKeep(r, o.revoking[n.Name])
-	response := &pb.HeartbeatResponse{Stale: stale, Withheld: inOrder(ending, revoked)}
+	answer := room.Kept()
+	response := answer.GetHeartbeat()
+	response.Stale, response.Withheld = stale, inOrder(ending, revoked)
 	if r.KeepAll {
 		response.TokenSum = n.tokenSum
 	}
@@ -258,7 +264,7 @@ func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *p
 	if r.Complete != nil {
 		response.Orphans = o.orphans(now, n, r)
 	}
-	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
+	return answer
 }
 
 // orphans returns the leases that a complete list leaves out, the oldest first.
@@ -282,7 +288,7 @@ func (o *Office) orphans(now mono.Instant, n *Node, r *pb.HeartbeatRequest) (orp
 	return orphans
 }
 
-func (o *Office) renewByName(now mono.Instant, n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {
+func (o *Office) renewByName(room *codec.Room, now mono.Instant, n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {
 	var stale []string
 	for _, l := range leases {
 		if o.ends(Token(l.Token)) {
@@ -292,7 +298,9 @@ func (o *Office) renewByName(now mono.Instant, n *Node, leases []*pb.RenewReques
 			stale = append(stale, l.Shard)
 		}
 	}
-	return &pb.Answer{Response: &pb.Answer_Renew{Renew: &pb.RenewResponse{Stale: stale}}}
+	answer := room.Renewed()
+	answer.GetRenew().Stale = stale
+	return answer
 }
 
 // renew succeeds even past the deadline: until an expiry is proposed, nobody else can have the shard.

@@ -59,8 +59,15 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 		r.life.TakeTail(p.ID, e.Tail)
 	}
 	r.requests.Hear(e)
+	seconded := e.Run != nil && r.lead != nil && r.raft.Seconded(p.ID, *e.Run)
+	for _, v := range e.Renewals {
+		r.requests.TakeRenewals(p, v, seconded)
+	}
 	for _, c := range e.Calls {
-		r.requests.TakeRelayed(p, c)
+		r.requests.TakeRelayed(p, c, seconded)
+	}
+	for _, answers := range e.Renewed {
+		r.requests.TakeRenewed(answers)
 	}
 	for _, reply := range e.Replies {
 		r.requests.TakeReply(reply)

@@ -116,11 +116,14 @@ func (s *script) takeApart(m *world.Message) (parts []part) {
 	if m.Envelope.Padding != nil {
 		add("probe", nil).Padding = m.Envelope.Padding
 	}
-	if m.Envelope.Calls != nil {
-		add("calls", nil).Calls = m.Envelope.Calls
+	calls, replies := m.Envelope.Relayed()
+	if calls > 0 {
+		e := add("calls", nil)
+		e.Calls, e.Renewals, e.Run = m.Envelope.Calls, m.Envelope.Renewals, m.Envelope.Run
 	}
-	if m.Envelope.Replies != nil {
-		add("replies", nil).Replies = m.Envelope.Replies
+	if replies > 0 {
+		e := add("replies", nil)
+		e.Replies, e.Renewed = m.Envelope.Replies, m.Envelope.Renewed
 	}
 	return parts
 }

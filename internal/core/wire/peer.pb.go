@@ -92,10 +92,14 @@ type Envelope struct {
 	// Drawn anew each time that the sender's replica starts.
 	Boot uint64 `protobuf:"fixed64,5,opt,name=boot,proto3" json:"boot,omitempty"`
 	// Encoded raftpb.Message values.
-	Raft    [][]byte        `protobuf:"bytes,6,rep,name=raft,proto3" json:"raft,omitempty"`
-	Gossip  *Gossip         `protobuf:"bytes,7,opt,name=gossip,proto3" json:"gossip,omitempty"`
-	Calls   []*RelayedCall  `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
-	Replies []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
+	Raft     [][]byte        `protobuf:"bytes,6,rep,name=raft,proto3" json:"raft,omitempty"`
+	Gossip   *Gossip         `protobuf:"bytes,7,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	Calls    []*RelayedCall  `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
+	Replies  []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
+	Renewals []*Renewals     `protobuf:"bytes,12,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	Renewed  []*Renewed      `protobuf:"bytes,13,rep,name=renewed,proto3" json:"renewed,omitempty"`
+	// With calls or renewals: the sender's run, if it takes part in Raft. It followed their term's leader after they had come to it.
+	Run *uint64 `protobuf:"fixed64,14,opt,name=run,proto3,oneof" json:"run,omitempty"`
 	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that has restarted.
 	Tail []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
 	// All that a probe has.
@@ -205,6 +209,27 @@ func (x *Envelope) GetReplies() []*RelayedReply {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *Envelope) GetRenewals() []*Renewals {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+func (x *Envelope) GetRenewed() []*Renewed {
+	if x != nil {
+		return x.Renewed
+	}
+	return nil
+}
+
+func (x *Envelope) GetRun() uint64 {
+	if x != nil && x.Run != nil {
+		return *x.Run
+	}
+	return 0
 }
 
 func (x *Envelope) GetTail() []byte {
@@ -1149,6 +1174,170 @@ func (x *RelayedCall) GetArrived() int64 {
 	return 0
 }
 
+// Renewals are RelayedCalls of that class, in columns.
+type Renewals struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Term     uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Tickets  []uint64               `protobuf:"varint,2,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	Sessions []uint64               `protobuf:"varint,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Arrivals []int64                `protobuf:"fixed64,4,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// An encoded tenure.v1.Calls, and what those weigh.
+	Calls         []byte `protobuf:"bytes,5,opt,name=calls,proto3" json:"calls,omitempty"`
+	Weight        uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewals) Reset() {
+	*x = Renewals{}
+	mi := &file_wire_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewals) ProtoMessage() {}
+
+func (x *Renewals) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewals.ProtoReflect.Descriptor instead.
+func (*Renewals) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Renewals) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Renewals) GetTickets() []uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *Renewals) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Renewals) GetArrivals() []int64 {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *Renewals) GetCalls() []byte {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *Renewals) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+// Renewed has the answers to some Renewals, none of which is a refusal. They share a revision and a stamp.
+type Renewed struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Boot     uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Stamp    []byte                 `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Tickets  []uint64               `protobuf:"varint,4,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	// An encoded tenure.v1.Delivery that has only answers.
+	Answers       []byte `protobuf:"bytes,5,opt,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewed) Reset() {
+	*x = Renewed{}
+	mi := &file_wire_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewed) ProtoMessage() {}
+
+func (x *Renewed) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewed.ProtoReflect.Descriptor instead.
+func (*Renewed) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Renewed) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Renewed) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Renewed) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Renewed) GetTickets() []uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *Renewed) GetAnswers() []byte {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 // A RelayedReply is the answer to a ticket, or a notice for a session.
 type RelayedReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1163,7 +1352,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1364,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1377,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1242,7 +1431,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1443,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1456,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1324,7 +1513,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1525,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1538,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1370,7 +1559,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xf6\x03\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xf8\x04\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1381,7 +1570,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04raft\x18\x06 \x03(\fR\x04raft\x12+\n" +
 	"\x06gossip\x18\a \x01(\v2\x13.tenure.wire.GossipR\x06gossip\x12.\n" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
-	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x12\x12\n" +
+	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x121\n" +
+	"\brenewals\x18\f \x03(\v2\x15.tenure.wire.RenewalsR\brenewals\x12.\n" +
+	"\arenewed\x18\r \x03(\v2\x14.tenure.wire.RenewedR\arenewed\x12\x15\n" +
+	"\x03run\x18\x0e \x01(\x06H\x00R\x03run\x88\x01\x01\x12\x12\n" +
 	"\x04tail\x18\n" +
 	" \x01(\fR\x04tail\x12\x18\n" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
@@ -1390,7 +1582,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12\x19\n" +
 	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
-	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\xeb\x0e\n" +
+	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bansB\x06\n" +
+	"\x04_run\"\xeb\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1498,7 +1691,20 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
 	"\x04call\x18\x03 \x01(\v2\x0f.tenure.v1.CallR\x04call\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
-	"\aarrived\x18\x05 \x01(\x03R\aarrived\"\xaa\x01\n" +
+	"\aarrived\x18\x05 \x01(\x03R\aarrived\"\x9e\x01\n" +
+	"\bRenewals\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x1a\n" +
+	"\bsessions\x18\x03 \x03(\x04R\bsessions\x12\x1a\n" +
+	"\barrivals\x18\x04 \x03(\x10R\barrivals\x12\x14\n" +
+	"\x05calls\x18\x05 \x01(\fR\x05calls\x12\x16\n" +
+	"\x06weight\x18\x06 \x01(\rR\x06weight\"\x83\x01\n" +
+	"\aRenewed\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\fR\x05stamp\x12\x18\n" +
+	"\atickets\x18\x04 \x03(\x04R\atickets\x12\x18\n" +
+	"\aanswers\x18\x05 \x01(\fR\aanswers\"\xaa\x01\n" +
 	"\fRelayedReply\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12)\n" +
@@ -1530,7 +1736,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
@@ -1542,60 +1748,64 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Unheard)(nil),           // 7: tenure.wire.Unheard
 	(*Abandoned)(nil),         // 8: tenure.wire.Abandoned
 	(*RelayedCall)(nil),       // 9: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 10: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 11: tenure.wire.Greeting
-	(*Welcome)(nil),           // 12: tenure.wire.Welcome
-	nil,                       // 13: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 14: tenure.wire.Census.AskedEntry
-	nil,                       // 15: tenure.wire.Census.AnswersEntry
-	(*Bans)(nil),              // 16: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 17: tenure.v1.Configuration
-	(*EntryID)(nil),           // 18: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 19: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 20: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 21: tenure.v1.Download
-	(*v1.Call)(nil),           // 22: tenure.v1.Call
-	(*v1.Answer)(nil),         // 23: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 24: tenure.v1.Notice
-	(*v1.Description)(nil),    // 25: tenure.v1.Description
+	(*Renewals)(nil),          // 10: tenure.wire.Renewals
+	(*Renewed)(nil),           // 11: tenure.wire.Renewed
+	(*RelayedReply)(nil),      // 12: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 13: tenure.wire.Greeting
+	(*Welcome)(nil),           // 14: tenure.wire.Welcome
+	nil,                       // 15: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 16: tenure.wire.Census.AskedEntry
+	nil,                       // 17: tenure.wire.Census.AnswersEntry
+	(*Bans)(nil),              // 18: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 19: tenure.v1.Configuration
+	(*EntryID)(nil),           // 20: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 21: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 22: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 23: tenure.v1.Download
+	(*v1.Call)(nil),           // 24: tenure.v1.Call
+	(*v1.Answer)(nil),         // 25: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 26: tenure.v1.Notice
+	(*v1.Description)(nil),    // 27: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
 	9,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	10, // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	16, // 3: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
-	17, // 4: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	18, // 5: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	19, // 6: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	20, // 7: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	18, // 8: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	21, // 9: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	20, // 10: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	3,  // 11: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	18, // 12: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 13: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	13, // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	18, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	6,  // 16: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	7,  // 17: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	14, // 18: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	4,  // 19: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	15, // 20: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	18, // 21: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	18, // 22: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	18, // 23: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	8,  // 24: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	18, // 25: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	22, // 26: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	23, // 27: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	24, // 28: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	25, // 29: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	5,  // 30: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	12, // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	10, // 3: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
+	11, // 4: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
+	18, // 5: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	19, // 6: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	20, // 7: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	21, // 8: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	22, // 9: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	20, // 10: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	23, // 11: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	22, // 12: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	3,  // 13: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	20, // 14: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 15: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	15, // 16: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	20, // 17: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	6,  // 18: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	7,  // 19: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	16, // 20: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	4,  // 21: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	17, // 22: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	20, // 23: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	20, // 24: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	20, // 25: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	8,  // 26: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	20, // 27: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	24, // 28: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	25, // 29: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	26, // 30: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	27, // 31: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	5,  // 32: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1604,6 +1814,7 @@ func file_wire_peer_proto_init() {
 		return
 	}
 	file_wire_disk_proto_init()
+	file_wire_peer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_wire_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1611,7 +1822,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,7 +40,22 @@ func (e *Envelope) Relays() (class pb.Class, weight int) {
 	for _, c := range e.Calls {
 		weight += c.Call.Kind().Weight
 	}
-	return class, weight + len(e.Replies)
+	for _, v := range e.Renewals {
+		weight += int(v.Weight)
+	}
+	_, replies := e.Relayed()
+	return class, weight + replies
+}
+
+// Relayed counts the calls and the replies in an envelope, which may be nil.
+func (e *Envelope) Relayed() (calls, replies int) {
+	for _, v := range e.GetRenewals() {
+		calls += len(v.Tickets)
+	}
+	for _, r := range e.GetRenewed() {
+		replies += len(r.Tickets)
+	}
+	return calls + len(e.GetCalls()), replies + len(e.GetReplies())
 }
 
 // Encode marshals a message of our own making, which cannot fail.

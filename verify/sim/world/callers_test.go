@@ -44,7 +44,7 @@ func TestARelaysResentAcquireAccountsForTheLeaseThatItWon(t *testing.T) {
 	s := newStory(t)
 	p, leader, relay := s.process("n1"), s.Leader(), s.followers()[0]
 	s.Intercept = func(m *Message) Fate {
-		if m.From == leader && len(m.Envelope.Replies) > 0 {
+		if _, replies := m.Envelope.Relayed(); m.From == leader && replies > 0 {
 			return Drop
 		}
 		return Pass

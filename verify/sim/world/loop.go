@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -107,11 +108,24 @@ func (l *loop) takeIn() (cost time.Duration, take func()) {
 		for _, relayed := range a.relayed.Calls {
 			cost += costOf(relayed.Call)
 		}
+		cost += costOfRenewals(a.relayed)
 	}
 	return cost, func() { l.h.hand(taken) }
 }
 
-func relayedIn(e *wire.Envelope) int { return len(e.GetCalls()) + len(e.GetReplies()) }
+func relayedIn(e *wire.Envelope) int {
+	calls, replies := e.Relayed()
+	return calls + replies
+}
+
+func costOfRenewals(e *wire.Envelope) (cost time.Duration) {
+	for _, v := range e.Renewals {
+		for calls := codec.FieldsOf(v.Calls); calls.NextElement(); {
+			cost += costOf(codec.Call(calls.Inner()))
+		}
+	}
+	return cost
+}
 
 func costOf(call *pb.Call) time.Duration {
 	return time.Duration(call.Kind().Weight)*callCost + time.Duration(len(call.GetHeartbeat().GetTokens()))*tokenCost

@@ -247,8 +247,8 @@ func (m *Message) String() string {
 	if e.Tail != nil {
 		parts = append(parts, "its tail")
 	}
-	if len(e.Calls)+len(e.Replies) > 0 {
-		parts = append(parts, fmt.Sprintf("%d calls, %d replies", len(e.Calls), len(e.Replies)))
+	if calls, replies := e.Relayed(); calls+replies > 0 {
+		parts = append(parts, fmt.Sprintf("%d calls, %d replies", calls, replies))
 	}
 	return m.From.Name + ": " + strings.Join(parts, "; ")
 }

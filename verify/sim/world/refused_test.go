@@ -17,7 +17,7 @@ func TestAHeartbeatThatIsRefusedRenewsNothing(t *testing.T) {
 	incarnation := s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n"})).GetRegister().GetIncarnation()
 	token := s.ask(s.Leader(), pb.CallOf(&pb.AcquireRequest{Node: "n", Incarnation: incarnation, Shard: "a", Ttl: durationpb.New(ttl)})).GetAcquire().GetToken()
 	s.Intercept = func(m *Message) Fate {
-		if len(m.Envelope.Replies) > 0 {
+		if _, replies := m.Envelope.Relayed(); replies > 0 {
 			return Drop
 		}
 		return Pass

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
@@ -37,7 +38,8 @@ type desk struct {
 	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
 	unblock    bool
 	remindedAt mono.Instant
-	confirmed  uint64 // The index of the last ReadIndex batch to be confirmed.
+	answer     codec.Room // Of renewAtOnce.
+	confirmed  uint64     // The index of the last ReadIndex batch to be confirmed.
 }
 
 func newDesk(t *Term) *desk {
@@ -316,6 +318,16 @@ func (d *desk) renew(c *requests.Call) {
 	} else {
 		d.Requests.Refuse(c, d.Requests.Policy.Costly())
 	}
+}
+
+// renewAtOnce is serve and decide together, for a renewal that has been confirmed without being opened. It leaves
+// to those any that they might refuse or keep waiting.
+func (d *desk) renewAtOnce(c *requests.Call) *pb.Answer {
+	if d.fence.refuseHeartbeat(c.Call) != nil || d.estranged(c) || !d.office.Afford(d.now(), c.Call) {
+		return nil
+	}
+	d.noteRoute(c)
+	return d.office.RenewIn(&d.answer, d.now(), c.Call)
 }
 
 func (d *desk) proposeUnless(c *requests.Call, refusal *pb.Refusal) {

@@ -121,7 +121,7 @@ func (i *interim) foresee() (whole bool) {
 // poll begins one for the calls that have gathered, or in case the last was lost.
 func (i *interim) poll() {
 	switch since := i.env.Since(i.polledAt); {
-	case len(i.next) > 0 && since >= crowdedBatchEvery:
+	case len(i.next) > 0 && since >= batchOverlap:
 		i.polled = append(i.polled, poll{i.raft.Poll(), i.next})
 		i.next = nil
 	case len(i.polled) > 0 && since >= timing.RaftHeartbeat:

@@ -1,8 +1,8 @@
 // Package leader serves as leader, for one term.
 //
 // A call that changes the state goes in the log, and is answered when it is applied (proposals.go). Any other
-// waits for a ReadIndex batch that begins after it arrived, and is answered from the state (readindex.go). No
-// clock is trusted to say that we still lead. Which way each call goes, and its answer, is in desk.go.
+// waits for a ReadIndex batch that begins after it arrived, unless its relay makes a majority with us, and is answered from the
+// state (readindex.go). No clock is trusted to say that we still lead. Which way each call goes, and its answer, is in desk.go.
 //
 // All of that waits until an entry of this term is applied, which takes as long as a majority needs to catch up.
 // Leases cannot wait so long, so renewals are answered meanwhile (interim.go).
@@ -146,7 +146,7 @@ func (t *Term) End() []*requests.Call {
 		t.interim.end()
 		return t.Requests.TakeParked()
 	}
-	open := slices.Concat(t.readIndex.next, t.desk.blocked, t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
+	open := slices.Concat(t.readIndex.next.calls, t.desk.blocked, t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
 		t.readIndex.begun(), t.proposals.calls(t.desk.office), t.desk.enrolment.registrations, t.desk.enrolment.stands)
 	t.desk.office.Leave()
 	return open
@@ -159,6 +159,14 @@ func (t *Term) Serve(c *requests.Call) {
 	} else {
 		t.interim.serve(c)
 	}
+}
+
+// ServeRenewals starts on a vector, unless this is the interim.
+func (t *Term) ServeRenewals(v requests.Vector) bool {
+	if t.InOffice() {
+		t.readIndex.addVector(v)
+	}
+	return t.InOffice()
 }
 
 func (t *Term) Tick() {
@@ -189,6 +197,7 @@ func (t *Term) Flush() {
 	t.readIndex.takeCaughtUp(t.desk.decide)
 	t.desk.retryBlocked()
 	t.desk.enrol()
+	t.readIndex.takeSeconded(t.desk)
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
 	// configuration in force at its place in the log.
 	if !t.transfer.underWay() && !t.Election.Yielding() && !t.reshape.proposed && !t.reshape.seat() {
@@ -203,8 +212,7 @@ func (t *Term) Flush() {
 // Confirmed takes the index of the oldest ReadIndex batch, which a majority has just confirmed.
 func (t *Term) Confirmed(index uint64) {
 	t.State.Served()
-	t.desk.confirmed = index
-	t.readIndex.confirm(index, t.desk.needNotCatchUp, t.desk.decide)
+	t.readIndex.confirm(index, t.desk)
 }
 
 // Applying returns the batch in an entry that is about to be applied, and the calls behind it, if we proposed it. The Term may be nil.

@@ -12,23 +12,18 @@ import (
 )
 
 const (
-	// A batch waits for the one before, but on a slow network for no longer than this.
-	batchOverlap = 2 * time.Millisecond
-	// A batch wakes several threads on every server. After one that has served a crowd, the next waits for
-	// this long, and serves a larger crowd for the same price.
-	crowd, crowdedBatchEvery = 8, 5 * time.Millisecond
-	// So many calls are worth that price already. One pass over a busy fleet's sessions brings them, and they would
-	// otherwise wait twice: for the pass, and then for the batch.
-	fullBatch = 48
+	// A batch waits for the one before, but on a slow network for no longer than this. And since it wakes several threads on
+	// every server, the next after one that has served a crowd waits this long in any case, and serves more for the same price.
+	batchOverlap, crowd = 2 * time.Millisecond, 8
 )
 
 // readIndex confirms with a majority that we led when some calls arrived (Raft thesis, section 6.4). All that
-// arrive between two requests share the second.
+// arrive between two requests share the second. Those that are seconded have been confirmed on their way here.
 type readIndex struct {
 	*Post
-	next        []*requests.Call
-	unconfirmed []batch // In the order begun, which is the order in which Raft confirms them.
-	behind      []batch // Confirmed, and waiting for the store to reach their index.
+	next, seconded batch
+	unconfirmed    []batch // In the order begun, which is the order in which Raft confirms them.
+	behind         []batch // Confirmed, and waiting for the store to reach their index.
 
 	begunAt     mono.Instant
 	crowded     bool // The last batch to begin was.
@@ -39,9 +34,35 @@ type batch struct {
 	begunAt mono.Instant
 	index   uint64
 	calls   []*requests.Call
+	vectors []requests.Vector
 }
 
-func (r *readIndex) add(c *requests.Call) { r.next = append(r.next, c) }
+func (b *batch) size() int {
+	size := len(b.calls)
+	for _, v := range b.vectors {
+		size += len(v.Tickets)
+	}
+	return size
+}
+
+// add lets a call be seconded only once. One that comes back here waits for something, and must not go round within a flush.
+func (r *readIndex) add(c *requests.Call) {
+	b := r.batchFor(c.Seconded)
+	b.calls = append(b.calls, c)
+	c.Seconded = false
+}
+
+func (r *readIndex) addVector(v requests.Vector) {
+	b := r.batchFor(v.Seconded)
+	b.vectors = append(b.vectors, v)
+}
+
+func (r *readIndex) batchFor(seconded bool) *batch {
+	if seconded {
+		return &r.seconded
+	}
+	return &r.next
+}
 
 // wait is how long the oldest batch has waited for a majority.
 func (r *readIndex) wait() time.Duration {
@@ -53,33 +74,50 @@ func (r *readIndex) wait() time.Duration {
 
 // begin also begins an empty batch now and then, to keep the lease.Clock going.
 func (r *readIndex) begin() {
+	size := r.next.size()
 	switch since := r.Env.Since(r.begunAt); {
-	case len(r.next) == 0 && since < timing.IdleReadIndex:
+	case size == 0 && since < timing.IdleReadIndex:
 		return
 	case since < batchOverlap && (r.crowded || len(r.unconfirmed) > 0):
 		return
-	case since < crowdedBatchEvery && r.crowded && len(r.next) < fullBatch:
-		return
 	}
-	r.crowded = len(r.next) >= crowd
-	r.unconfirmed = append(r.unconfirmed, batch{begunAt: r.Env.Now, calls: r.next})
-	r.next = nil
-	r.begunAt = r.Env.Now
+	r.crowded = size >= crowd
+	r.begunAt, r.next.begunAt = r.Env.Now, r.Env.Now
+	r.unconfirmed = append(r.unconfirmed, r.next)
+	r.next = batch{}
 	r.Raft.ReadIndex()
 }
 
-// confirm decides the oldest batch's calls, but for those that must first see all that was committed.
-func (r *readIndex) confirm(index uint64, needNotCatchUp func(*requests.Call) bool, decide func(*requests.Call)) {
+// confirm takes the index of the oldest batch.
+func (r *readIndex) confirm(index uint64, d *desk) {
 	confirmed := queue.Shift(&r.unconfirmed)
 	r.confirmedAt = r.Env.Now
 	r.roundTrip = r.Env.Since(confirmed.begunAt)
 	r.Requests.Confirmed(r.roundTrip)
-	behind := batch{begunAt: confirmed.begunAt, index: index}
+	confirmed.index = index
+	r.decide(confirmed, d)
+}
+
+// takeSeconded goes by our commit index, as a ReadIndex does. Nobody can have heard of a later one.
+func (r *readIndex) takeSeconded(d *desk) {
+	confirmed := r.seconded
+	r.seconded = batch{}
+	confirmed.begunAt, confirmed.index = r.Env.Now, r.Raft.Hard().GetCommit()
+	r.decide(confirmed, d)
+}
+
+// decide takes a confirmed batch's calls, but for those that must first see all that was committed.
+func (r *readIndex) decide(confirmed batch, d *desk) {
+	for _, v := range confirmed.vectors {
+		r.Requests.Decide(v, d.renewAtOnce)
+	}
+	d.confirmed = max(d.confirmed, confirmed.index)
+	behind := batch{begunAt: confirmed.begunAt, index: confirmed.index}
 	for _, c := range confirmed.calls {
 		switch {
 		case c.Answered():
-		case index <= r.State.StoredIndex(), needNotCatchUp(c):
-			decide(c)
+		case confirmed.index <= r.State.StoredIndex(), d.needNotCatchUp(c):
+			d.decide(c)
 		default:
 			behind.calls = append(behind.calls, c)
 		}
@@ -108,9 +146,9 @@ func (r *readIndex) refuseStalled() {
 	}
 }
 
-// begun returns the calls of every batch that has begun and is not decided.
+// begun returns the calls of every batch that has begun or needs no beginning, and is not decided.
 func (r *readIndex) begun() (calls []*requests.Call) {
-	for _, b := range slices.Concat(r.unconfirmed, r.behind) {
+	for _, b := range slices.Concat(r.unconfirmed, r.behind, []batch{r.seconded}) {
 		calls = append(calls, b.calls...)
 	}
 	return calls

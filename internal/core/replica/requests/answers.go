@@ -39,8 +39,7 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 		return
 	}
 	if refusal == nil {
-		t.load.servedAt = t.env.Now
-		t.took(c)
+		t.succeeded(c)
 	}
 	if refusal != nil && c.resent || t.mayBeOldNews(c) {
 		a = t.outcomeUnknown().Answer()
@@ -53,6 +52,11 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 		t.send(c, a)
 	}
 	t.close(c)
+}
+
+func (t *Table) succeeded(c *Call) {
+	t.load.servedAt = t.env.Now
+	t.took(c)
 }
 
 // mayHaveRenewed keeps the reason. A renewal is never InDoubt, since to repeat it is harmless, but one that the leader has had may have taken effect.
@@ -129,7 +133,6 @@ func (t *Table) Notify(to Origin, n *pb.Notice) {
 		t.env.Out.Replies = append(t.env.Out.Replies, reply)
 		return
 	}
-	e := t.peers.Envelope(to.via, wire.Relay, reply.Size())
+	e := t.replyEnvelope(to.via, wire.Relay, reply.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Session: to.session, Notice: n})
-	e.Window = t.load.Credit.GetWindow()
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/peers"
@@ -31,12 +32,16 @@ type relay struct {
 
 	ledTerm uint64                  // The last term that this replica has led.
 	served  map[ticketSource]uint64 // The last ticket taken in that term.
+
+	// The renewal of a Vector that is being decided.
+	renewal Call
+	room    codec.Room
 }
 
-// Tickets arrive in order from one boot of a relay, on one lane.
+// Tickets arrive in order from one boot of a relay, in one class.
 type ticketSource struct {
-	boot uint64
-	lane wire.Lane
+	boot  uint64
+	class pb.Class
 }
 
 // laneOf returns the lane on which calls of a class are relayed, and answered.
@@ -55,11 +60,18 @@ func (t *Table) forward(c *Call) {
 	t.relay.calls[c.ticket] = c
 	t.relay.term = t.role.Term
 	e := t.peers.Envelope(t.role.Leader, laneOf(c.Kind.Class), c.SizeVT())
-	relayed := &wire.RelayedCall{Ticket: c.ticket, Session: c.from.session, Call: c.Call, Term: t.role.Term}
-	if t.relay.aheadIn == t.role.Term {
-		relayed.Arrived = int64(c.Arrived.Add(t.relay.ahead))
+	if calls, _ := e.Relayed(); calls == 0 && t.life.Member() {
+		e.Run = new(t.env.Run)
 	}
-	e.Calls = append(e.Calls, relayed)
+	var arrived int64
+	if t.relay.aheadIn == t.role.Term {
+		arrived = int64(c.Arrived.Add(t.relay.ahead))
+	}
+	if c.Kind.Class == pb.Renewals {
+		t.forwardRenewal(e, c, arrived)
+	} else {
+		e.Calls = append(e.Calls, &wire.RelayedCall{Ticket: c.ticket, Session: c.from.session, Call: c.Call, Term: t.role.Term, Arrived: arrived})
+	}
 }
 
 // recall takes back the calls that are with the leader of an earlier term, oldest first.
@@ -92,33 +104,46 @@ func (t *Table) Hear(e *wire.Envelope) {
 	case wire.Lane(e.Lane) == wire.Control:
 		t.relay.ahead = mono.Instant(e.Clock).Sub(t.env.Now)
 		t.relay.aheadIn = t.role.Term
-	case len(e.Replies) > 0:
+	case len(e.Replies)+len(e.Renewed) > 0:
 		t.load.leadersWindow = e.Window
 		t.load.windowAt = t.env.Now
 	}
 }
 
 // TakeRelayed takes a call that another server has passed on.
-func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall) {
+func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall, seconded bool) {
 	if relayed.Call == nil {
 		return
 	}
 	c := &Call{Call: relayed.Call, Kind: relayed.Call.Kind(), from: Origin{session: relayed.Session, via: p.ID, boot: p.Boot}, id: relayed.Ticket}
-	source := ticketSource{p.Boot, laneOf(c.Kind.Class)}
-	// The relay would take a second answer to a ticket for the only one, even if that were NOT_LEADER. So
-	// only the replica that has led the term may answer, and only once.
-	if relayed.Term != t.relay.ledTerm || relayed.Ticket <= t.relay.served[source] {
-		return
+	c.Seconded = seconded
+	if t.firstToTake(ticketSource{p.Boot, c.Kind.Class}, relayed.Term, c.id, c.id) {
+		t.serveRelayed(c, cmp.Or(mono.Instant(relayed.Arrived), t.env.Now))
 	}
-	t.relay.served[source] = relayed.Ticket
+}
+
+// firstToTake reports whether a range of tickets is ours to answer. The relay would take a second answer to a ticket for the only
+// one, even if that were NOT_LEADER. So only the replica that has led the term may answer, and only once.
+func (t *Table) firstToTake(source ticketSource, term, first, last uint64) bool {
+	if term != t.relay.ledTerm || first <= t.relay.served[source] {
+		return false
+	}
+	t.relay.served[source] = last
+	return true
+}
+
+func (t *Table) serveRelayed(c *Call, arrived mono.Instant) {
 	if t.local == nil {
 		t.relayBack(c, t.notLeader().Answer())
 		return
 	}
-	arrived := cmp.Or(mono.Instant(relayed.Arrived), t.env.Now)
+	t.countRelayed(c, arrived)
+	t.admit(c, arrived)
+}
+
+func (t *Table) countRelayed(c *Call, arrived mono.Instant) {
 	t.load.Relayed[c.Kind.Class]++
 	t.load.RelayWait[c.Kind.Class] += max(0, t.env.Since(arrived))
-	t.admit(c, arrived)
 }
 
 // TakeReply takes the leader's answer to a call that we passed on, or its notice for one of our sessions.
@@ -147,7 +172,12 @@ func (t *Table) TakeReply(reply *wire.RelayedReply) {
 }
 
 func (t *Table) relayBack(c *Call, a *pb.Answer) {
-	e := t.peers.Envelope(c.from.via, laneOf(c.Kind.Class), effects.Reply{Answer: a}.Size())
+	e := t.replyEnvelope(c.from.via, laneOf(c.Kind.Class), effects.Reply{Answer: a}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: c.from.boot, Ticket: c.id, Answer: a})
+}
+
+func (t *Table) replyEnvelope(to uint64, lane wire.Lane, bytes int) *wire.Envelope {
+	e := t.peers.Envelope(to, lane, bytes)
 	e.Window = t.load.Credit.GetWindow()
+	return e
 }

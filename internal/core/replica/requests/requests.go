@@ -48,6 +48,8 @@ type Call struct {
 	Reshape  *Request // Only for a reshape.
 	// A copy has been proposed or relayed, and might take effect without our hearing of it. Or it is a bid that has been counted.
 	InDoubt bool
+	// It came with a majority's word that we lead. See consensus.Node.Seconded.
+	Seconded bool
 
 	forLeader bool // See reads.go.
 
@@ -89,6 +91,8 @@ func (c *Call) anotherCopy() {
 // A Leader is this server's own term as leader.
 type Leader interface {
 	Serve(*Call)
+	// ServeRenewals reports false if each must be opened, and served as a call.
+	ServeRenewals(Vector) bool
 }
 
 // A Table has every open call.

@@ -138,6 +138,14 @@ func (h *History) loss(ref Ref) *loss {
 	return nil
 }
 
+// Prefetch reads what Granted will need, and returns a number that means nothing.
+func (h *History) Prefetch(ref Ref) int {
+	if ref.place() < 0 {
+		return 0
+	}
+	return int(h.journals[ref.journal()].losses.at(ref.place()).ledAgain)
+}
+
 // Granted notes that a shard which was left with that Ref has a holder again.
 func (h *History) Granted(shard string, ref Ref, to int32) {
 	l := h.loss(ref)

@@ -6,14 +6,14 @@ const blockSize = 1024
 type ring[T any] struct {
 	size   int // A power of two, and a multiple of blockSize.
 	count  int // Of all that were pushed.
-	blocks []*[blockSize]T
+	blocks [][]T
 }
 
 // at returns the place of the item with that number, which later ones share.
 func (r *ring[T]) at(number int) *T {
 	i := uint(number & (r.size - 1))
 	for int(i/blockSize) >= len(r.blocks) {
-		r.blocks = append(r.blocks, new([blockSize]T))
+		r.blocks = append(r.blocks, make([]T, blockSize))
 	}
 	return &r.blocks[i/blockSize][i%blockSize]
 }

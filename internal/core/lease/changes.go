@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
 )
@@ -30,14 +32,34 @@ type Changes struct {
 	Touched []Touch
 }
 
-// A ShardRecord is a wire.Shard, encoded. Those of one Changes share a buffer.
+// A ShardRecord is a wire.Shard that costs the loop no object, and no look at the bytes of its names.
 type ShardRecord struct {
-	Name    string
-	Encoded []byte
+	Name string
+
+	holder, address                      string
+	token, incarnation, request, movedAt uint64
+	ttl                                  int64
+	whole                                *wire.Shard // In place of those, if it has any other field.
 }
 
-// RecordOf encodes a record by itself.
-func RecordOf(s *wire.Shard) ShardRecord { return ShardRecord{s.Name, wire.Encode(s)} }
+// RecordOf uses s as its room, and keeps no reference to it.
+func RecordOf(s *wire.Shard) ShardRecord {
+	r := ShardRecord{s.Name, s.Holder, s.Address, s.Token, s.Incarnation, s.RequestId, s.MovedAt, s.TtlNs, nil}
+	if new(ShardRecord).Expand(s).SizeVT() > 0 {
+		r.whole = proto.CloneOf(r.Expand(s))
+	}
+	return r
+}
+
+// Expand returns the record, which is usually made in the room given.
+func (r *ShardRecord) Expand(room *wire.Shard) *wire.Shard {
+	if r.whole != nil {
+		return r.whole
+	}
+	room.Name, room.Holder, room.Address = r.Name, r.holder, r.address
+	room.Token, room.Incarnation, room.RequestId, room.MovedAt, room.TtlNs = r.token, r.incarnation, r.request, r.movedAt, r.ttl
+	return room
+}
 
 // A Touch is a shard that has changed. If it has lost a holder, Ended is the last token that it lost.
 type Touch struct {
@@ -58,15 +80,11 @@ func (c HolderChange) Lease() *pb.Lease {
 	return Describe(&wire.Shard{Name: c.Shard, Holder: c.Holder, Token: c.Token, TtlNs: int64(c.TTL), Address: c.Address})
 }
 
-// usualRecord is about how many bytes a shard's record takes.
-const usualRecord = 64
-
 // TakeChanges returns what has changed since the last call, as values that the caller may keep.
 func (t *Table) TakeChanges() Changes {
 	c := t.changes
 	c.Shards = make([]ShardRecord, 0, len(t.touched))
 	c.Nodes = t.takeNodes()
-	var encoded []byte
 	for i, touch := range t.touched {
 		if i%Batch == 0 {
 			t.prefetchTouched(t.touched[i:min(i+Batch, len(t.touched))])
@@ -79,12 +97,7 @@ func (t *Table) TakeChanges() Changes {
 			t.removeShard(touch.Shard)
 		case s.dirty, s.unused():
 			t.record(touch.Shard, &t.scratch)
-			if size := t.scratch.SizeVT(); size > cap(encoded) {
-				encoded = make([]byte, 0, size+usualRecord*(len(t.touched)-1-i))
-			}
-			record := wire.Append(encoded, &t.scratch)
-			c.Shards = append(c.Shards, ShardRecord{s.Name, slices.Clip(record)})
-			encoded = record[len(record):]
+			c.Shards = append(c.Shards, RecordOf(&t.scratch))
 		}
 		s.dirty = false
 		s.touched = 0

@@ -36,10 +36,7 @@ func (d disk) store(c Changes) {
 		d.nodes[n.Name] = n
 	}
 	for _, s := range c.Shards {
-		d.shards[s.Name] = &wire.Shard{}
-		if err := d.shards[s.Name].UnmarshalVT(s.Encoded); err != nil {
-			panic(err)
-		}
+		d.shards[s.Name] = s.Expand(&wire.Shard{})
 	}
 	for _, name := range c.Removed {
 		delete(d.shards, name)

@@ -97,7 +97,9 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 	}
 	tokens := make([]uint64, len(r.Shards))
 	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
-	for i, id := range t.ShardsNamed(r.Shards) {
+	ids := t.ShardsNamed(r.Shards)
+	t.prefetchFailovers(ids)
+	for i, id := range ids {
 		switch s := t.Shard(id); {
 		case s.wonBy(n, r):
 			tokens[i] = uint64(s.Token)

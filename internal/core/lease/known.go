@@ -48,7 +48,7 @@ func (t *Table) Bounded(s *Shard) bool {
 
 // Bound returns the least max_lag that the shard's candidates ask for, or else the one under which its position was logged.
 func (t *Table) Bound(id ShardID) Bound {
-	if !t.Bounded(t.Shard(id)) {
+	if len(t.bounds.known)+len(t.bounds.maxLags) == 0 || !t.Bounded(t.Shard(id)) {
 		return Bound{}
 	}
 	k := t.bounds.known[id]

@@ -94,30 +94,37 @@ func (ns *names) remove(name string, id ShardID) {
 }
 
 // ShardNamed returns zero if the table has no such shard.
-func (x *shardIndex) ShardNamed(name string) ShardID { return x.shardWith(x.names.hash(name), name) }
-
-func (x *shardIndex) shardWith(hash uint32, name string) ShardID {
-	return x.names.find(hash, func(id ShardID) bool { return x.Shard(id).Name == name })
+func (x *shardIndex) ShardNamed(name string) ShardID {
+	return x.names.find(x.names.hash(name), func(id ShardID) bool { return x.Shard(id).Name == name })
 }
 
 // ShardsNamed is ShardNamed for each name, and leaves the shards in the processor's cache.
 func (x *shardIndex) ShardsNamed(all []string) []ShardID {
-	hashes := make([]uint32, len(all))
-	ids := make([]ShardID, len(all))
-	for i, name := range all {
-		hashes[i] = x.names.hash(name)
-	}
-	for i, hash := range hashes {
-		p := x.names.partOf(hash)
-		ids[i] = p.slots[p.home(hash)].id // Only to fetch the slot.
-	}
-	for i, hash := range hashes {
-		ids[i] = x.names.find(hash, func(ShardID) bool { return true }) // Nearly always right.
-	}
+	ids := x.LikelyShards(all)
 	x.prefetch(ids)
 	x.prefetchNames(ids)
 	for i, name := range all {
-		ids[i] = x.shardWith(hashes[i], name)
+		if x.Shard(ids[i]).Name != name {
+			ids[i] = x.ShardNamed(name)
+		}
+	}
+	return ids
+}
+
+// LikelyShards looks only at the hashes of names, so about one answer in two thousand is another shard.
+func (x *shardIndex) LikelyShards(all []string) []ShardID {
+	ids := make([]ShardID, len(all))
+	for i, name := range all {
+		ids[i] = ShardID(x.names.hash(name))
+	}
+	sum := 0
+	for _, hash := range ids {
+		p := x.names.partOf(uint32(hash))
+		sum += int(p.slots[p.home(uint32(hash))].id)
+	}
+	x.prefetched = sum
+	for i, hash := range ids {
+		ids[i] = x.names.find(uint32(hash), func(ShardID) bool { return true })
 	}
 	return ids
 }

@@ -13,7 +13,6 @@ func (x *shardIndex) prefetchTouched(batch []Touch) {
 		ids[i] = touch.Shard
 	}
 	x.prefetch(ids[:len(batch)])
-	x.prefetchNames(ids[:len(batch)])
 }
 
 func (x *shardIndex) prefetch(ids []ShardID) {
@@ -41,7 +40,12 @@ func (t *Table) prefetchLeases(tokens []uint64) {
 		ids[i] = t.tokens.shard(Token(token))
 	}
 	t.prefetch(ids)
-	t.prefetchNames(ids)
+}
+
+func (t *Table) prefetchFailovers(ids []ShardID) {
+	for _, id := range ids {
+		t.prefetched += t.history.Prefetch(t.Shard(id).failover)
+	}
 }
 
 // PrefetchCandidates fetches the shards, and the Glance of each of their candidates. It appends those to nodes.

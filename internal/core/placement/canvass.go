@@ -150,8 +150,7 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 	for i, answer := range bids {
 		names[i] = answer.Shard
 	}
-	ids := c.office.ShardsNamed(names)
-	found := c.vacanciesOf(ids)
+	ids, found := c.vacanciesNamed(names)
 	c.prefetchCandidates(c.lastToBid(found, n.ID))
 	for i, v := range found {
 		answer := bids[i]

@@ -26,11 +26,29 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 	sum := 0
 	for _, v := range found {
 		if v != nil {
-			sum += len(v.bids) + int(v.room[0].position) + int(v.until)
+			sum += len(v.bids) + int(v.room[0].position) + int(v.room[2].position)
 		}
 	}
 	c.scratch.found, c.scratch.sum = found, sum
 	return found
+}
+
+// vacanciesNamed returns the shard of each name and its vacancy. A vacancy has its name, so it spares a look at the shard.
+func (c *Chooser) vacanciesNamed(names []string) ([]lease.ShardID, []*vacancy) {
+	ids := c.office.LikelyShards(names)
+	found := c.vacanciesOf(ids)
+	for _, v := range found {
+		if v != nil {
+			c.scratch.sum += int(v.name[0]) + int(v.name[len(v.name)-1])
+		}
+	}
+	for i, v := range found {
+		if v == nil || v.name != names[i] {
+			ids[i] = c.office.ShardNamed(names[i])
+			found[i] = c.vacancies.at(ids[i])
+		}
+	}
+	return ids, found
 }
 
 func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {

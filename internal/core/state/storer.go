@@ -108,9 +108,11 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 	for _, n := range c.Nodes {
 		w.Set([]byte(nodePrefix+n.Name), wire.Encode(n))
 	}
+	var room wire.Shard
 	for _, shard := range c.Shards {
 		s.key = append(append(s.key[:0], shardPrefix...), shard.Name...)
-		w.Set(s.key, shard.Encoded)
+		s.value = wire.Append(s.value[:0], shard.Expand(&room))
+		w.Set(s.key, s.value)
 	}
 	for _, name := range c.Removed {
 		w.Delete([]byte(shardPrefix + name))

@@ -82,21 +82,12 @@ func (b *Box[T]) Offer(item T, weight, limit int) bool {
 // Take moves the oldest items to the end of batch, until those moved weigh at least enough. It reports
 // whether any are left.
 func (b *Box[T]) Take(batch []T, enough int) (_ []T, more bool) {
-	return b.TakeWanted(batch, enough, func(T) bool { return true })
-}
-
-// TakeWanted is Take, but drops the items on its way that are not wanted. The box is locked while wanted runs.
-func (b *Box[T]) TakeWanted(batch []T, enough int, wanted func(T) bool) (_ []T, more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	n := 0
 	for taken := 0; n < len(b.letters) && taken < enough; n++ {
-		if l := &b.letters[n]; wanted(l.item) {
-			batch = append(batch, l.item)
-			taken += l.weight
-		} else {
-			b.lost++
-		}
+		batch = append(batch, b.letters[n].item)
+		taken += b.letters[n].weight
 	}
 	b.removeOldest(n)
 	if len(b.letters) == 0 {
@@ -124,23 +115,6 @@ func (b *Box[T]) DropWhile(stale func(T) bool) {
 	b.lost += n
 }
 
-// Sweep drops the items that are stale, if the oldest of all is old enough for that to be worth a look. The box is locked meanwhile.
-func (b *Box[T]) Sweep(old, stale func(T) bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.letters) == 0 || !old(b.letters[0].item) {
-		return
-	}
-	b.letters = slices.DeleteFunc(b.letters, func(l letter[T]) bool {
-		if !stale(l.item) {
-			return false
-		}
-		b.weight -= l.weight
-		b.lost++
-		return true
-	})
-}
-
 func (b *Box[T]) removeOldest(n int) {
 	for _, l := range b.letters[:n] {
 		b.weight -= l.weight
@@ -156,16 +130,6 @@ func (b *Box[T]) Shrink(room int) {
 	if len(b.letters) == 0 && cap(b.letters) > room {
 		b.letters = nil
 	}
-}
-
-// Oldest returns the item that Take would give first, and leaves it.
-func (b *Box[T]) Oldest() (item T, ok bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.letters) == 0 {
-		return item, false
-	}
-	return b.letters[0].item, true
 }
 
 // Len returns how many items wait.

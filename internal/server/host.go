@@ -244,15 +244,15 @@ func (h *host) takeIn() (more bool) {
 	reading, writing := h.poller.Lag()
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
-	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []arrival) {
+	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []hosting.Arrival) {
 		waited := now.Sub(arrivals[0].Arrived)
 		h.metrics.TookIn(class, waited)
 		lag = max(lag, waited)
 		for _, a := range arrivals {
-			if a.relayed == nil {
+			if a.Relayed == nil {
 				h.replica.Submit(now, a.Request)
 			} else if h.ending == nil {
-				h.replica.Receive(now, a.relayed)
+				h.replica.Receive(now, a.Relayed)
 			}
 		}
 	})
@@ -297,13 +297,12 @@ func (h *host) post(e event) bool {
 
 func (h *host) receive(e *wire.Envelope) {
 	if e.Gossip != nil {
-		h.inbox.sweep(h.now())
 		h.hearOfBans(e)
 	}
 	if calls, replies := e.Relayed(); calls+replies == 0 {
 		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
 	} else {
-		h.inbox.putRelayed(arrival{replica.Request{Arrived: h.now()}, e})
+		h.inbox.putRelayed(h.now(), e)
 	}
 }
 

@@ -101,7 +101,7 @@ func (s *server) submit(from *session, r replica.Request) *pb.Refusal {
 		}
 	}
 	r.Session = from.id
-	if refusal := s.inbox.put(r); refusal != nil {
+	if refusal := s.inbox.put(conn.Caller(), r); refusal != nil {
 		return refusal
 	}
 	from.tab.Add(kind, 1, 0)

@@ -14,9 +14,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/core/mono"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
@@ -69,7 +68,7 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 			t.Fatal(err)
 		}
 		var got []pb.Reason
-		s.inbox.drain(0, 0, func(_ pb.Class, taken []arrival) { got = append(got, make([]pb.Reason, len(taken))...) })
+		s.inbox.drain(0, 0, func(_ pb.Class, taken []hosting.Arrival) { got = append(got, make([]pb.Reason, len(taken))...) })
 		for _, answer := range delivered(t, c) {
 			got = append(got, answer.GetRefusal().GetReason())
 		}
@@ -127,7 +126,7 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 		c := s.openStream(newConn(), nil, func() {}, nil)
 		err := c.Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
 		taken := len(delivered(t, c)) // Those beyond its share.
-		for s.inbox.drain(0, 0, func(_ pb.Class, some []arrival) { taken += len(some) }) {
+		for s.inbox.drain(0, 0, func(_ pb.Class, some []hosting.Arrival) { taken += len(some) }) {
 		}
 		if taken != want || (err == nil) != (want > 0) {
 			t.Errorf("%d of %d calls were taken in, with %v", taken, calls, err)
@@ -140,51 +139,6 @@ type fakeConnection chan struct{}
 func (fakeConnection) Account() *callers.Conn { return newConn() }
 func (fakeConnection) Wake()                  {}
 func (l fakeConnection) HangUp()              { close(l) }
-
-func TestATurnTakesRenewalsFirstAndAsManyWritesAsRenewals(t *testing.T) {
-	for _, c := range []struct{ renewals, writes int }{{10, policy.Intake[pb.Metadata]}, {500, 500}} {
-		s := idleServer()
-		relayed := &wire.Envelope{Lane: uint32(wire.Bulk), Calls: []*wire.RelayedCall{{Call: pb.CallOf(&pb.PutRequest{})}}}
-		for range 2000 {
-			s.inbox.putRelayed(arrival{relayed: relayed})
-		}
-		for range c.renewals {
-			s.inbox.put(replica.Request{Call: pb.CallOf(&pb.HeartbeatRequest{})})
-		}
-		var taken []int
-		s.inbox.drain(0, 0, func(_ pb.Class, some []arrival) { taken = append(taken, len(some)) })
-		if !slices.Equal(taken, []int{c.renewals, c.writes}) {
-			t.Errorf("with %d renewals waiting, a turn took %v", c.renewals, taken)
-		}
-	}
-}
-
-func TestRelayedCallsThatTheirRelayWillGiveUpTakeNoRoomInATurn(t *testing.T) {
-	s, now := idleServer(), mono.Instant(timing.CallTimeout)
-	calls := &wire.Envelope{Calls: []*wire.RelayedCall{{Call: pb.CallOf(&pb.HeartbeatRequest{})}}}
-	for range 10 * policy.Intake[pb.Renewals] {
-		s.inbox.putRelayed(arrival{relayed: calls})
-	}
-	s.inbox.putRelayed(arrival{relayed: &wire.Envelope{Replies: []*wire.RelayedReply{{}}}})
-	s.inbox.putRelayed(arrival{replica.Request{Arrived: now}, calls})
-	taken := 0
-	if s.inbox.drain(now, 0, func(_ pb.Class, some []arrival) { taken += len(some) }); taken != 2 {
-		t.Errorf("a turn took %d envelopes, and not the replies and the fresh calls", taken)
-	}
-}
-
-func TestAbandonedCallsLeaveTheInboxThoughTheLoopIsHeldUp(t *testing.T) {
-	h := &host{server: idleServer(), events: make(chan event, 1), ctx: t.Context()}
-	long := replica.Request{Arrived: h.now().Add(-timing.CallTimeout)}
-	calls := &wire.Envelope{Calls: []*wire.RelayedCall{{Call: pb.CallOf(&pb.HeartbeatRequest{})}}}
-	h.inbox.putRelayed(arrival{long, &wire.Envelope{Replies: []*wire.RelayedReply{{}}}})
-	h.inbox.putRelayed(arrival{long, calls})
-	h.inbox.putRelayed(arrival{replica.Request{Arrived: h.now().Add(time.Hour)}, calls})
-	h.receive(&wire.Envelope{Gossip: &wire.Gossip{}})
-	if left := h.inbox.classes[pb.Renewals].Len(); left != 2 {
-		t.Errorf("%d envelopes wait, and not the replies and the fresh calls", left)
-	}
-}
 
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	s, hungUp := idleServer(), make(fakeConnection)

@@ -45,6 +45,7 @@ func (r *run) drawBounds() {
 		b.Open[class] = pick(r, usual, 2, 5)
 	}
 	b.BacklogBytes = pick(r, b.BacklogBytes, 1, 300)
+	b.LogPace = pick(r, b.LogPace, 1, 20)
 	b.UnsentBytes = pick(r, b.UnsentBytes, 500, 1500)
 	r.Replica.Bounds = &b
 	r.Lag = pick(r, 0, 50*time.Millisecond, time.Second)

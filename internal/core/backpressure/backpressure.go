@@ -22,7 +22,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
-	"tenure/internal/core/wire"
 )
 
 // Bounds are the lengths at which queues are full.
@@ -34,8 +33,10 @@ type Bounds struct {
 	BacklogBytes int
 	UnsentBytes  int
 
-	// Intake is how much of each class one turn of the loop takes from the inbox. It takes the most urgent first. See Quota.
-	Intake [pb.Classes]int
+	// Turn is how much one turn of the loop takes from the inbox.
+	Turn int
+	// LogPace is about how much the log applies and stores in a second. It sizes the Window.
+	LogPace int
 }
 
 // MaxBacklogBytes is the default for the entries that a leader has proposed and not applied. A follower
@@ -53,9 +54,11 @@ var DefaultBounds = &Bounds{
 	BacklogBytes: MaxBacklogBytes,
 	// Half is for large reads. The rest holds small answers to twice the 16,384 calls that a node may have open.
 	UnsentBytes: 16 << 20,
-	// A few milliseconds' work for leases, so that a burst cannot keep the loop from Raft. A renewal waits through several turns,
-	// which at a starved server are fifty times as long, so each has only a little of the rest.
-	Intake: [pb.Classes]int{pb.Renewals: 512, pb.Grants: 2 << 10, pb.Metadata: 256},
+	// A millisecond or two, so that a burst cannot keep the loop from Raft. A renewal waits through several turns, which at a starved
+	// server are fifty times as long.
+	Turn: 640,
+	// 300,000 grants, 600,000 candidacies or 75 MB of values.
+	LogPace: 75_000,
 }
 
 const (
@@ -85,39 +88,7 @@ func (p *Policy) AtInbox(waiting int) *pb.Refusal {
 
 // RelayedBound is how much of a class may wait in the inbox before what other servers relay is dropped. Their callers
 // cannot be refused from there, so it is as much as they can all have open.
-func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * DefaultBounds.Open[class] }
-
-// Abandoned reports whether relayed calls have waited in the inbox for so long that their relay will give them up before they could be
-// answered. They are dropped unread. To refuse them costs as much as to serve them, so a queue that once stood at that age would stay there.
-func Abandoned(relayed *wire.Envelope, waited time.Duration) bool {
-	return waited > AbandonAfter && relayed != nil && len(relayed.Replies)+len(relayed.Renewed) == 0
-}
-
-// AbandonAfter is how long that is.
-const AbandonAfter = timing.CallTimeout * 2 / 3
-
-// Quota is how much of each class a turn takes, when so much is waiting. A starved server has few turns, and long ones. If each
-// took only a little metadata, all of it would expire in the inbox, behind what had expired already. So there is as much of that as of
-// the rest, unless renewals are left waiting: they would expire in their turn, and the nodes would send as many again.
-//
-// The rest includes applying, which is measured by the shards that have changed since the last intake. A fleet that returns
-// has few calls, which withdraw and enter a million candidacies, and a follower sees them only in its log.
-//
-// Granting makes turns long at any server, so it earns the leases' own calls a larger intake too. Renewals would otherwise be left
-// waiting in every storm, and shut out metadata. And stands, which have a queue of their own at the leader, would wait here instead: ahead of
-// accepts and releases, and for long enough to shut the credit.
-func (p *Policy) Quota(waiting [pb.Classes]int, shardsChanged int) (quota [pb.Classes]int) {
-	quota = p.Intake
-	quota[pb.Grants] = max(quota[pb.Grants], shardsChanged)
-	granting := min(waiting[pb.Grants], quota[pb.Grants]) + shardsChanged/2
-	quota[pb.Renewals] = max(quota[pb.Renewals], granting)
-	if waiting[pb.Renewals] > quota[pb.Renewals] {
-		quota[pb.Metadata] = max(1, quota[pb.Metadata]/8)
-	} else {
-		quota[pb.Metadata] = max(quota[pb.Metadata], waiting[pb.Renewals]+granting)
-	}
-	return quota
-}
+func RelayedBound(class pb.Class) int { return pb.MaxVoters * DefaultBounds.Open[class] }
 
 // AtReplica judges a call that finds so much of its class taken in and not yet answered.
 func (p *Policy) AtReplica(class pb.Class, open int) *pb.Refusal {

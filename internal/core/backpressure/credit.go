@@ -25,7 +25,7 @@ type Governor struct {
 
 	began  mono.Instant // The interval.
 	lag    leastDelay
-	delays [works]leastDelay
+	delays [waits]leastDelay
 }
 
 const (
@@ -47,19 +47,19 @@ const (
 	windowFalls, windowRises = 0.25, 1.5
 )
 
-// A work is a kind of call that waits in queues of its own.
-type work int
+// A wait is a kind of call that waits in queues of its own.
+type wait int
 
 const (
-	renewing work = iota
+	renewing wait = iota
 	reading
 	writing
-	works
+	waits
 )
 
 // The standing delays at which the window narrows. A renewal's leaves a lease of one second most of its time.
 // The others' leave room, within timing.CallTimeout, for the queue to go on growing while the window shuts.
-var targets = [works]time.Duration{renewing: 200 * time.Millisecond, reading: 400 * time.Millisecond, writing: 400 * time.Millisecond}
+var targets = [waits]time.Duration{renewing: 200 * time.Millisecond, reading: 400 * time.Millisecond, writing: 400 * time.Millisecond}
 
 // A leastDelay is the least of an interval's. It is zero if there were none, since a stall is not an overload.
 type leastDelay struct {
@@ -93,6 +93,9 @@ func (p *path) roundTrip() time.Duration { return min(p.recent.Duration, p.last.
 
 // Confirmed takes how long a majority took to confirm a leader.
 func (g *Governor) Confirmed(now mono.Instant, roundTrip time.Duration) { g.path.add(now, roundTrip) }
+
+// RoundTrip is what the network alone explains of that.
+func (g *Governor) RoundTrip() time.Duration { return g.path.roundTrip() }
 
 // Inherit takes the window that the last leader gave. Its successor has the same fleet, and its backlog besides.
 func (g *Governor) Inherit(window uint32) { g.window = float64(window) }
@@ -134,7 +137,7 @@ func (g *Governor) adjustWindow(usualCommit time.Duration) {
 	load := 0.0 // One is just enough.
 	for w, target := range targets {
 		target += 2 * g.path.roundTrip()
-		if work(w) != renewing {
+		if wait(w) != renewing {
 			target += 2 * usualCommit
 		}
 		load = max(load, float64(g.lag.Duration+g.delays[w].Duration)/float64(target))

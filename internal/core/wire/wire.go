@@ -26,16 +26,20 @@ type Lane uint8
 const (
 	Control Lane = iota // Votes, heartbeats, acknowledgements and gossip.
 	Entries             // The leader's log.
-	Relay               // Nodes' calls, and the replies to them...
-	Bulk                // ...except their reads and writes, of which there can be a flood.
+	Relay               // Nodes' renewals, and the replies to them.
+	Grants              // Their other calls about leases, and notices. A failover has megabytes of those.
+	Bulk                // Their reads and writes, of which there can be a flood.
 	Probe               // Nothing but a large packet now and then, to see that those get through.
 	Lanes               // How many there are.
 )
 
-// Relays returns the most urgent class of the calls and replies in an envelope, and their weight, which is zero if it has none.
+// LaneOf returns the lane on which calls of a class are relayed, and answered.
+func LaneOf(class pb.Class) Lane { return Relay + Lane(class) }
+
+// Relays returns the class of the calls and replies in an envelope, and their weight, which is zero if it has none.
 func (e *Envelope) Relays() (class pb.Class, weight int) {
-	if Lane(e.Lane) == Bulk {
-		class = pb.Metadata
+	if lane := Lane(e.Lane); Relay <= lane && lane <= Bulk {
+		class = pb.Class(lane - Relay)
 	}
 	for _, c := range e.Calls {
 		weight += c.Call.Kind().Weight

@@ -33,7 +33,8 @@ func keyOfAddress(from net.Addr) key {
 
 // An account is one caller's, or that of one connection that has no name.
 type account struct {
-	key key
+	key    key
+	number uint64
 
 	// Under the ledger's lock.
 	conns      int
@@ -57,8 +58,10 @@ type share struct {
 	next  turns // Held by the one unary call that listens for that.
 }
 
+var accountsOpened atomic.Uint64
+
 func newAccount(k key) *account {
-	a := &account{key: k, turn: make(turns, 1), refusalLines: rate.Sometimes{Interval: refusalLineEvery}}
+	a := &account{key: k, number: accountsOpened.Add(1), turn: make(turns, 1), refusalLines: rate.Sometimes{Interval: refusalLineEvery}}
 	a.time.fill(backpressure.Burst)
 	a.stands.fill(backpressure.StandBurst)
 	for class := range a.shares {

@@ -256,6 +256,9 @@ func (c *Conn) holding() int {
 	return c.held
 }
 
+// Caller is the same for all of a caller's connections, and for no other's.
+func (c *Conn) Caller() uint64 { return c.account.Load().number }
+
 // Open is how much of a class the caller has open.
 func (c *Conn) Open(class pb.Class) int { return int(c.account.Load().shares[class].open.Load()) }
 

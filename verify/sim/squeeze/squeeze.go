@@ -88,9 +88,10 @@ func scaledBounds(scale int) *backpressure.Bounds {
 	b.Inbox /= scale
 	for class := range b.Open {
 		b.Open[class] /= scale
-		b.Intake[class] = max(1, b.Intake[class]/scale)
 	}
+	b.Turn = max(1, b.Turn/scale)
 	b.BacklogBytes /= scale
+	b.LogPace /= scale
 	return &b
 }
 

@@ -41,7 +41,7 @@ type host struct {
 	download *download
 	patience hosting.Patience
 	policy   backpressure.Policy
-	intake   intake
+	inbox    hosting.Inbox
 	loop     *loop // Nil, like poller, unless the world has Hardware.
 	poller   *poller
 	calls    []*openCall
@@ -148,7 +148,7 @@ func (h *host) tick() {
 	}
 	h.tickedAt = h.w.now
 	if !h.Timeless {
-		h.replica.Queued(h.lag() + h.intake.renewalsWait(h.Clock()))
+		h.replica.Queued(h.lag() + h.inbox.Wait(h.Clock(), pb.Renewals))
 		h.replica.Tick(h.Clock())
 	}
 	if h.w.now >= h.choresAt {

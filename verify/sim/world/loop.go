@@ -1,12 +1,10 @@
 package world
 
 import (
-	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
-	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
@@ -31,13 +29,10 @@ func (l *loop) post(event func()) {
 
 func (l *loop) receive(e *wire.Envelope) {
 	l.debt += envelopeCost
-	if e.Gossip != nil {
-		l.h.intake.sweep(l.h.Clock())
-	}
 	if class, weight := e.Relays(); weight == 0 {
 		l.events = append(l.events, func() { l.h.replica.Receive(l.h.Clock(), e) })
 	} else {
-		l.h.intake.add(class, arrival{replica.Request{Arrived: l.h.Clock()}, e, weight})
+		l.h.inbox.PutRelayed(l.h.Clock(), e, class, weight)
 		l.rung = true
 	}
 	l.wake()
@@ -96,19 +91,19 @@ func (l *loop) endTurn() {
 }
 
 func (l *loop) takeIn() (cost time.Duration, take func()) {
-	taken := l.h.intake.take(l.h.Clock(), l.h.policy.Quota(l.h.intake.weight, l.shardsChanged))
+	taken := l.h.take(l.h.policy.Turn, l.shardsChanged)
 	l.shardsChanged = 0
-	l.rung = !l.h.intake.empty()
+	l.rung = !l.h.inbox.Empty()
 	for _, a := range taken {
-		if a.relayed == nil {
+		if a.Relayed == nil {
 			cost += costOf(a.Call)
 			continue
 		}
-		cost += time.Duration(relayedIn(a.relayed)) * codingCost
-		for _, relayed := range a.relayed.Calls {
+		cost += time.Duration(relayedIn(a.Relayed)) * codingCost
+		for _, relayed := range a.Relayed.Calls {
 			cost += costOf(relayed.Call)
 		}
-		cost += costOfRenewals(a.relayed)
+		cost += costOfRenewals(a.Relayed)
 	}
 	return cost, func() { l.h.hand(taken) }
 }
@@ -168,8 +163,8 @@ func (s *Server) Backlog() (b Backlog) {
 			b.Unread += len(frame.Calls)
 		}
 	}
-	for _, a := range slices.Concat(h.intake.classes[:]...) {
-		b.Relayed += relayedIn(a.relayed)
+	for a := range h.inbox.All {
+		b.Relayed += relayedIn(a.Relayed)
 	}
 	return b
 }

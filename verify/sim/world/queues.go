@@ -1,95 +1,39 @@
 package world
 
 import (
+	"math"
 	"slices"
-	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/backpressure"
-	"tenure/internal/core/mono"
-	"tenure/internal/core/queue"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
-	"tenure/internal/core/wire"
 )
 
 // The queues that a real server has outside its replica, with the same rules: see package backpressure.
 
-// intake is a server's inbox: the calls that wait for its next flush.
-type intake struct {
-	classes [pb.Classes][]arrival
-	weight  [pb.Classes]int
-}
-
-// An arrival is a caller's request, or else an envelope of relayed calls and replies.
-type arrival struct {
-	replica.Request
-	relayed *wire.Envelope
-	weight  int
-}
-
-func (in *intake) add(class pb.Class, a arrival) {
-	in.classes[class] = append(in.classes[class], a)
-	in.weight[class] += a.weight
-}
-
-// take returns about so much of each class, the more urgent first, so calls that were sent together change places.
-func (in *intake) take(now mono.Instant, enough [pb.Classes]int) (taken []arrival) {
-	for class := range in.classes {
-		waiting := &in.classes[class]
-		for room := enough[class]; len(*waiting) > 0 && room > 0; {
-			a := queue.Shift(waiting)
-			in.weight[class] -= a.weight
-			if !backpressure.Abandoned(a.relayed, now.Sub(a.Arrived)) {
-				taken = append(taken, a)
-				room -= a.weight
-			}
-		}
-	}
-	return taken
-}
-
-func (in *intake) sweep(now mono.Instant) {
-	for class := range in.classes {
-		in.classes[class] = slices.DeleteFunc(in.classes[class], func(a arrival) bool {
-			abandoned := backpressure.Abandoned(a.relayed, now.Sub(a.Arrived))
-			if abandoned {
-				in.weight[class] -= a.weight
-			}
-			return abandoned
-		})
-	}
-}
-
-func (in *intake) renewalsWait(now mono.Instant) time.Duration {
-	if waiting := in.classes[pb.Renewals]; len(waiting) > 0 {
-		return now.Sub(waiting[0].Arrived)
-	}
-	return 0
-}
-
-func (in *intake) empty() bool { return in.weight == [pb.Classes]int{} }
-
 // enqueue puts a call in the inbox, or refuses it.
 func (h *host) enqueue(req replica.Request) *pb.Refusal {
-	kind := req.Call.Kind()
-	if refusal := h.policy.AtInbox(h.intake.weight[kind.Class]); refusal != nil {
-		return refusal
-	}
 	req.Arrived = h.Clock()
-	h.intake.add(kind.Class, arrival{Request: req, weight: kind.Weight})
-	return nil
+	return h.inbox.Put(&h.policy, req.Session, req)
 }
 
-func (h *host) takeIn() { h.hand(h.intake.take(h.Clock(), h.intake.weight)) }
+// takeIn empties the inbox. The more urgent classes go first, so calls that were sent together change places.
+func (h *host) takeIn() { h.hand(h.take(math.MaxInt, 0)) }
 
-func (h *host) hand(arrivals []arrival) {
+func (h *host) take(turn, shardsChanged int) []hosting.Arrival {
+	var taken hosting.Intake
+	h.inbox.Take(h.Clock(), turn, shardsChanged, &taken)
+	return slices.Concat(taken[:]...)
+}
+
+func (h *host) hand(arrivals []hosting.Arrival) {
 	lag := h.lag()
 	for _, a := range arrivals {
 		lag = max(lag, h.Clock().Sub(a.Arrived))
-		if a.relayed == nil {
+		if a.Relayed == nil {
 			h.replica.Submit(h.Clock(), a.Request)
 		} else {
-			h.replica.Receive(h.Clock(), a.relayed)
+			h.replica.Receive(h.Clock(), a.Relayed)
 		}
 	}
 	if len(arrivals) > 0 {

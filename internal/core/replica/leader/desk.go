@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
@@ -34,7 +35,7 @@ type desk struct {
 
 	fence      fence
 	room       room
-	enrolment  enrolment
+	window     backpressure.Window[*requests.Call]
 	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
 	unblock    bool
 	remindedAt mono.Instant
@@ -51,6 +52,7 @@ func newDesk(t *Term) *desk {
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
 	d.pauser = lease.NewPauser(d.office)
+	d.admit()
 	return d
 }
 
@@ -95,14 +97,8 @@ func (d *desk) serve(c *requests.Call) {
 	if c.GetBid() != nil {
 		d.bid(c)
 	}
-	// A copy of a stand that has had its turn costs the log nothing. At the back of a long queue it would time out again.
-	if waits := !d.office.Repeats(c.Call) && d.enrolment.add(c); !waits {
-		d.start(c)
-	}
+	d.startOrWait(c)
 }
-
-// enrol starts the registrations and stands for which the log has room.
-func (d *desk) enrol() { d.enrolment.admit(d.office, d.Disks.UsualCommit(), d.start) }
 
 // start sends a call to the log, or to wait for a ReadIndex batch.
 func (d *desk) start(c *requests.Call) {
@@ -167,6 +163,7 @@ func (d *desk) propose(c *requests.Call) {
 		d.Requests.Refuse(c, d.Requests.Policy.DisksFilling())
 		return
 	}
+	d.charge(c)
 	if c.GetPut() != nil {
 		d.proposePut(c)
 		return

@@ -147,7 +147,7 @@ func (t *Term) End() []*requests.Call {
 		return t.Requests.TakeParked()
 	}
 	open := slices.Concat(t.readIndex.next.calls, t.desk.blocked, t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
-		t.readIndex.begun(), t.proposals.calls(t.desk.office), t.desk.enrolment.registrations, t.desk.enrolment.stands)
+		t.readIndex.begun(), t.proposals.calls(t.desk.office), slices.Collect(t.desk.window.Waiting))
 	t.desk.office.Leave()
 	return open
 }
@@ -196,12 +196,12 @@ func (t *Term) Flush() {
 	}
 	t.readIndex.takeCaughtUp(t.desk.decide)
 	t.desk.retryBlocked()
-	t.desk.enrol()
+	t.desk.admit()
 	t.readIndex.takeSeconded(t.desk)
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
 	// configuration in force at its place in the log.
 	if !t.transfer.underWay() && !t.Election.Yielding() && !t.reshape.proposed && !t.reshape.seat() {
-		t.proposals.flush(t.desk.office)
+		t.desk.flushProposals()
 		t.reshape.advance()
 	}
 	t.transfer.advance()

@@ -154,8 +154,10 @@ func (p *proposals) empty() uint64 {
 	return p.entries[len(p.entries)-1].index
 }
 
+func (p *proposals) lastIndex() uint64 { return p.State.Applied.Index + uint64(len(p.entries)) }
+
 func (p *proposals) record(batch *wire.Batch, calls []*requests.Call, bytes int) {
-	index := p.State.Applied.Index + uint64(len(p.entries)) + 1
+	index := p.lastIndex() + 1
 	p.entries = append(p.entries, entry{index, p.Env.Now, batch, calls, bytes})
 	p.backlogBytes += bytes
 }

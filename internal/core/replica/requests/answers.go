@@ -133,6 +133,6 @@ func (t *Table) Notify(to Origin, n *pb.Notice) {
 		t.env.Out.Replies = append(t.env.Out.Replies, reply)
 		return
 	}
-	e := t.replyEnvelope(to.via, wire.Relay, reply.Size())
+	e := t.replyEnvelope(to.via, wire.Grants, reply.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Session: to.session, Notice: n})
 }

@@ -56,6 +56,19 @@ func (t *Table) tickLoad() {
 	l.Credit = l.governor.Credit().Within(l.leadersWindow)
 }
 
+// UnqueuedCommit is how long a commit takes that waits for nothing but disks and distance.
+func (t *Table) UnqueuedCommit() time.Duration {
+	return t.disks.UsualCommit() + t.load.governor.RoundTrip()
+}
+
+// StillWanted refuses a call whose turn has come too late to be of use, and reports whether it is still open.
+func (t *Table) StillWanted(c *Call) bool {
+	if !c.Answered() && !c.retried() && t.tooOld(c) {
+		t.expire(c)
+	}
+	return !c.Answered()
+}
+
 // Load has the credit that every delivery should carry.
 func (t *Table) Load() Load { return t.load.Load }
 

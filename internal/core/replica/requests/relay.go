@@ -44,14 +44,6 @@ type ticketSource struct {
 	class pb.Class
 }
 
-// laneOf returns the lane on which calls of a class are relayed, and answered.
-func laneOf(class pb.Class) wire.Lane {
-	if class == pb.Metadata {
-		return wire.Bulk
-	}
-	return wire.Relay
-}
-
 func (t *Table) forward(c *Call) {
 	t.tickets++
 	c.ticket = t.tickets
@@ -59,7 +51,7 @@ func (t *Table) forward(c *Call) {
 	c.InDoubt = c.Kind.Is(pb.Logged) || c.GetBid() != nil
 	t.relay.calls[c.ticket] = c
 	t.relay.term = t.role.Term
-	e := t.peers.Envelope(t.role.Leader, laneOf(c.Kind.Class), c.SizeVT())
+	e := t.peers.Envelope(t.role.Leader, wire.LaneOf(c.Kind.Class), c.SizeVT())
 	if calls, _ := e.Relayed(); calls == 0 && t.life.Member() {
 		e.Run = new(t.env.Run)
 	}
@@ -172,7 +164,7 @@ func (t *Table) TakeReply(reply *wire.RelayedReply) {
 }
 
 func (t *Table) relayBack(c *Call, a *pb.Answer) {
-	e := t.replyEnvelope(c.from.via, laneOf(c.Kind.Class), effects.Reply{Answer: a}.Size())
+	e := t.replyEnvelope(c.from.via, wire.LaneOf(c.Kind.Class), effects.Reply{Answer: a}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: c.from.boot, Ticket: c.id, Answer: a})
 }
 

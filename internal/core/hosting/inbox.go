@@ -1,0 +1,122 @@
+package hosting
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+// shares divide the loop among the classes that have calls waiting. Renewals come nearly first, since those that expire unserved
+// come again, and cost leases. Nothing is shut out, and what one class leaves goes to the others.
+var shares = [pb.Classes]float64{pb.Renewals: 16, pb.Grants: 2, pb.Metadata: 1}
+
+// An Inbox holds calls until the loop takes them in, whether they come from this server's callers or are relayed by another.
+// It serves the classes by their shares, and within a class the callers in turn.
+type Inbox struct {
+	classes [pb.Classes]backpressure.Fair[source, Arrival]
+	served  [pb.Classes]float64 // What each class has cost, over its share. The least goes next.
+}
+
+// An Arrival is a caller's request, or else an envelope of relayed calls and replies, of which only Arrived is set.
+type Arrival struct {
+	replica.Request
+	Relayed *wire.Envelope
+}
+
+// A source is one of this server's callers, or another server.
+type source struct {
+	id             uint64
+	relay, replies bool
+}
+
+// Put queues a caller's request, or refuses it.
+func (in *Inbox) Put(policy *backpressure.Policy, caller uint64, r replica.Request) *pb.Refusal {
+	kind := r.Call.Kind()
+	if refusal := policy.AtInbox(in.classes[kind.Class].Cost()); refusal != nil {
+		return refusal
+	}
+	in.classes[kind.Class].Add(source{id: caller}, false, Arrival{Request: r}, kind.Weight)
+	return nil
+}
+
+// PutRelayed queues an envelope. Like any other it may be lost: if its senders have overrun their own bounds, or it waits too long.
+func (in *Inbox) PutRelayed(now mono.Instant, e *wire.Envelope, class pb.Class, cost int) {
+	calls, _ := e.Relayed()
+	waiting, from := &in.classes[class], source{e.From, true, calls == 0}
+	waiting.Trim(from, wantedAt(now)) // A starved server's turn can last for seconds.
+	if waiting.Cost()+cost <= backpressure.RelayedBound(class) {
+		waiting.Add(from, true, Arrival{replica.Request{Arrived: now}, e}, cost)
+	}
+}
+
+// wantedAt is false for relayed calls that their relay will give up before they could be answered. They are dropped unread.
+// To refuse them costs as much as to serve them, so a queue that once stood at that age would stay there.
+func wantedAt(now mono.Instant) func(Arrival) bool {
+	return func(a Arrival) bool {
+		if a.Relayed == nil || now.Sub(a.Arrived) <= timing.CallTimeout*2/3 {
+			return true
+		}
+		_, replies := a.Relayed.Relayed()
+		return replies > 0
+	}
+}
+
+// An Intake is what one turn of the loop takes in.
+type Intake [pb.Classes][]Arrival
+
+// Take adds a turn's worth to an intake. A turn that follows much applying takes in as much again, since
+// applying is a queue too, and would otherwise have nearly all of the loop.
+func (in *Inbox) Take(now mono.Instant, turn, shardsChanged int, taken *Intake) {
+	wanted := wantedAt(now)
+	for room := turn + shardsChanged; room > 0 && !in.Empty(); {
+		class := in.nextClass()
+		if a, cost, ok := in.classes[class].Next(wanted); ok {
+			taken[class] = append(taken[class], a)
+			in.served[class] += float64(cost) / shares[class]
+			room -= cost
+		}
+	}
+}
+
+// nextClass also keeps a class from saving up turns while it has nothing waiting.
+func (in *Inbox) nextClass() pb.Class {
+	next := pb.Classes
+	for class := range pb.Classes {
+		if in.classes[class].Cost() > 0 && (next == pb.Classes || in.served[class] < in.served[next]) {
+			next = class
+		}
+	}
+	least := in.served[next]
+	for class := range in.served {
+		in.served[class] = max(0, in.served[class]-least)
+	}
+	return next
+}
+
+func (in *Inbox) Empty() bool {
+	return in.classes[pb.Renewals].Cost()+in.classes[pb.Grants].Cost()+in.classes[pb.Metadata].Cost() == 0
+}
+
+// Wait is for how long the oldest call of a class has waited.
+func (in *Inbox) Wait(now mono.Instant, class pb.Class) (longest time.Duration) {
+	for a := range in.classes[class].Firsts {
+		longest = max(longest, now.Sub(a.Arrived))
+	}
+	return longest
+}
+
+// All yields everything that waits.
+func (in *Inbox) All(yield func(Arrival) bool) {
+	for class := range in.classes {
+		for a := range in.classes[class].All {
+			if !yield(a) {
+				return
+			}
+		}
+	}
+}

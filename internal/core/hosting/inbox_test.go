@@ -1,0 +1,138 @@
+package hosting
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+var (
+	policy = &backpressure.Policy{Bounds: backpressure.DefaultBounds, Rand: rand.New(rand.NewPCG(1, 1))}
+	callOf = [pb.Classes]*pb.Call{pb.CallOf(&pb.HeartbeatRequest{}), pb.CallOf(&pb.AcquireRequest{}), pb.CallOf(&pb.PutRequest{})}
+)
+
+func (in *Inbox) fill(caller uint64, class pb.Class, calls int) {
+	for range calls {
+		in.Put(policy, caller, replica.Request{Session: caller, Call: callOf[class]})
+	}
+}
+
+func (in *Inbox) relay(now mono.Instant, e *wire.Envelope) {
+	class, cost := e.Relays()
+	in.PutRelayed(now, e, class, cost)
+}
+
+func (in *Inbox) turn(now mono.Instant, shardsChanged int) (taken Intake) {
+	in.Take(now, policy.Turn, shardsChanged, &taken)
+	return taken
+}
+
+func heartbeats(n int) *wire.Envelope {
+	return &wire.Envelope{From: 2, Lane: uint32(wire.Relay), Calls: slices.Repeat([]*wire.RelayedCall{{Call: callOf[pb.Renewals]}}, n)}
+}
+
+func TestRenewalsHaveNearlyAllOfATurnAndShutNothingOut(t *testing.T) {
+	var in Inbox
+	for class := range pb.Classes {
+		in.fill(1, class, 10_000)
+	}
+	taken := in.turn(0, 0)
+	if r, g, m := len(taken[pb.Renewals]), len(taken[pb.Grants]), len(taken[pb.Metadata]); r < policy.Turn*4/5 || g < m || m < policy.Turn/25 {
+		t.Errorf("a turn took %d renewals, %d grants and %d writes", r, g, m)
+	}
+}
+
+func TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting(t *testing.T) {
+	var in Inbox
+	in.fill(1, pb.Renewals, 800)
+	in.fill(1, pb.Grants, 30_000)
+	in.fill(1, pb.Metadata, 1000)
+	if taken := in.turn(0, 4000); len(taken[pb.Renewals]) != 800 || len(taken[pb.Metadata]) != 1000 {
+		t.Errorf("after a long turn of applying, the next took %d renewals and %d writes", len(taken[pb.Renewals]), len(taken[pb.Metadata]))
+	}
+}
+
+func TestAClassSavesUpNoTurnsWhileItIsIdle(t *testing.T) {
+	var in Inbox
+	for in.fill(1, pb.Renewals, 30_000); !in.Empty(); in.turn(0, 0) {
+	}
+	in.fill(1, pb.Renewals, 100)
+	in.fill(1, pb.Metadata, 10_000)
+	if taken := len(in.turn(0, 0)[pb.Renewals]); taken != 100 {
+		t.Errorf("a turn took %d of 100 renewals", taken)
+	}
+}
+
+func TestAFloodWaitsBehindItselfAlone(t *testing.T) {
+	var in Inbox
+	in.fill(1, pb.Metadata, 30_000)
+	in.fill(2, pb.Metadata, 100)
+	others := 0
+	for _, a := range in.turn(0, 0)[pb.Metadata] {
+		others += int(a.Session - 1)
+	}
+	if others != 100 {
+		t.Errorf("a turn took %d of another caller's 100 writes", others)
+	}
+}
+
+func TestNeitherARelayNorOurOwnCallersOutnumberTheOther(t *testing.T) {
+	var in Inbox
+	caller, relayed, all := uint64(0), 0, 0
+	for all < 20_000 {
+		for range policy.Turn { // Twice what a turn takes.
+			caller++
+			in.fill(caller, pb.Renewals, 1)
+			in.relay(0, heartbeats(1))
+		}
+		for _, a := range in.turn(0, 0)[pb.Renewals] {
+			relayed += len(a.Relayed.GetCalls())
+			all++
+		}
+	}
+	if relayed < all/3 || relayed > all*2/3 {
+		t.Errorf("%d of %d renewals were the relay's", relayed, all)
+	}
+}
+
+func TestRelayedCallsThatTheirRelayWillGiveUpTakeNoRoomInATurn(t *testing.T) {
+	var in Inbox
+	now := mono.Instant(timing.CallTimeout)
+	for range 10 * policy.Turn {
+		in.relay(0, heartbeats(1))
+	}
+	in.relay(0, &wire.Envelope{From: 2, Replies: []*wire.RelayedReply{{}}})
+	in.relay(now/2, heartbeats(1))
+	if taken := len(in.turn(now, 0)[pb.Renewals]); taken != 2 {
+		t.Errorf("a turn took %d envelopes, and not the replies and the fresh calls", taken)
+	}
+}
+
+func TestAbandonedCallsLeaveTheInboxThoughTheLoopIsHeldUp(t *testing.T) {
+	var in Inbox
+	in.relay(0, &wire.Envelope{From: 2, Replies: []*wire.RelayedReply{{}}})
+	in.relay(0, heartbeats(1))
+	in.relay(mono.Instant(timing.CallTimeout), heartbeats(1))
+	if left := len(slices.Collect(in.All)); left != 2 {
+		t.Errorf("%d envelopes wait, and not the replies and the fresh calls", left)
+	}
+}
+
+func BenchmarkInbox(b *testing.B) {
+	var in Inbox
+	var taken Intake
+	for i := 0; b.Loop(); i++ {
+		in.fill(uint64(i%20_000), pb.Class(i%2*2), 1)
+		if i%100 == 0 {
+			in.Take(0, policy.Turn, 0, &taken)
+			taken = Intake{taken[0][:0], nil, taken[2][:0]}
+		}
+	}
+}

@@ -53,6 +53,7 @@ func (r *run) requireProgress() {
 		r.healAll()
 		r.require(repairs, 2*reshapeTime, r.whole)
 		r.requireNodes()
+		r.requireResumption()
 		lastExpiry := max(r.watchExpiries(), r.watchOrphans())
 		r.requireHolders()
 		r.Run(max(0, lastExpiry-r.Now()))

@@ -58,6 +58,13 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 		again, err = play(seed, crowded, trace, verbose)
 		tally.Evicted += again.Evicted
 	}
+	if err == nil && seed%5 == 3 {
+		var again Tally
+		again, err = play(seed, tended, trace, verbose)
+		for _, call := range []string{"pause", "resume", "forget", "retire", "find_leases", "failovers"} {
+			tally.Checked[call] += again.Checked[call]
+		}
+	}
 	if err == nil && seed%10 == 9 {
 		err = try(seed, mishaps[seed/10%uint64(len(mishaps))], trace, verbose)
 	}
@@ -84,6 +91,7 @@ const (
 	migrating         // See moves.go.
 	divided           // See unheard.go.
 	crowded           // Leases are short, and a node is evicted as soon as it is silent and has none.
+	tended            // See tended.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -91,7 +99,7 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
 	r.Replica.Crowded = v == crowded
-	if v == brief || v == crowded {
+	if v == brief || v == crowded || v == tended && r.Chance(0.7) {
 		r.shortestTTL = world.MinTTL
 	}
 	if v == slow {
@@ -128,6 +136,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.CheckAnswers()
 	r.OnPhase = r.entered
 	r.startLoad(founders)
+	if v == tended {
+		r.startTending()
+	}
 	r.startOperator()
 	r.startTrouble()
 	r.RunUntil(r.turmoil, func() bool { return r.over })

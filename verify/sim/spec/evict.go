@@ -1,6 +1,10 @@
 package spec
 
-import "tenure/internal/core/wire"
+import (
+	"maps"
+
+	"tenure/internal/core/wire"
+)
 
 const rightEviction = "no node is evicted under a lease"
 
@@ -20,6 +24,7 @@ func (s *Spec) evict(m *wire.Evict) {
 		}
 		s.Evicted++
 		st.withdrawAll(name)
+		maps.DeleteFunc(st.pinned, func(_, to string) bool { return to == name })
 		n.deregistered = true
 		st.nodes[name] = n
 		if forgotten {

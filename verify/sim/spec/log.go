@@ -69,6 +69,8 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 		s.revoke(token, cmd.GetRevoke().Late)
 	}
 	s.evict(cmd.GetEvict())
+	s.countPauses(at, cmd.GetCountPauses())
+	s.pin(cmd.GetPin())
 	if done := cmd.GetRebalanced(); done != nil {
 		s.latest().endSingleRun(done.AskedAt)
 	}
@@ -77,12 +79,12 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 		s.promise(granted.Token, at) // So that heartbeats keep it while the answer is on its way.
 	}
 	if call := cmd.GetCall(); call != nil {
-		s.commitCall(call, len(grants) > 0, cmd.NoRoom)
+		s.commitCall(at, call, len(grants) > 0, cmd.NoRoom)
 	}
 	s.checkCandidacies(cmd)
 }
 
-func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
+func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool) {
 	var o outcome
 	switch p := actor(call); r := call.Request.(type) {
 	case *pb.Call_Register:
@@ -114,6 +116,14 @@ func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
 		o = s.write(p, r.Delete, r.Delete.IfRevision, nil, false)
 	case *pb.Call_Move:
 		o = s.move(r.Move)
+	case *pb.Call_Pause:
+		o = s.pause(at, r.Pause)
+	case *pb.Call_Resume:
+		o = s.resume(r.Resume)
+	case *pb.Call_Forget:
+		o = s.forget(r.Forget)
+	case *pb.Call_Retire:
+		o = s.retire(r.Retire)
 	case *pb.Call_Ban:
 		o = s.ban(r.Ban, call.Certificate)
 	case *pb.Call_Drain:
@@ -289,6 +299,7 @@ func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
 		s.violate(rightGrant, "{%v} won %s, though request %d has had a lease of it that is over", call, shard, s.spent(p, shard))
 	}
 	st.use(shard)
+	s.noteGrant(shard, p.name)
 	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false, id, false}
 	delete(st.successors, shard)
 	delete(st.leftBy, shard)
@@ -374,6 +385,7 @@ func (s *Spec) abandon(shard string, revision uint64) {
 }
 
 func (s *Spec) vacate(shard string, revision uint64) {
+	s.noteEnd(shard)
 	delete(s.latest().leases, shard)
 	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: revision, Lease: &pb.Lease{Shard: shard}})
 }
@@ -444,6 +456,8 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 	switch {
 	case !st.inUse(r.Shard):
 		return refusedAs(pb.Reason_NOT_FOUND)
+	case st.retired[r.Shard] != 0:
+		return refusedAs(pb.Reason_INVALID)
 	case r.IfNoneSince != nil && st.movedAt[r.Shard] > *r.IfNoneSince:
 		if next := st.successors[r.Shard]; next == r.Node || next == "" && holds {
 			return outcome{allows: succeeded}

@@ -50,6 +50,7 @@ type Spec struct {
 	changes []*pb.WatchResponse_Change
 	tenures map[uint64]*tenure // By token.
 	memory
+	successions map[string][]succession // By shard.
 
 	copies   map[string]*copies // By request.
 	saidLate map[process]bool   // At any time.
@@ -105,6 +106,9 @@ func (s *Spec) stepAt(revision uint64) int {
 // Lease returns the shard's lease as last committed.
 func (s *Spec) Lease(shard string) *pb.Lease { return s.latest().describe(shard) }
 
+// Revision is that of the last command committed.
+func (s *Spec) Revision() uint64 { return s.latest().revision }
+
 // A Window is a call that has arrived at a server.
 type Window struct {
 	call    *pb.Call
@@ -159,6 +163,8 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 		s.violate(RightAnswer, "{%v} was answered {%v}, in the state\n%#v", w.call, a, s.steps[s.stepAt(a.Revision)].state)
 	case reason == 0 && s.latest().keepsAny(actor(w.call), w.call.GetReleaseMany()):
 		s.violate(RightAnswer, "{%v} was answered {%v}, and a lease lives on in the state\n%#v", w.call, a, *s.latest())
+	case !s.remembers(w.call.GetFailovers(), a):
+		s.violate(RightAnswer, "{%v} was answered {%v}, after %v", w.call, a, s.successions[w.call.GetFailovers().Shard])
 	case reason == 0:
 		s.notePromises(now, w, a)
 	}
@@ -200,9 +206,10 @@ func (st *step) answers(w Window, a *pb.Answer) bool {
 
 // identified reports whether equal requests are copies of one, by the contract.
 func identified(call *pb.Call) bool {
-	move, drain, rebalance := call.GetMove(), call.GetDrain(), call.GetRebalance()
-	return call.Kind().Repeat == pb.AtMostOnce || move != nil && move.IfNoneSince != nil || drain != nil && drain.IfNoneSince != nil ||
-		rebalance != nil && rebalance.IfNoneSince != nil
+	m := call.ProtoReflect()
+	request := m.Get(m.WhichOneof(m.Descriptor().Oneofs().ByName("request"))).Message()
+	date := request.Descriptor().Fields().ByName("if_none_since")
+	return call.Kind().Repeat == pb.AtMostOnce || date != nil && request.Has(date) && call.GetRegister() == nil
 }
 
 // recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that may win

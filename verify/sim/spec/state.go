@@ -27,6 +27,7 @@ type state struct {
 	bans       bans // Replaced, and never changed.
 
 	rebalancing rebalancing
+	upkeep
 }
 
 // A process is one incarnation of a node.
@@ -66,11 +67,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}, upkeep{}}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing, s.upkeep.clone()}
 }
 
 func actor(call *pb.Call) process {
@@ -156,13 +157,21 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		return proto.Equal(a.GetListLeases(), s.listLeases(r.ListLeases))
 	case *pb.Call_ListMeta:
 		return proto.Equal(a.GetListMeta(), s.listMeta(r.ListMeta))
+	case *pb.Call_Retire: // A kept candidacy shows that a name is right too.
+		want := s.triesRetire(r.Retire)
+		return r.Retire.DryRun && (reason == want || want == pb.Reason_NOT_FOUND && !r.Retire.Undo && (reason == 0 || reason == pb.Reason_HELD))
+	case *pb.Call_FindLeases:
+		return s.finds(r.FindLeases, a)
+	case *pb.Call_Failovers:
+		return a.GetFailovers() != nil
 	case *pb.Call_Bans:
 		return s.bans.areListed(a.GetBans())
 	case *pb.Call_ListNodes:
 		return proto.Equal(withoutLiveness(a.GetListNodes()), s.listNodes(r.ListNodes))
 	case *pb.Call_Status:
 		status := a.GetStatus()
-		return status.GetRevision() == s.revision && int(status.Nodes) == len(s.nodes) && int(status.Leases) == len(s.leases) && s.rebalancing.isShown(status.Rebalancing)
+		return status.GetRevision() == s.revision && int(status.Nodes) == len(s.nodes) && int(status.Leases) == len(s.leases) && s.rebalancing.isShown(status.Rebalancing) &&
+			s.upkeep.isShown(status.Pauses)
 	}
 	return call.Kind().Is(pb.AboutCluster) // The servers are not in this model.
 }
@@ -241,13 +250,13 @@ func (s *state) answersAcquire(p process, r *pb.AcquireRequest, a *pb.Answer) bo
 	case 0:
 		return s.holds(p, r.Shard, a.GetAcquire().GetToken()) && l.ttl == r.Ttl.AsDuration()
 	case pb.Reason_INVALID:
-		return l.usableBy(p) && l.ttl != r.Ttl.AsDuration()
+		return l.usableBy(p) && l.ttl != r.Ttl.AsDuration() || !leased && s.retired[r.Shard] != 0
 	case pb.Reason_HELD:
 		return leased && l.by != p && !l.revoked
 	case pb.Reason_TOO_OLD:
 		return r.RequestId != 0 && r.RequestId <= s.nodes[p.name].lastAcquire
 	case pb.Reason_RESERVED:
-		return s.nodes[p.name].drained || s.hasCandidates(r.Shard) || l.revoked
+		return s.nodes[p.name].drained || s.hasCandidates(r.Shard) || l.revoked || !leased && s.paused(r.Shard)
 	}
 	return false
 }
@@ -263,12 +272,12 @@ func (s *state) hasCandidates(shard string) bool {
 
 func (s *state) inUse(shard string) bool {
 	_, leased := s.leases[shard]
-	return leased || s.hasCandidates(shard) || s.leftBy[shard] != ""
+	return leased || s.hasCandidates(shard) || s.leftBy[shard] != "" || s.pinned[shard] != ""
 }
 
 func (s *state) describe(shard string) *pb.Lease {
 	l, leased := s.leases[shard]
-	described := &pb.Lease{Shard: shard, Holder: l.by.name, Token: l.token, Address: l.address, Successor: s.successors[shard], Revoked: l.revoked}
+	described := &pb.Lease{Shard: shard, Holder: l.by.name, Token: l.token, Address: l.address, Successor: s.successors[shard], Revoked: l.revoked, Retired: s.retired[shard] != 0}
 	if leased {
 		described.Ttl = durationpb.New(l.ttl)
 	}
@@ -305,6 +314,7 @@ func (s *state) listLeases(r *pb.ListLeasesRequest) *pb.ListLeasesResponse {
 	for c := range s.unfit {
 		shards = append(shards, c.shard)
 	}
+	shards = slices.DeleteFunc(slices.AppendSeq(shards, maps.Keys(s.pinned)), func(shard string) bool { return s.retired[shard] != 0 && s.leases[shard].token == 0 })
 	shards, next := page(shards, r)
 	list := &pb.ListLeasesResponse{Next: next}
 	for _, shard := range shards {
@@ -349,6 +359,7 @@ func (s *state) listNodes(r *pb.ListNodesRequest) *pb.ListNodesResponse {
 func withoutExplanation(l *pb.Lease) *pb.Lease {
 	if l = proto.CloneOf(l); l != nil {
 		l.Candidates, l.WhyUnled, l.MaxLag, l.KnownPosition = nil, "", nil, 0
+		l.LastHolder, l.Failover, l.Unknown = "", nil, false
 	}
 	return l
 }

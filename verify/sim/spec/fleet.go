@@ -1,0 +1,268 @@
+package spec
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+const (
+	wholePause  = "a pause lasts its time"
+	rightHolder = "a paused shard goes to its last holder, and a retired one to nobody"
+)
+
+// upkeep is what operators have paused and retired.
+type upkeep struct {
+	pauses    map[string]pause // By prefix.
+	changedAt uint64           // Those.
+	pinned    map[string]string
+	retired   map[string]uint64
+	undoneAt  uint64
+}
+
+type pause struct {
+	revision uint64
+	until    time.Duration
+}
+
+func (u upkeep) clone() upkeep {
+	return upkeep{maps.Clone(u.pauses), u.changedAt, maps.Clone(u.pinned), maps.Clone(u.retired), u.undoneAt}
+}
+
+// with spares the states of most runs the maps.
+func with[V any](m map[string]V, key string, value V) map[string]V {
+	if m == nil {
+		m = map[string]V{}
+	}
+	m[key] = value
+	return m
+}
+
+// A succession is the end of a lease, and the shard's next holder if it has had one.
+type succession struct{ from, to string }
+
+func since(date *uint64, revision uint64) bool { return date != nil && revision > *date }
+
+func (s *state) paused(shard string) bool {
+	for prefix := range s.pauses {
+		if strings.HasPrefix(shard, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteEnd takes a lease that is about to end.
+func (s *Spec) noteEnd(shard string) {
+	st := s.latest()
+	holder := st.leases[shard].by.name
+	s.successions = with(s.successions, shard, append(s.successions[shard], succession{from: holder}))
+	if st.paused(shard) && st.retired[shard] == 0 {
+		st.pinned = with(st.pinned, shard, holder)
+	}
+}
+
+// noteGrant takes a shard that is about to be granted.
+func (s *Spec) noteGrant(shard, node string) {
+	st := s.latest()
+	if last := st.pinned[shard]; st.retired[shard] != 0 || last != "" && st.paused(shard) && last != node && st.successors[shard] != node {
+		s.violate(rightHolder, "%s won %s in the state %#v", node, shard, *st)
+	}
+	delete(st.pinned, shard)
+	if all := s.successions[shard]; len(all) > 0 {
+		all[len(all)-1].to = node
+	}
+}
+
+func (s *Spec) pause(at time.Duration, r *pb.PauseRequest) outcome {
+	st := s.latest()
+	switch {
+	case !since(r.IfNoneSince, st.changedAt):
+		length := r.Duration.AsDuration()
+		st.pauses = with(st.pauses, r.Prefix, pause{st.revision, at + length - length/50}) // A clock may be fast.
+		st.changedAt = st.revision
+		return outcome{true, succeeded}
+	case since(r.IfNoneSince, st.pauses[r.Prefix].revision):
+		return outcome{allows: succeeded}
+	}
+	return refusedAs(pb.Reason_TOO_OLD)
+}
+
+func (s *Spec) resume(r *pb.ResumeRequest) outcome {
+	st := s.latest()
+	_, paused := st.pauses[r.Prefix]
+	switch late := since(r.IfNoneSince, st.changedAt); {
+	case late && paused:
+		return refusedAs(pb.Reason_TOO_OLD)
+	case late:
+		return outcome{allows: succeeded}
+	case !paused:
+		return refusedAs(pb.Reason_NOT_FOUND)
+	}
+	delete(st.pauses, r.Prefix)
+	st.changedAt = st.revision
+	return outcome{true, succeeded}
+}
+
+func (s *Spec) countPauses(at time.Duration, m *wire.Pauses) {
+	for _, counted := range m.GetPauses() {
+		p := s.latest().pauses[counted.Prefix]
+		if p.revision != counted.Revision {
+			continue
+		}
+		if at+time.Duration(counted.RemainingNs) < p.until {
+			s.violate(wholePause, "{%v} was committed at %v, and the pause lasts until %v", counted, at, p.until)
+		}
+		if counted.RemainingNs == 0 {
+			delete(s.latest().pauses, counted.Prefix)
+		}
+	}
+}
+
+// Paused reports whether any pause is in force, as last committed.
+func (s *Spec) Paused() bool { return len(s.latest().pauses) > 0 }
+
+func (s *Spec) pin(m *wire.Pin) {
+	st := s.latest()
+	for _, named := range m.GetShards() {
+		shard := named.Name
+		_, leased := st.leases[shard]
+		_, known := st.nodes[named.Node]
+		if m.AsOf != st.changedAt || !known || leased || !st.inUse(shard) || st.pinned[shard] != "" || st.retired[shard] != 0 || !st.paused(shard) {
+			continue
+		}
+		if all := s.successions[shard]; len(all) == 0 || all[len(all)-1].from != named.Node {
+			s.violate(rightHolder, "{%v} names another node than the last holder, after %v", named, all)
+		}
+		st.pinned = with(st.pinned, shard, named.Node)
+	}
+}
+
+// forget takes the table's word for whether the node is heard from.
+func (s *Spec) forget(r *pb.ForgetRequest) outcome {
+	st := s.latest()
+	n, known := st.nodes[r.Node]
+	switch {
+	case !known:
+		return refusedAs(pb.Reason_NOT_FOUND)
+	case since(r.IfNoneSince, n.incarnation) && s.table.NodeNamed(r.Node) == nil:
+		s.violate(rightEviction, "{%v} forgot a node that has registered since", r)
+	case since(r.IfNoneSince, n.incarnation):
+		return refusedAs(pb.Reason_TOO_OLD)
+	case s.table.NodeNamed(r.Node) == nil:
+		s.evict(&wire.Evict{Nodes: []string{r.Node}, Forget: true})
+		return outcome{true, succeeded}
+	}
+	held := st.heldBy(r.Node) > 0
+	return outcome{allows: func(a *pb.Answer) bool {
+		reason := a.GetRefusal().GetReason()
+		return reason == pb.Reason_RESERVED && !n.deregistered || reason == pb.Reason_HELD && held
+	}}
+}
+
+// retire deletes all at once. No run has more keys than one call deletes.
+func (s *Spec) retire(r *pb.RetireRequest) outcome {
+	st := s.latest()
+	switch {
+	case r.Undo:
+		return s.unretire(r)
+	case since(r.IfNoneSince, st.undoneAt):
+		return refusedAs(pb.Reason_TOO_OLD)
+	case !r.KeepMetadata && slices.ContainsFunc(r.Shards, func(shard string) bool { return st.leases[shard].token != 0 }):
+		return refusedAs(pb.Reason_HELD)
+	}
+	before := len(st.values)
+	for _, shard := range r.Shards {
+		if st.retired[shard] == 0 {
+			st.retired = with(st.retired, shard, st.revision)
+		}
+		delete(st.successors, shard)
+		delete(st.leftBy, shard)
+		delete(st.pinned, shard)
+		maps.DeleteFunc(st.values, func(k key, _ value) bool { return k.shard == shard && !r.KeepMetadata })
+	}
+	want := &pb.RetireResponse{Done: uint32(len(r.Shards)), Deleted: uint32(before - len(st.values))}
+	return outcome{true, func(a *pb.Answer) bool { return proto.Equal(a.GetRetire(), want) }}
+}
+
+func (s *Spec) unretire(r *pb.RetireRequest) outcome {
+	st := s.latest()
+	if since(r.IfNoneSince, st.undoneAt) && !slices.ContainsFunc(r.Shards, func(shard string) bool { return st.retired[shard] != 0 }) {
+		return outcome{allows: succeeded}
+	}
+	for _, shard := range r.Shards {
+		if st.retired[shard] == 0 {
+			return refusedAs(pb.Reason_NOT_FOUND)
+		} else if since(r.IfNoneSince, st.retired[shard]) {
+			return refusedAs(pb.Reason_TOO_OLD)
+		}
+	}
+	maps.DeleteFunc(st.retired, func(shard string, _ uint64) bool { return slices.Contains(r.Shards, shard) })
+	st.undoneAt = st.revision
+	return outcome{true, succeeded}
+}
+
+// triesRetire returns why a dry run is refused, or zero.
+func (s *state) triesRetire(r *pb.RetireRequest) pb.Reason {
+	for _, shard := range r.Shards {
+		retired := s.retired[shard] != 0
+		switch {
+		case r.Undo && !retired:
+			return pb.Reason_NOT_FOUND
+		case !r.Undo && !r.KeepMetadata && s.leases[shard].token != 0:
+			return pb.Reason_HELD
+		case !retired && !s.inUse(shard) && len(s.listMeta(&pb.ListMetaRequest{Shard: shard}).Items) == 0:
+			return pb.Reason_NOT_FOUND
+		}
+	}
+	return 0
+}
+
+// finds takes a first page. The leader may count more shards as unled than are vacant.
+func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
+	if _, known := s.nodes[r.Node]; !r.Unled && !known {
+		return a.GetRefusal().GetReason() == pb.Reason_NOT_FOUND
+	}
+	page, found := a.GetFindLeases(), 0
+	for _, l := range s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases {
+		wanted := l.Holder == r.Node && (!r.Unled || s.hasCandidates(l.Shard))
+		listed := slices.ContainsFunc(page.GetLeases(), func(got *pb.Lease) bool { return proto.Equal(withoutExplanation(got), l) })
+		if listed && (wanted || r.Unled && l.Token != 0) {
+			found++
+		} else if wanted && page.GetNext() == "" {
+			return false
+		}
+	}
+	return page != nil && found == len(page.Leases)
+}
+
+// remembers reports whether each of a shard's failovers has happened, as often as it is told. A leader may have missed any.
+func (s *Spec) remembers(r *pb.FailoversRequest, a *pb.Answer) bool {
+	if r == nil || r.Shard == "" {
+		return true
+	}
+	left := slices.Clone(s.successions[r.Shard])
+	for _, f := range slices.Backward(a.GetFailovers().GetFailovers()) {
+		i := slices.Index(left, succession{f.From, f.To})
+		if f.To == "" { // It has not been led again, or that node has been forgotten.
+			i = slices.IndexFunc(left, func(was succession) bool { return was.from == f.From })
+		}
+		if i < 0 {
+			return false
+		}
+		if f.To != "" {
+			left = slices.Delete(left, i, i+1)
+		}
+	}
+	return true
+}
+
+func (u upkeep) isShown(pauses []*pb.Pause) bool {
+	return slices.EqualFunc(slices.Sorted(maps.Keys(u.pauses)), pauses, func(prefix string, p *pb.Pause) bool { return prefix == p.Prefix })
+}

@@ -153,6 +153,7 @@ type Limits struct {
 	CatchupMaxS float64 `json:"catchup_max_s"`
 	MemoryMaxMB float64 `json:"memory_max_mb"`
 	// These are nil if the workload sets no such limit.
+	OffShareMax    *float64 `json:"off_share_max,omitempty"`
 	LeaderChanges  *int     `json:"leader_changes,omitempty"`
 	Grants         *int     `json:"grants,omitempty"`
 	RouterLagMaxS  *float64 `json:"router_lag_max_s,omitempty"`

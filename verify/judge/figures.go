@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -29,7 +30,10 @@ type Figures struct {
 	FirstGrants   time.Duration
 	LeaderChanges int
 	// Grants counts the tokens that were first held in the timed period or after it.
-	Grants  int
+	Grants int
+	// How the leases were spread when the last rebalance began, and when it ended. They are nil if there was none.
+	SpreadBefore, SpreadAfter *Spread
+
 	Servers []Process
 	Tool    Tool
 	Events  []Event
@@ -100,7 +104,9 @@ type Event struct {
 	WaitMax, RenewMax time.Duration
 	// UnledMax is the longest that a shard was unled, counted from a time in its aftermath.
 	UnledMax time.Duration
-	// Failover divides that time.
+	// UnheldMax is the longest from the end of one holding to the next. Unlike UnledMax, it counts a node that is stopping as a holder until it releases.
+	UnheldMax time.Duration
+	// Failover divides UnledMax.
 	Failover   Failover
 	unledShard int32
 	// CalmAfter is how long after its end the last request of its aftermath ended that was slow or refused.
@@ -135,6 +141,10 @@ func (f *Figures) Bounds(limits history.Limits) []Bound {
 		{"rejoin_max_s", In(time.Second, f.RejoinMax), limits.RejoinMaxS},
 		{"catchup_max_s", In(time.Second, f.CatchupMax), limits.CatchupMaxS},
 		{"memory_max_mb", float64(f.MemoryMax) / 1e6, limits.MemoryMaxMB},
+	}
+	if limits.OffShareMax != nil {
+		off := cmp.Or(f.SpreadAfter, &Spread{OffShare: math.Inf(1)}).OffShare
+		bounds = append(bounds, Bound{"off_share_max", off, *limits.OffShareMax})
 	}
 	if limits.LeaderChanges != nil {
 		bounds = append(bounds, Bound{"leader_changes", float64(f.LeaderChanges), float64(*limits.LeaderChanges)})
@@ -175,12 +185,14 @@ type leaseFigures struct {
 	// The shards that the examples in f come from. The lowest wins, so that a verdict repeats.
 	lostShard, unledShard int32
 	lastFirstGrant        history.Time
+	censuses              []census
 }
 
 func newLeaseFigures(r *run, events []Event) *leaseFigures {
 	l := &leaseFigures{run: r, replicas: make([][]int32, len(r.shards)), receipts: make([][]receipt, len(r.routers.sampling)), lostShard: math.MaxInt32}
 	l.lapsesExcused = r.excuses(max(r.setup.TTL-r.setup.RenewInterval, 0))
 	l.f.Events = events
+	l.censuses = r.censuses(events)
 	l.f.Unled = make([]int, r.period.length()/UnledStep+1)
 	for _, replicas := range r.Replicas {
 		for _, shard := range replicas.Shards {
@@ -207,6 +219,9 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	defer l.mu.Unlock()
 	l.f.Grants += l.grants(holdings)
 	l.f.LostLeases += len(lost)
+	for i := range l.censuses {
+		l.censuses[i].add(holdings)
+	}
 	if len(lost) > 0 && shard < l.lostShard {
 		l.lostShard, l.f.lost = shard, []*history.Op{lost[0].last, lost[0].refused}
 	}
@@ -216,6 +231,11 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	}
 	for i := range l.f.Events {
 		e := &l.f.Events[i]
+		for j := 1; j < len(holdings); j++ {
+			if ended := holdings[j-1].to; e.aftermath.has(ended) {
+				e.UnheldMax = max(e.UnheldMax, holdings[j].from-ended)
+			}
+		}
 		if s := clocked.longestFrom(e.aftermath); s.length() > e.UnledMax || s.length() == e.UnledMax && shard < e.unledShard {
 			e.UnledMax, e.unledShard, e.Failover = s.length(), shard, l.failover(shard, s, holdings)
 		}
@@ -267,6 +287,9 @@ func (l *leaseFigures) isLost(h holding) bool {
 func (l *leaseFigures) report(f *Figures) {
 	f.Grants, f.LostLeases, f.lost = l.f.Grants, l.f.LostLeases, l.f.lost
 	f.UnledMax, f.unledShard, f.Unled = l.f.UnledMax, l.f.unledShard, l.f.Unled
+	if l.censuses != nil {
+		f.SpreadBefore, f.SpreadAfter = l.spread(l.censuses[0]), l.spread(l.censuses[1])
+	}
 	switch seeking, ok := l.mark(history.Seeking); {
 	case l.lastFirstGrant == history.Never:
 		f.FirstGrants = history.Never

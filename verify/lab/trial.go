@@ -156,7 +156,7 @@ func (t *trial) setup(driver system.Driver, w *workload.Workload) history.Setup 
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
 			CatchupMaxS: w.Pass.CatchupMax.Seconds(), MemoryMaxMB: w.Pass.MemoryMaxMB,
-			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants,
+			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants, OffShareMax: w.Pass.OffShareMax,
 			RouterLagMaxS: w.Pass.RouterLagMaxS, RouterFillMaxS: w.Pass.RouterFillMaxS,
 		},
 	}

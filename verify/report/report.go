@@ -127,7 +127,15 @@ func remarks(r *judge.Result) []string {
 	if r.Tool.RouterStall > 0 {
 		all = append(all, fmt.Sprintf("The tool kept some routers from running for up to %v, which their lag includes.", r.Tool.RouterStall.Round(time.Millisecond)))
 	}
+	if r.SpreadAfter != nil {
+		all = append(all, spreadText("Before", r.SpreadBefore), spreadText("After", r.SpreadAfter))
+	}
 	return all
+}
+
+func spreadText(when string, s *judge.Spread) string {
+	return fmt.Sprintf("%s rebalancing, a node held from %d to %d leases: up to %.1f%% from its fair share (of %.1f to %.1f), and %.1f%% from the mean of %.1f.",
+		when, s.Least, s.Most, 100*s.OffShare, s.LeastShare, s.MostShare, 100*s.OffMean, s.Mean)
 }
 
 // Print writes the remarks, the violations, and last a line of name=value.
@@ -237,6 +245,7 @@ func eventDocument(r *judge.Result, e judge.Event) object {
 	doc := object{
 		"id": e.ID, "do": e.Do, "what": eventText(e),
 		"wait_max_ms": finite(ms(e.WaitMax)), "renew_max_ms": finite(ms(e.RenewMax)), "unled_max_s": finite(seconds(e.UnledMax)),
+		"unheld_max_s": finite(seconds(e.UnheldMax)),
 	}
 	if e.Fired != history.Never {
 		doc["fired_s"], doc["catchup_s"] = finite(seconds(e.Fired-r.Began)), finite(seconds(e.Catchup))

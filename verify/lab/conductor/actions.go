@@ -48,6 +48,8 @@ func (c *Conductor) prepare(e *event, due history.Time) (action, error) {
 			return c.undo(ctx, e, due)
 		case workload.Drain:
 			return c.drain(ctx, e)
+		case workload.Rebalance:
+			return c.rebalance(ctx, e)
 		case workload.Elsewhere:
 			return func() bool { return true }, nil
 		}

@@ -150,6 +150,16 @@ func (c *contact) Cancel(ctx context.Context, change system.Change) error {
 	return considered(err)
 }
 
+func (c *contact) Rebalance(ctx context.Context, movesPerS int) error {
+	_, err := pb.NewLeaseServiceClient(c.conn).Rebalance(ctx, &pb.RebalanceRequest{Mode: pb.RebalanceRequest_ONCE, Rate: uint32(movesPerS)})
+	return err
+}
+
+func (c *contact) Rebalanced(ctx context.Context) (bool, error) {
+	status, err := c.cluster.Status(ctx, &pb.StatusRequest{})
+	return status.GetRebalancing().GetOnce() == nil, err
+}
+
 func (c *contact) Drain(ctx context.Context, node int32) (left int, err error) {
 	answer, err := pb.NewNodeServiceClient(c.conn).Drain(ctx, &pb.DrainRequest{Node: name(nodePrefix, node)})
 	return int(answer.GetLeases() - answer.GetStranded()), err

@@ -119,6 +119,14 @@ type Contact interface {
 	Close()
 }
 
+// A Rebalancer is a Contact of a system that can even out the leases.
+type Rebalancer interface {
+	// Rebalance asks the leader for one run, at no more than the rate. Zero leaves that to the system.
+	Rebalance(ctx context.Context, movesPerS int) error
+	// Rebalanced asks whether the run is over.
+	Rebalanced(context.Context) (bool, error)
+}
+
 // A Drainer is a Contact of a system that can move every shard off a node.
 type Drainer interface {
 	// Drain asks the leader for that, and returns how many shards have yet to move. It may be repeated.

@@ -212,6 +212,10 @@ func parseLimits(v value) Limits {
 		}
 		return nil
 	}
+	var offShare *float64
+	if v := f.optional("off_share_max"); v.given() {
+		offShare = new(v.number(0, 1e6))
+	}
 	return Limits{
 		RenewP999:   f.required("renew_p999_ms").duration(0, forever),
 		WaitMax:     f.required("wait_max_ms").duration(0, forever),
@@ -221,6 +225,7 @@ func parseLimits(v value) Limits {
 		CatchupMax:  f.required("catchup_max_s").duration(0, forever),
 		MemoryMaxMB: f.required("memory_max_mb").number(0, 1e15),
 
+		OffShareMax:   offShare,
 		LeaderChanges: count("leader_changes"),
 		Grants:        count("grants"),
 
@@ -291,6 +296,8 @@ func parseAction(e *Event, f *fields) {
 		e.Run = f.required("run_ms").duration(time.Millisecond, e.Period-time.Millisecond)
 	case SetLoad:
 		e.Override = parseOverride(f)
+	case Rebalance:
+		e.MovesPerS = f.optional("moves_per_s").integer(1, 1e6)
 	case Undo:
 		e.Undoes = f.required("event").text()
 	case CopyDisk, Pause, StallDisk, Drain:

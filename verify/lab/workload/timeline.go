@@ -112,7 +112,7 @@ func (p *parser) checkAction(w *Workload, e *Event) {
 	case e.Do != Undo:
 	case undone == nil:
 		p.fail(e.Line, "event: no event has the id %q", e.Undoes)
-	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain}, undone.Do):
+	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain, Rebalance}, undone.Do):
 		p.fail(e.Line, "a %s cannot be undone", undone.Do)
 	}
 }

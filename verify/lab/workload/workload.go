@@ -104,6 +104,7 @@ type Limits struct {
 	MemoryMaxMB float64
 	// These are nil if the workload sets no such limit.
 	LeaderChanges, Grants         *int
+	OffShareMax                   *float64
 	RouterLagMaxS, RouterFillMaxS *float64
 }
 
@@ -125,6 +126,7 @@ const (
 	SetLoad     Action = "set_load"
 	Undo        Action = "undo"
 	Drain       Action = "drain"
+	Rebalance   Action = "rebalance"
 
 	// Elsewhere is in no file. NodeSide puts it in place of an action that is left to the user.
 	Elsewhere Action = "elsewhere"
@@ -193,6 +195,7 @@ type Event struct {
 	SyncDelay    time.Duration
 	Run, Period  time.Duration // A throttled server runs for Run in each Period.
 	Override     Override
+	MovesPerS    int
 	Undoes       string
 }
 

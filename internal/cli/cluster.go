@@ -129,6 +129,9 @@ func statusSummary(s *pb.StatusResponse) string {
 		summary += fmt.Sprintf("filling slowly: the leader has been granting as fast as it can for %v, at %s a second\n",
 			saturated.Round(time.Second), count(s.Granting.Rate, "shard"))
 	}
+	if r := s.Rebalancing; r.GetOnce() != nil || r.GetAutomatic() != nil {
+		summary += describeRebalancing(r) + "\n"
+	}
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
 	}

@@ -26,6 +26,7 @@ type leaseCommands struct {
 	Pause     leasePause     `cmd:"" help:"For a time, let no shard of a prefix go to another node than its last holder."`
 	Resume    leaseResume    `cmd:"" help:"End a pause early."`
 	Retire    leaseRetire    `cmd:"" help:"Have shards granted no more, and delete their metadata."`
+	Rebalance leaseRebalance `cmd:"" help:"Even out the leases, and give shards to the candidates that rank highest."`
 }
 
 type leaseGet struct {

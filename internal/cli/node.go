@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 type nodeCommands struct {
 	List   nodeList   `cmd:"" help:"List the database nodes."`
-	Drain  nodeDrain  `cmd:"" help:"Move every shard off a node, and grant it only those that no other takes."`
+	Drain  nodeDrain  `cmd:"" help:"Move every shard off a node or a zone, and grant it only those that no other takes."`
 	Forget nodeForget `cmd:"" help:"Remove a node that has stopped for good, with its candidacies."`
 }
 
@@ -40,7 +41,8 @@ func (c *nodeList) Run(ctx context.Context, p *program, o *operator.Operator) er
 }
 
 type nodeDrain struct {
-	Node string `arg:""`
+	Node string `arg:"" optional:""`
+	Zone string `env:"TENURE_DRAIN_ZONE" help:"In place of a node: all that have registered in this zone."`
 	Undo bool   `help:"Let the node hold shards again."`
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the node may be switched off. Turn it on in
 	// a script that follows the outcome itself. There is no journal entry.
@@ -48,9 +50,15 @@ type nodeDrain struct {
 }
 
 func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	if (c.Node == "") == (c.Zone == "") {
+		return errors.New("name one node, or else a zone with --zone")
+	}
 	before, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
+	}
+	if c.Zone != "" {
+		return c.drainZone(ctx, p, o, before.Revision)
 	}
 	left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, Undo: c.Undo})
 	switch {

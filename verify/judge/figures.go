@@ -104,7 +104,7 @@ type Event struct {
 	WaitMax, RenewMax time.Duration
 	// UnledMax is the longest that a shard was unled, counted from a time in its aftermath.
 	UnledMax time.Duration
-	// UnheldMax is the longest from the end of one holding to the next. Unlike UnledMax, it counts a node that is stopping as a holder until it releases.
+	// UnheldMax is like UnledMax, but counts a node that is stopping as a holder until it releases.
 	UnheldMax time.Duration
 	// Failover divides UnledMax.
 	Failover   Failover
@@ -232,8 +232,8 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	for i := range l.f.Events {
 		e := &l.f.Events[i]
 		for j := 1; j < len(holdings); j++ {
-			if ended := holdings[j-1].to; e.aftermath.has(ended) {
-				e.UnheldMax = max(e.UnheldMax, holdings[j].from-ended)
+			if gap := (span{holdings[j-1].to, holdings[j].from}); gap.from < gap.to && e.aftermath.has(gap.from) {
+				e.UnheldMax = max(e.UnheldMax, unled.intersect(spans{gap}).longest().length())
 			}
 		}
 		if s := clocked.longestFrom(e.aftermath); s.length() > e.UnledMax || s.length() == e.UnledMax && shard < e.unledShard {

@@ -92,7 +92,7 @@ func (r *run) plannedWork(since *uint64) *pb.Call {
 		return pb.CallOf(&pb.RebalanceRequest{Mode: pb.RebalanceRequest_STOP, IfNoneSince: since})
 	}
 	return pb.CallOf(&pb.RebalanceRequest{
-		Mode: pick(r, pb.RebalanceRequest_ONCE, pb.RebalanceRequest_AUTOMATIC),
+		Mode: pick(r, pb.RebalanceRequest_DRY_RUN, pb.RebalanceRequest_ONCE, pb.RebalanceRequest_AUTOMATIC),
 		Rate: pick[uint32](r, 0, 1), PreferZone: pick(r, "", "", "east", "north"), IfNoneSince: since,
 	})
 }

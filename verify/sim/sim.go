@@ -65,6 +65,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 			tally.Checked[call] += again.Checked[call]
 		}
 	}
+	if err == nil && seed%20 == 6 {
+		_, err = play(seed, lopsided, trace, verbose)
+	}
 	if err == nil && seed%10 == 9 {
 		err = try(seed, mishaps[seed/10%uint64(len(mishaps))], trace, verbose)
 	}
@@ -92,6 +95,7 @@ const (
 	divided           // See unheard.go.
 	crowded           // Leases are short, and a node is evicted as soon as it is silent and has none.
 	tended            // See tended.go.
+	lopsided          // See lopsided.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -119,6 +123,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	}
 	if v == migrating {
 		r.drawMoves()
+	}
+	if v == lopsided {
+		r.drawLopsidedness()
 	}
 	if v == lagging {
 		r.drawLaggards()

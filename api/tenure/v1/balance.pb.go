@@ -169,7 +169,8 @@ type RebalanceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent while the plan is being made.
 	Balance *Balance `protobuf:"bytes,1,opt,name=balance,proto3" json:"balance,omitempty"`
-	// The 20 nodes that are furthest from their shares, the furthest first, and the first 1,000 moves.
+	// The 20 nodes that are furthest from their shares, the furthest first, and the first 1,000 moves. If there are none
+	// to make, the moves are those that are stuck.
 	Nodes []*RebalanceResponse_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Moves []*RebalanceResponse_Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
 	// What the leader is doing towards the plan, in words that may change.

@@ -42,3 +42,8 @@ func (r *RebalanceRequest) validate() *Refusal {
 	}
 	return cmp.Or(atMost("moves a second", int(r.Rate), MaxRebalanceRate), ValidLine("zone", r.PreferZone))
 }
+
+// Even reports whether rebalancing has nothing left to do, and nothing that it has failed to do.
+func (b *Balance) Even() bool {
+	return b.GetUneven() == 0 && b.GetOutranked() == 0 && b.GetStuck() == 0
+}

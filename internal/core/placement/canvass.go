@@ -343,7 +343,7 @@ func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *tro
 		o := offer{
 			node: b.node, position: b.position, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
 			priority: s.Candidate(b.node).Priority, load: int(n.Held + c.node(b.node).invited),
-			heir: c.handovers.heirs[v.shard] == b.node,
+			favour: c.favour(v.shard, b.node),
 		}
 		switch {
 		case failed.spent():

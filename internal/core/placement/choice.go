@@ -15,7 +15,7 @@ type offer struct {
 	position uint64
 	failures int  // Its recent ones, with this shard.
 	heldLast bool // It has just given the shard up, or had it revoked.
-	heir     bool // It was yielded for this node's sake.
+	favour   int  // Above zero if the shard was yielded to this node, or by it for another's sake.
 	priority int32
 	load     int
 }
@@ -59,8 +59,8 @@ func (a *offer) beats(b *offer) bool {
 
 // setbacks orders equals so that each is tried before any is tried again.
 func (o *offer) setbacks() int {
-	if o.heir {
-		return 2*o.failures - 1
+	if o.favour > 0 && o.failures == 0 {
+		return -o.favour
 	}
 	if o.heldLast {
 		return 2*o.failures + 1

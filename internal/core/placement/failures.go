@@ -157,7 +157,7 @@ func (c *Chooser) failed(now mono.Instant, id lease.ShardID, token lease.Token) 
 	case s.Ending == lease.Lost, s.Candidate(s.LastHolder) == nil: // Whoever releases for a dead node withdraws it too, and it may be restarted.
 		// If every candidate is silent, the fault is not the holder's.
 		return c.node(s.LastHolder).losses.repeated(now, token, c.office.Revision()) && c.hasOther(now, s)
-	case s.Ending == lease.Released && c.handovers.heirs[id] != 0:
+	case s.Ending == lease.Released && c.handovers.heirs[id].token == token && token != 0:
 		return false
 	case s.Ending == lease.Released:
 		askedToYield := c.office.Node(s.LastHolder).Drained && now >= c.respites[id].until && c.takers(now, s) > 0

@@ -35,7 +35,13 @@ type handovers struct {
 
 	shedders map[lease.NodeID]*shedder
 	line     queue[*shedder]
-	heirs    map[lease.ShardID]lease.NodeID
+	heirs    map[lease.ShardID]bequest
+}
+
+// A bequest is a lease that has been asked for, for one node's sake.
+type bequest struct {
+	token lease.Token
+	heir  lease.NodeID
 }
 
 // A handover is open from the request to yield until the next grant.
@@ -157,16 +163,40 @@ func (c *Chooser) followHandovers(now mono.Instant) {
 // wins only among those that are furthest once the holder has stopped writing.
 func (c *Chooser) HandOver(now mono.Instant, id lease.ShardID, heir lease.NodeID) {
 	h := &c.handovers
-	if h.heirs[id] == heir {
+	b := bequest{c.office.Shard(id).Token, heir}
+	if h.heirs[id] == b {
 		c.askToYield(now, c.office.Shard(id))
 		return
 	}
 	if h.heirs == nil {
-		h.heirs = map[lease.ShardID]lease.NodeID{}
+		h.heirs = map[lease.ShardID]bequest{}
 	}
-	h.heirs[id] = heir
+	h.heirs[id] = b
 	c.openHandover(now, id)
+}
+
+// favour puts the heir first, and then the last holder, so that a move which fails leaves the loads as they were.
+func (c *Chooser) favour(id lease.ShardID, n lease.NodeID) int {
+	switch heir := c.handovers.heirs[id].heir; {
+	case heir == n:
+		return 2
+	case heir != 0 && c.office.Shard(id).LastHolder == n:
+		return 1
+	}
+	return 0
+}
+
+// HasFailed reports whether a candidate has lately failed to lead a shard.
+func (c *Chooser) HasFailed(id lease.ShardID, n lease.NodeID) bool {
+	return c.trouble(id).by(n).count > 0
 }
 
 // Disinherit ends what HandOver began. A request to yield cannot be taken back.
 func (c *Chooser) Disinherit(id lease.ShardID) { delete(c.handovers.heirs, id) }
+
+// AskPosition canvasses one node about a shard that is led. The answer is of no use to the Chooser, and is for its caller to look for.
+func (c *Chooser) AskPosition(now mono.Instant, id lease.NodeID, shard string) {
+	n := c.node(id)
+	n.probe = append(n.probe, shard)
+	c.awaitTurn(now, n)
+}

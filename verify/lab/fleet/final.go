@@ -75,7 +75,7 @@ func (f *Fleet) finalReads(written []bool) (reads []place) {
 func (f *Fleet) read(ctx context.Context, reads []place) error {
 	c := &crew{Rig: f.rig, assignment: assignment{Config: f.cfg}}
 	readers := max(1, finalReaders/f.cfg.Parts)
-	open := max(1, min(maxFinalReadsOpen, f.rig.Plan.Nodes)/f.cfg.Parts/readers) // The same in all, however many machines ask.
+	open := max(1, min(maxFinalReadsOpen, f.rig.Plan.Nodes*density(f.rig.Plan))/f.cfg.Parts/readers) // The same in all, however many machines ask.
 	maxFailures := int64(finalTries * readers * open)
 	dropped, drop := context.WithCancel(ctx)
 	drop()

@@ -137,7 +137,7 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 		seek:       make(chan struct{}), preload: make(chan struct{}), routing: make(chan struct{}), scheduled: make(chan struct{}),
 	}
 	shortness := min(max(1, preloadRun/max(1, int(c.Plan.Keys))), 8)
-	c.preloadTurns = make(chan struct{}, 1+shortness*preloadRunsOpen*a.Nodes.Len()/nodesPerWorker)
+	c.preloadTurns = make(chan struct{}, 1+shortness*preloadRunsOpen*a.Nodes.Len()*density(c.Plan)/nodesPerWorker)
 	c.Orders = orders{}
 	c.follow(a.Orders)
 	for i, shards := range c.Plan.ShardsOf(a.Nodes) {
@@ -150,6 +150,9 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 	c.comeUp()
 	return c, nil
 }
+
+// density is how many usual nodes each of a fleet's stands for.
+func density(p *plan.Plan) int { return max(1, p.Shards/p.Nodes/100) }
 
 func (c *crew) comeUp() {
 	c.upSince = c.Now()

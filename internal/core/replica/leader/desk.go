@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/balance"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
@@ -27,11 +28,12 @@ type desk struct {
 	transfer  *transferrer
 	followers *followers
 
-	office  *lease.Office
-	chooser *placement.Chooser
-	pauser  *lease.Pauser
-	tally   tally
-	routes  map[lease.NodeID]route
+	office   *lease.Office
+	chooser  *placement.Chooser
+	pauser   *lease.Pauser
+	tally    tally
+	balancer *balance.Balancer
+	routes   map[lease.NodeID]route
 
 	fence      fence
 	room       room
@@ -53,6 +55,7 @@ func newDesk(t *Term) *desk {
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
 	d.pauser = lease.NewPauser(d.office)
 	d.admit()
+	d.balancer = balance.New(d.now(), d.office, d.chooser)
 	return d
 }
 
@@ -70,6 +73,7 @@ func (d *desk) tick(slowLog bool) {
 	d.chooser.Tick(d.now())
 	d.pauser.Tick(d.now(), slowLog)
 	d.tally.tick(d.now(), d.office)
+	d.balancer.Tick(d.now(), slowLog || d.Requests.Behind() > tooBusyToRebalance)
 	d.room.tick()
 	d.fence.tick()
 	if d.Crowded {
@@ -141,6 +145,7 @@ func (d *desk) permits(shards []lease.ShardID, node lease.NodeID) []bool {
 // bid acts at once, since an invitation gives no rights. Only the answer waits for a batch, and no refusal may then say that it had no effect.
 func (d *desk) bid(c *requests.Call) {
 	if n, refusal := d.office.Current(c.Actor()); refusal == nil && !d.estranged(c) {
+		d.balancer.Bid(d.now(), n, c.GetBid().Bids)
 		d.chooser.Bid(d.now(), n, c.GetBid().Bids)
 		c.InDoubt = true
 	}
@@ -285,7 +290,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
 	case *pb.Call_Rebalance:
-		d.Requests.Refuse(c, pb.Refuse(pb.Reason_INVALID, "this server cannot plan a rebalancing"))
+		d.rebalance(c, req.Rebalance)
 	case *pb.Call_Leave:
 		d.Requests.Answer(c, d.leave(req.Leave))
 	case *pb.Call_Revoke:

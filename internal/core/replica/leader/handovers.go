@@ -1,8 +1,28 @@
 package leader
 
 import (
+	"time"
+
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica/requests"
 )
+
+// A move is three trips through the servers' queues while its shard is unled.
+const tooBusyToRebalance = 100 * time.Millisecond
+
+func (d *desk) rebalance(c *requests.Call, req *pb.RebalanceRequest) {
+	if c.Kind.Is(pb.Logged) {
+		d.start(c) // It came this way only to have its stamp checked.
+		return
+	}
+	policy, refusal := d.office.PolicyFor(req)
+	if refusal != nil {
+		d.Requests.Refuse(c, refusal)
+		return
+	}
+	plan := d.balancer.DryRun(d.now(), policy.PreferZone, req.MaxAge.AsDuration())
+	d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Rebalance{Rebalance: plan}})
+}
 
 // leave answers a node that is about to stop.
 func (d *desk) leave(req *pb.LeaveRequest) *pb.Answer {

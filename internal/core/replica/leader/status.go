@@ -44,9 +44,7 @@ func (d *desk) status() *pb.StatusResponse {
 		LostHistory: d.office.LostHistory(), Pauses: d.office.Pauses(d.now()), Fleet: d.tally.last,
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
-	if asked := d.office.Rebalancing(); asked != nil {
-		status.Rebalancing = &pb.Rebalancing{Automatic: asked.Automatic, Once: asked.Once}
-	}
+	status.Rebalancing = d.balancer.Status(d.now())
 	if progress.Saturated > 0 {
 		status.Granting.Saturated = durationpb.New(progress.Saturated)
 	}

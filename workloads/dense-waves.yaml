@@ -21,7 +21,7 @@ state_mb: 600
 value_bytes: [[200, 90], [1000, 10]]
 writes_per_s: 20000
 reads_per_s: 10000
-handovers_per_s: 200
+handovers_per_s: 0          # one whose other replicas are drained would be declined by all, and wait 0.4 s for another canvass
 stale_per_s: 50
 key_skew: 0.99
 timeline:

@@ -9,28 +9,45 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/server/budget"
 	"tenure/internal/storage/backup"
+	"tenure/internal/storage/store"
 )
 
 const (
 	backupChunkBytes = 512 << 10
-	backupHeldBytes  = 2 * backupChunkBytes // A chunk, and the records that are being gathered for the next.
+	backupHeldBytes  = 2*backupChunkBytes + store.BulkBytes // A chunk, the records that are being gathered for the next, and those read ahead.
 	// A backup comes from one view of the store, which a caller that has stopped reading may hold for this long.
 	maxBackupStall = time.Minute
 	// What it costs to read, hash and encode one byte.
 	backupByteCost = 3 * time.Nanosecond
 )
 
-// current confirms that this server leads, and returns a host whose store has all that was acknowledged before the call.
-func (s *server) current(ctx context.Context) (*host, error) {
-	h := s.host.Load()
-	_, err := s.ask(ctx, replica.Request{Call: &pb.Call{Request: &pb.Call_Status{Status: &pb.StatusRequest{}}}})
-	if err == nil && h != s.host.Load() {
-		err = pb.Refuse(pb.Reason_NOT_LEADER, "this server no longer leads").After(retryHint())
+// currentView returns a view that has all that was acknowledged before the call. The leader has confirmed its revision with a majority.
+func (h *host) currentView(ctx context.Context, confirm func(context.Context) (uint64, *pb.Refusal)) (*store.View, error) {
+	if h.store == nil {
+		return nil, pb.Refuse(pb.Reason_NOT_LEADER, "this server has no state yet").After(retryHint())
 	}
-	return h, err
+	revision, refusal := confirm(ctx)
+	if refusal != nil {
+		return nil, refusal
+	}
+	for began := time.Now(); time.Since(began) < h.status.Load().CallTimeout && ctx.Err() == nil; h.rest(timing.Tick) {
+		head, err := h.store.Head()
+		if err != nil { // As when the replica has ended, and the confirmation may be its successor's.
+			break
+		}
+		if head.Revision >= revision {
+			return h.store.View(), nil
+		}
+	}
+	lagging := pb.Refuse(pb.Reason_NOT_LEADER, "this server lags behind the leader's revision, %d", revision).After(retryHint())
+	if view := h.status.Load().View; view.GetLeader() != view.GetServer() {
+		lagging.Leader = view.Configuration.Server(view.Leader).GetAddress()
+	}
+	return nil, lagging
 }
 
 func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingServer[pb.BackupChunk]) error {
@@ -38,8 +55,17 @@ func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingS
 	if err != nil {
 		return err
 	}
-	h, err := s.current(stream.Context())
+	h := s.host.Load()
+	view, err := h.currentView(stream.Context(), s.confirm)
 	if err != nil {
+		return err
+	}
+	defer view.Close()
+	// A follower may have only just applied a ban, and not yet have put it in force.
+	if banned, err := state.Bans(view); err == nil {
+		s.enforce(h.status.Load().View.GetConfiguration().GetClusterId(), banned)
+	}
+	if _, err := s.require(stream.Context(), certs.Caller.MayBackUp); err != nil {
 		return err
 	}
 	s.Log.Info("operator action", "by", who, "call", "backup")
@@ -55,9 +81,8 @@ func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingS
 	stall := time.AfterFunc(maxBackupStall, abandon)
 	defer stall.Stop()
 	go func() {
-		view := h.store.View()
-		defer view.Close()
-		_, err := backup.Write(w, view, time.Now())
+		defer view.Close() // Even while Send is stuck.
+		_, err := backup.Write(w, view.Bulk(), time.Now())
 		w.CloseWithError(err)
 	}()
 	for chunk := make([]byte, backupChunkBytes); ; stall.Reset(maxBackupStall) {

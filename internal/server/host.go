@@ -123,7 +123,7 @@ func (h *host) load() (image replica.Disk, err error) {
 	if h.store == nil {
 		return image, nil
 	}
-	if image.State, err = state.Load(h.store); err != nil {
+	if image.State, err = state.Load(h.store.Bulk()); err != nil {
 		return image, err
 	}
 	log, err := h.log.Load(image.State.Applied.Index)

@@ -38,6 +38,16 @@ func (h *host) newHub(revision uint64) *watch.Hub {
 	}, revision)
 }
 
+// current confirms that this server leads, and returns a host whose store has all that was acknowledged before the call.
+func (s *server) current(ctx context.Context) (*host, error) {
+	h := s.host.Load()
+	_, err := s.ask(ctx, replica.Request{Call: &pb.Call{Request: &pb.Call_Status{Status: &pb.StatusRequest{}}}})
+	if err == nil && h != s.host.Load() {
+		err = pb.Refuse(pb.Reason_NOT_LEADER, "this server no longer leads").After(retryHint())
+	}
+	return h, err
+}
+
 // confirm asks the leader for its revision, in a session of the server's own, which a follower relays as it does any other.
 func (s *server) confirm(ctx context.Context) (uint64, *pb.Refusal) {
 	wake := mailbox.NewBell()

@@ -53,7 +53,7 @@ type ClusterServiceClient interface {
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
 	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
-	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
+	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
 	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.
@@ -248,7 +248,7 @@ type ClusterServiceServer interface {
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
 	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
-	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
+	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
 	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.

@@ -1,15 +1,19 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
 )
 
 // Backup copies a backup from the leader. Only backup.Verify can tell that it is whole.
@@ -25,7 +29,11 @@ func (o *Operator) Backup(ctx context.Context, w io.Writer) error {
 	defer silence.Stop()
 
 	ctx = metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, status.ClusterId)
-	stream, chunk, err := o.beginBackup(ctx)
+	stream, chunk, err := o.beginAtFollower(ctx, status)
+	if err != nil {
+		silence.Reset(o.patience)
+		stream, chunk, err = o.beginBackup(ctx)
+	}
 	for err == nil {
 		silence.Stop()
 		if _, err := w.Write(chunk.Data); err != nil {
@@ -45,15 +53,40 @@ func (o *Operator) Backup(ctx context.Context, w io.Writer) error {
 	return err
 }
 
+// beginAtFollower spares the leader, if the follower that lags least can be reached and soon begins.
+func (o *Operator) beginAtFollower(ctx context.Context, status *pb.StatusResponse) (pb.ClusterService_BackupClient, *pb.BackupChunk, error) {
+	followers := slices.DeleteFunc(slices.Clone(status.Progress), func(p *pb.Progress) bool { return !p.Ready || p.Name == status.Leader })
+	if len(followers) == 0 {
+		return nil, nil, errors.New("no follower is ready")
+	}
+	best := slices.MinFunc(followers, func(a, b *pb.Progress) int { return cmp.Compare(a.LagEntries, b.LagEntries) })
+	server, err := o.Conn.Server((&pb.Configuration{Servers: status.Servers}).Server(best.Id).GetAddress())
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	late := time.AfterFunc(min(timing.Promise, o.patience/2), cancel)
+	stream, first, err := firstChunk(ctx, server)
+	if !late.Stop() {
+		err = context.DeadlineExceeded
+	}
+	return stream, first, err
+}
+
+func firstChunk(ctx context.Context, server grpc.ClientConnInterface) (pb.ClusterService_BackupClient, *pb.BackupChunk, error) {
+	stream, err := pb.NewClusterServiceClient(server).Backup(ctx, &pb.BackupRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	first, err := stream.Recv()
+	return stream, first, err
+}
+
 // beginBackup returns a stream and its first chunk. Until that has come, nothing is lost by asking again, and there is
-// need to: a stream goes to a follower if the leader is slow to say that it leads.
+// need to: a stream may go to a server that lags, if the leader is slow to say that it leads.
 func (o *Operator) beginBackup(ctx context.Context) (pb.ClusterService_BackupClient, *pb.BackupChunk, error) {
 	for server := grpc.ClientConnInterface(o.Conn); ; {
-		stream, err := pb.NewClusterServiceClient(server).Backup(ctx, &pb.BackupRequest{})
-		if err != nil {
-			return nil, nil, err
-		}
-		first, err := stream.Recv()
+		stream, first, err := firstChunk(ctx, server)
 		refusal := pb.RefusalOf(err)
 		if !refusal.GetReason().Transient() || Pause(ctx, pollEvery) != nil {
 			return stream, first, err

@@ -19,6 +19,7 @@ type backupServer struct {
 	self   *pb.Server
 	leader string
 	ending error
+	spare  *pb.Server // A follower that the leader says is ready.
 }
 
 func (s *backupServer) start(t *testing.T) *backupServer {
@@ -46,7 +47,11 @@ func (s *backupServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusRes
 	if s.leader != "" {
 		return nil, &pb.Refusal{Reason: pb.Reason_NOT_LEADER, Leader: s.leader}
 	}
-	return &pb.StatusResponse{ClusterId: "ours"}, nil
+	status := &pb.StatusResponse{ClusterId: "ours", Leader: "s1"}
+	if s.spare != nil {
+		status.Servers, status.Progress = []*pb.Server{s.spare}, []*pb.Progress{{Id: s.spare.Id, Name: "s2", Ready: true}}
+	}
+	return status, nil
 }
 
 func (s *backupServer) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingServer[pb.BackupChunk]) error {
@@ -69,6 +74,35 @@ func TestABackupFollowsARedirectButNeverBeginsTwice(t *testing.T) {
 		var file strings.Builder
 		if err := o.Backup(t.Context(), &file); file.String() != "the backup" || (err == nil) != (ending == nil) {
 			t.Errorf("got %q and %v from a stream that ends with %v", &file, err, ending)
+		}
+	}
+}
+
+func TestABackupComesFromAFollowerUnlessThatRefusesOrIsSilent(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	byFollower := pb.Refuse(pb.Reason_OVERLOADED, "it was the follower's")
+	for _, c := range []struct {
+		follower *pb.Server
+		serves   bool
+	}{
+		{(&backupServer{ending: byFollower}).start(t).self, true},
+		{(&backupServer{leader: "elsewhere"}).start(t).self, false},
+		{&pb.Server{Id: 2, Address: silent.Addr().String()}, false},
+	} {
+		leader := (&backupServer{spare: c.follower}).start(t)
+		seed := (&backupServer{leader: leader.self.Address}).start(t)
+		o, err := Dial(client.Cluster{Servers: []string{seed.self.Address}}, 30*time.Second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer o.Close()
+		var file strings.Builder
+		if err := o.Backup(t.Context(), &file); file.String() != "the backup" || (err != nil) != c.serves {
+			t.Errorf("got %q and %v, with a follower that serves: %v", &file, err, c.serves)
 		}
 	}
 }

@@ -136,8 +136,8 @@ type writer struct {
 	changes changes
 }
 
-func (w *writer) Set(key, value []byte) { w.changes.put(key, value, uint32(len(value))) }
-func (w *writer) Delete(key []byte)     { w.changes.put(key, nil, deleteMark) }
+func (w *writer) Set(key, value []byte) { w.changes.set(key, value) }
+func (w *writer) Delete(key []byte)     { w.changes.delete(key) }
 
 func (w *writer) Get(key []byte) ([]byte, bool, error) {
 	w.changes.index() // Most updates are never read, and are spared it.

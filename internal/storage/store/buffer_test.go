@@ -104,7 +104,7 @@ func TestTheLastChangeToEachKeyComesOutInOrder(t *testing.T) {
 		if i%10_000 == 0 { // Changes that just fill a chunk, or nearly, or need their own.
 			value = make([]byte, chunkBytes-changeHeader-len(key)+i/10_000%3-1)
 		}
-		cs.put(key, value, uint32(len(value)))
+		cs.set(key, value)
 		want[string(key)] = string(value)
 		if i%10_000 == 0 || rng.IntN(50) == 0 {
 			cs.index()

@@ -90,12 +90,18 @@ func (cs *changes) extend(size int) change {
 	return (*last)[len(*last)-size:]
 }
 
-func (cs *changes) put(key, value []byte, valueLength uint32) {
-	c := cs.extend(changeHeader + len(key) + len(value))
+// begin adds a change, whose value the caller fills in.
+func (cs *changes) begin(key []byte, valueBytes int) change {
+	c := cs.extend(changeHeader + len(key) + valueBytes)
 	binary.LittleEndian.PutUint32(c, uint32(len(key)))
-	binary.LittleEndian.PutUint32(c[4:], valueLength)
+	binary.LittleEndian.PutUint32(c[4:], uint32(valueBytes))
 	copy(c[changeHeader:], key)
-	copy(c.value(), value)
+	return c
+}
+
+func (cs *changes) set(key, value []byte) { copy(cs.begin(key, len(value)).value(), value) }
+func (cs *changes) delete(key []byte) {
+	binary.LittleEndian.PutUint32(cs.begin(key, 0)[4:], deleteMark)
 }
 
 // each visits the changes from a place on, in order, and returns the place at which to go on when there are more.

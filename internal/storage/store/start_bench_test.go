@@ -31,7 +31,7 @@ func BenchmarkStart(b *testing.B) {
 		b.StartTimer()
 		s, err := Open(d, dir)
 		disktest.Must(b, err)
-		m, err := state.Load(s)
+		m, err := state.Load(s.Bulk())
 		disktest.Must(b, err)
 		if m.Leases.Leases() != fleetShards || len(m.Leases.Shard(1).Candidates) != 3 {
 			b.Fatalf("it has %d leases", m.Leases.Leases())

@@ -217,6 +217,9 @@ func TestADamagedValueIsCorruption(t *testing.T) {
 	if _, _, err := s.Get([]byte("k0")); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("the read ended with %v, which would stop the server and not set its data aside", err)
 	}
+	if err := s.Bulk().Scan(nil, nil, func(_, _ []byte) bool { return true }); !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("a bulk scan ended with %v", err)
+	}
 }
 
 func set(t *testing.T, s *Store, key string, value []byte) {

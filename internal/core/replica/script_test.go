@@ -115,6 +115,8 @@ func (s *script) play(c command) {
 		if !s.RunUntil(s.duration(within), s.condition(c)) {
 			s.say("not within %s", within)
 		}
+	case "fork": // See world.Fork.
+		s.Fork()
 	case "status": // [SERVER...]
 		s.status(c.words)
 	case "awaits": // SERVER...

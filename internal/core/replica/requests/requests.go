@@ -200,8 +200,6 @@ func (t *Table) route(c *Call) {
 		t.local.Serve(c)
 	case t.mayLookUp(c):
 		t.gather(c)
-	case c.Kind.Is(pb.AnyServer) && !c.Unary && t.life.Member() && t.role.Leader != raft.None && !t.state.Lacks(c.Call):
-		t.Refuse(c, pb.Refuse(pb.Reason_NO_QUORUM, "this server lags").After(t.Policy.RetryHint()))
 	case !mayRelay || !t.life.Applying():
 		t.Refuse(c, t.notLeader())
 	case t.role.Leader == raft.None:

@@ -15,6 +15,7 @@ import (
 	"tenure/internal/hugepages"
 	"tenure/internal/logqueue"
 	"tenure/internal/lookup"
+	"tenure/internal/punctual"
 	"tenure/internal/server"
 )
 
@@ -82,6 +83,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	}
 	hugepages.Use(hugeHeap)
 	go paceCollector(ctx)
+	punctual.Slacken()
 	return server.Run(ctx, options)
 }
 

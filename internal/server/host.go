@@ -27,9 +27,6 @@ import (
 )
 
 const (
-	// Callers' requests are taken in at most this often, so that under load many share a ReadIndex batch, an
-	// entry and a sync. It is less than the poller's own period, so that sessions do not wait twice.
-	intakeEvery = 500 * time.Microsecond
 	// The status that other goroutines read is at most this old.
 	publishEvery = 20 * time.Millisecond
 	// When this many events wait, those who post more wait too.
@@ -179,9 +176,8 @@ func corrupt(err error) bool {
 func (h *host) run(stop context.Context) *ending {
 	h.startWorkers()
 	h.inbox.open()
-	tick, intake := punctual.Tick(h.ctx, timing.Tick), time.NewTimer(time.Hour)
+	tick := punctual.Tick(h.ctx, timing.Tick)
 	stopping, stoppingSince := stop.Done(), mono.Never
-	var intakeAt mono.Instant
 	more := mailbox.NewBell()
 	for h.ending == nil {
 		var woke mono.Instant
@@ -191,17 +187,8 @@ func (h *host) run(stop context.Context) *ending {
 			event(h.replica, woke)
 		case <-h.inbox.wake:
 			woke = h.now()
-			if wait := intakeAt.Sub(woke); wait > 0 {
-				intake.Reset(wait)
-				continue
-			}
-			if behind := h.takeIn(); !behind {
-				intakeAt = h.now().Add(intakeEvery)
-			}
+			h.takeIn()
 		case <-more:
-		case <-intake.C:
-			h.inbox.ring()
-			continue
 		case <-tick:
 			woke = h.now()
 			h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.

@@ -22,9 +22,9 @@ const (
 	// A busy reader makes a pass over its connections this often, rather than being woken for each message.
 	// The runtime's own poller cannot be paced so, and its scheduling is what this one saves.
 	passEvery = time.Millisecond
-	// A pass costs every server a ReadIndex round or a sync. So for each so many connections that it found ready,
-	// which takes a fleet, the next comes a period later, up to so many periods in all.
-	fleetReady, maxPassStretch = 4, 3
+	// A pass wakes a dozen goroutines, here and at the leader. So after one that found so many connections ready, which
+	// takes a fleet, the next comes a period later.
+	fleetReady = 8
 	// A pass takes at most this many connections. One that is full is followed by the next at once.
 	maxReady = 1024
 	// A reader that found nothing waits in the kernel, so a lone message is not held up. This is how soon
@@ -222,8 +222,10 @@ func period(ready int) time.Duration {
 	switch {
 	case ready == 0, ready == maxReady:
 		return 0
+	case ready < fleetReady:
+		return passEvery
 	}
-	return passEvery * time.Duration(min(1+ready/fleetReady, maxPassStretch))
+	return 2 * passEvery
 }
 
 // pass leaves the round unfinished if it may not have been told of every connection that is ready.

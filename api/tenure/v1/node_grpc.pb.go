@@ -47,7 +47,8 @@ const (
 // a few of very many candidacies. Its other heartbeats are not affected.
 type NodeServiceClient interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
-	// renew, write or release, and its leases run out.
+	// renew, write or release, and its leases run out. If that one had fallen silent, its shards go on showing it as a
+	// candidate that is not live, until the new one stands or asks for a lease, or for about 30 s.
 	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error)
 	// Deregister ends an incarnation for good, as a Register would, and can release its leases too. It is for
 	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been
@@ -193,7 +194,8 @@ func (c *nodeServiceClient) Leave(ctx context.Context, in *LeaveRequest, opts ..
 // a few of very many candidacies. Its other heartbeats are not affected.
 type NodeServiceServer interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
-	// renew, write or release, and its leases run out.
+	// renew, write or release, and its leases run out. If that one had fallen silent, its shards go on showing it as a
+	// candidate that is not live, until the new one stands or asks for a lease, or for about 30 s.
 	Register(context.Context, *RegisterRequest) (*RegisterResponse, error)
 	// Deregister ends an incarnation for good, as a Register would, and can release its leases too. It is for
 	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been

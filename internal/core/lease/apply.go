@@ -44,6 +44,10 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.countPauses(now, k.CountPauses)
 	case *wire.Command_Pin:
 		t.pinLate(k.Pin)
+	case *wire.Command_EndUnconfirmed:
+		for _, name := range k.EndUnconfirmed.Nodes {
+			t.endUnconfirmed(t.NodeNamed(name))
+		}
 	case *wire.Command_Evict:
 		t.evict(now, k.Evict)
 	case *wire.Command_Bar:
@@ -73,7 +77,8 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 			return refusal.Answer()
 		}
 		response := &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register, c.Within()))}
-		response.Kept = uint32(t.NodeNamed(r.Register.Node).keptStands)
+		_, kept := t.NodeNamed(r.Register.Node).Candidacies()
+		response.Kept = uint32(kept)
 		return &pb.Answer{Response: &pb.Answer_Register{Register: response}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
@@ -158,7 +163,7 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 		return tooLate("shard "+r.Shard, n != nil && (s.Successor == n.ID || s.Successor == 0 && s.heldBy(n)))
 	case n != nil && s.heldBy(n):
 		t.editShard(id).Successor = 0 // Which is how a move is called off.
-	case n == nil || s.Candidate(n.ID) == nil:
+	case n == nil || n.Unconfirmed || s.Candidate(n.ID) == nil:
 		return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s", r.Node, r.Shard)
 	case s.Candidate(n.ID).Unfit || n.Drained:
 		return pb.Refuse(pb.Reason_INVALID, "node %s is drained, or says that it is unfit to lead shard %s", r.Node, r.Shard)

@@ -40,9 +40,12 @@ func (t *Table) stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 		return nil
 	case r.RequestId != 0 && r.RequestId < n.LastStand:
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d has been overtaken by request %d", r.RequestId, n.LastStand)
+	case t.confirmAll(n, r.AsBefore, within):
 	case r.AsBefore != nil:
+		t.endUnconfirmed(n)
 		refusal = t.confirm(n, r.AsBefore, within)
 	default:
+		t.endUnconfirmed(n)
 		refusal = t.change(n, r)
 	}
 	if refusal != nil {
@@ -151,8 +154,16 @@ func (t *Table) standDown(n *Node) {
 	s.entries()[len(s.Candidates)] = c
 
 	t.noteCandidate(id, c)
-	s.Continuous = s.Continuous && s.LastHolder != n.ID
 	t.desert(id, n.ID)
+	t.endPrivileges(id, n)
+}
+
+// endPrivileges ends what was true only of the process that stood: that it took the last writes, or that a holder has finished its work for it.
+func (t *Table) endPrivileges(id ShardID, n *Node) {
+	s := t.Shard(id)
+	if s.LastHolder == n.ID {
+		s.Continuous = false
+	}
 	if s.Successor == n.ID {
 		t.editShard(id).Successor = 0
 	}

@@ -28,6 +28,8 @@ type Changes struct {
 	Pauses *wire.Pauses
 	// Every change of holder, in order.
 	Holders []HolderChange
+	// The nodes that have registered again, and whose shards that has not touched.
+	Unconfirmed []NodeID
 	// The shards that have changed in any way.
 	Touched []Touch
 }

@@ -38,6 +38,7 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 	for _, name := range m.Nodes {
 		n := t.NodeNamed(name)
 		if n != nil && m.OnlyKept {
+			t.endUnconfirmed(n)
 			t.dropKept(n)
 			continue
 		}
@@ -107,8 +108,8 @@ func (o *Office) evictForStand(now mono.Instant, n *Node, r *pb.StandRequest) bo
 		if len(s.entries()) < maxCandidates || s.entry(n.ID) >= 0 {
 			continue
 		}
-		if s.kept > 0 {
-			keepers.consider(o.Node(s.entries()[len(s.Candidates)].Node))
+		if i := slices.IndexFunc(s.entries(), func(c Candidate) bool { return o.Node(c.Node).Unconfirmed || s.Candidate(c.Node) == nil }); i >= 0 {
+			keepers.consider(o.Node(s.entries()[i].Node))
 			continue
 		}
 		var first *Node
@@ -136,7 +137,7 @@ func (o *Office) EvictOldest(now mono.Instant, forget bool) bool {
 	}
 	var all, keepers victims
 	for _, n := range o.NodesFrom("") {
-		if !forget && n.keptStands > 0 {
+		if _, kept := n.Candidacies(); !forget && kept > 0 {
 			keepers.consider(n)
 		}
 		if (forget || n.claims() > 0) && o.evictable(n) {

@@ -19,6 +19,9 @@ const rulesOf8 = 3
 // Before these rules, candidacies were not kept (kept.go).
 const rulesOfKeeping = 4
 
+// Before these, every registration ended them at once (unconfirmed.go).
+const rulesOfUnconfirmed = 5
+
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
 func (t *Table) GoBy(rules uint32) { t.rules = rules }
 

@@ -9,11 +9,12 @@ import (
 // A Glance is all that the choice of a holder needs to know of a node, in one cache line. The same facts are spread over six in a Node,
 // and a storm asks for them millions of times.
 type Glance struct {
-	Live, Drained bool
-	Held          int32
-	Absence       Absence
-	Restart       Restart
-	Interval      time.Duration
+	Live     bool // And it is not Unconfirmed.
+	Drained  bool
+	Held     int32
+	Absence  Absence
+	Restart  Restart
+	Interval time.Duration
 
 	until mono.Instant // Time alone will not change it before then. A command that edits the node, or a sign of life, sets this to zero.
 	_     [8]byte
@@ -29,7 +30,7 @@ func (o *Office) Glance(now mono.Instant, id NodeID) *Glance {
 }
 
 func (o *Office) glanceAgain(now mono.Instant, n *Node, g *Glance) {
-	*g = Glance{Live: o.Live(now, n), Drained: n.Drained, Held: int32(len(n.Held)), Absence: n.Absence, Restart: n.Restart, Interval: n.Interval()}
+	*g = Glance{Live: o.Live(now, n) && !n.Unconfirmed, Drained: n.Drained, Held: int32(len(n.Held)), Absence: n.Absence, Restart: n.Restart, Interval: n.Interval()}
 	switch _, saysLate := o.lateness.nodes[n.ID]; {
 	case !n.expected():
 		g.until = mono.Never

@@ -55,6 +55,7 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if refusal != nil {
 		return refusal.Answer()
 	}
+	t.endUnconfirmed(n)
 	s := t.Shard(t.ShardNamed(r.Shard))
 	if t.Unrecorded(r) {
 		t.editShard(t.ShardNamed(r.Shard)).request = r.RequestId
@@ -95,6 +96,7 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 	if refusal != nil {
 		return refusal.Answer()
 	}
+	t.endUnconfirmed(n)
 	tokens := make([]uint64, len(r.Shards))
 	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
 	ids := t.ShardsNamed(r.Shards)

@@ -81,7 +81,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		t.noteRestart(now, n)
 	}
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
-	t.keepAll(n)
+	unconfirmed := t.leaveUnconfirmed(n)
 
 	dated := r.IfNoneSince != nil && (*r.IfNoneSince < t.Revision() || t.rules < rulesOf8) // A date in the future would stop no late copy.
 	recent, retired := n.remembering(r, t.Revision(), dated)
@@ -94,6 +94,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		Registrations:       recent,
 		RetiredRequestIds:   retired,
 		Prefixes:            within,
+		Unconfirmed:         unconfirmed,
 	}
 	t.noteKept(n)
 	n.tokenSum = 0
@@ -130,7 +131,6 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 func (t *Table) endIncarnation(now mono.Instant, n *Node) {
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.keepAll(n)
-	t.noteKept(n)
 	t.noteMissed(now, n)
 	t.editNode(n).Deregistered = true
 	n.usable = 0

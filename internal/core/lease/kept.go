@@ -51,29 +51,41 @@ func (t *Table) keepAll(n *Node) {
 	for len(n.Stands) > 0 {
 		t.standDown(n)
 	}
+	t.editNode(n).Unconfirmed = false
+	t.noteKept(n)
 }
 
-// confirm has the node stand for its next few kept candidacies, if those are the ones that it means. A digest names no shard, so the
-// certificate's prefixes have yet to be checked.
+// confirm has the node stand for its next few kept candidacies, if those are the ones that it means.
 func (t *Table) confirm(n *Node, digest *pb.CandidacyDigest, within pb.Prefixes) *pb.Refusal {
 	next := n.keptSlots()
 	next = next[:min(len(next), int(digest.Count))]
-	t.prefetch(next)
-	var sum uint64
-	var c pb.Candidacy
-	allowed := len(n.Stands)+len(next) <= t.limits.share
-	for _, id := range next {
-		t.describeCandidacy(n, id, &c)
-		sum += c.Hash()
-		allowed = allowed && within.Cover(c.Shard)
-	}
-	if len(next) != int(digest.Count) || sum != digest.Sum || !allowed {
+	if len(n.Stands)+len(next) > t.limits.share || !t.matches(n, next, digest, within) {
 		return pb.Refuse(pb.Reason_CONFLICT, "those are not the next candidacies that are kept for node %s; name them", n.Name)
 	}
 	for _, id := range next {
 		t.standUp(n, t.use(id))
 	}
 	return nil
+}
+
+// matches reports whether the node's entries for the shards have the digest. That names no shard, so the certificate's prefixes
+// have yet to be checked.
+func (t *Table) matches(n *Node, shards []ShardID, digest *pb.CandidacyDigest, within pb.Prefixes) bool {
+	if len(shards) != int(digest.Count) {
+		return false
+	}
+	t.prefetch(shards)
+	t.prefetchNames(shards)
+	var sum uint64
+	var c pb.Candidacy
+	for _, id := range shards {
+		t.describeCandidacy(n, id, &c)
+		if !within.Cover(c.Shard) {
+			return false
+		}
+		sum += c.Hash()
+	}
+	return sum == digest.Sum
 }
 
 func (t *Table) dropKept(n *Node) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
@@ -107,6 +108,70 @@ func TestAReturnChangesOnlyTheNodesRecord(t *testing.T) {
 	}
 }
 
+// comeBack has a node fall silent, lose its leases, and register again.
+func (c *crowd) comeBack(node string, heard ...string) (kept uint32) {
+	c.t.Helper()
+	c.run(2*time.Minute, heard...)
+	kept = c.restart(node)
+	if !c.NodeNamed(node).Unconfirmed || !c.follower.NodeNamed(node).Unconfirmed || c.Glance(c.now, c.NodeNamed(node).ID).Live {
+		c.t.Fatalf("%s counts as a candidate before it has stood", node)
+	}
+	return kept
+}
+
+func TestASilentNodesCandidaciesStayInPlaceUntilItStands(t *testing.T) {
+	c := newCrowd(t, roomy)
+	c.register("n")
+	c.register("holder")
+	c.want(0, c.standing("n", "a", "b"))
+	c.want(0, c.acquiring("n", "a"))
+	c.want(0, c.acquiring("holder", "b"))
+	c.want(0, &pb.MoveRequest{Shard: "b", Node: "n"})
+	if kept := c.comeBack("n", "holder"); kept != 2 {
+		t.Fatalf("%d are kept", kept)
+	}
+	c.want(pb.Reason_INVALID, &pb.MoveRequest{Shard: "a", Node: "n"})
+
+	c.want(0, c.confirming("n", "b", "a"))
+	c.wantStanding("n", "a", "b")
+	if !c.Glance(c.now, c.NodeNamed("n").ID).Live || c.Shard(c.ShardNamed("a")).Continuous || c.Lease("b").Successor != "" {
+		t.Fatalf("the new process is not live, or is taken for the old: a is %+v, and b {%v}", *c.Shard(c.ShardNamed("a")), c.Lease("b"))
+	}
+}
+
+func TestAnythingButTheWholeDigestEndsUnconfirmedCandidacies(t *testing.T) {
+	for name, way := range map[string]struct {
+		do   func(*crowd)
+		want []string
+	}{
+		"a part":       {func(c *crowd) { c.want(0, c.confirming("n", "a")) }, []string{"a"}},
+		"another set":  {func(c *crowd) { c.want(pb.Reason_CONFLICT, c.confirming("n", "a", "c")) }, nil},
+		"names":        {func(c *crowd) { c.want(0, c.standing("n", "b", "c")) }, []string{"b", "c"}},
+		"an acquire":   {func(c *crowd) { c.want(0, c.acquiring("n", "a")) }, nil},
+		"a restart":    {func(c *crowd) { c.restart("n") }, nil},
+		"want of room": {func(c *crowd) { c.register("m"); c.want(0, c.standing("m", "x", "y")) }, nil},
+		"time": {func(c *crowd) {
+			for _, wait := range []time.Duration{confirmWithin - time.Second, time.Second} {
+				c.wantStanding("n", "a", "b")
+				c.run(wait, "n")
+				c.EndOverdue(c.now)
+				c.commit()
+			}
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, limits{nodes: 9, shards: 3, candidacies: 9, share: 9})
+			c.register("n")
+			c.want(0, c.standing("n", "a", "b"))
+			c.comeBack("n")
+			way.do(c)
+			if c.wantStanding("n", way.want...); c.NodeNamed("n").Unconfirmed {
+				t.Fatal("it is still unconfirmed")
+			}
+		})
+	}
+}
+
 func TestADigestReachesNoFurtherThanItsCertificate(t *testing.T) {
 	c := newCrowd(t, roomy)
 	c.register("n")
@@ -178,8 +243,12 @@ func BenchmarkReturn(b *testing.B) {
 		}
 	}
 	digests := make([]*pb.CandidacyDigest, nodes)
-	restart := func(i int, byDigest bool) {
+	restart := func(i int, byDigest, silent bool) {
 		r := &pb.StandRequest{Node: fmt.Sprint("node-", i), Candidacies: stands[i].Candidacies}
+		if silent {
+			suspect := &wire.Suspect{Node: r.Node, Incarnation: table.NodeNamed(r.Node).Incarnation, RemainingNs: 1, AsOf: table.Revision()}
+			table.Apply(0, &wire.Command{Kind: &wire.Command_Suspect{Suspect: suspect}})
+		}
 		apply(call(pb.CallOf(&pb.RegisterRequest{Node: r.Node, IfNoneSince: new(uint64(math.MaxUint64))})))
 		if r.Incarnation = table.Revision(); byDigest {
 			r.Candidacies, r.AsBefore = nil, digests[i]
@@ -188,17 +257,17 @@ func BenchmarkReturn(b *testing.B) {
 	}
 	for i := range nodes {
 		digests[i] = pb.DigestOf(stands[i].Candidacies)
-		restart(i, false)
+		restart(i, false, false)
 	}
 	for _, way := range []struct {
-		name     string
-		rules    uint32
-		byDigest bool
-	}{{"not kept", rulesOf8, false}, {"by name", wire.Rules, false}, {"by digest", wire.Rules, true}} {
+		name             string
+		rules            uint32
+		byDigest, silent bool
+	}{{"not kept", rulesOf8, false, false}, {"by name", wire.Rules, false, false}, {"by digest", wire.Rules, true, false}, {"after a silence", wire.Rules, true, true}} {
 		b.Run(way.name, func(b *testing.B) {
 			table.GoBy(way.rules)
 			for b.Loop() {
-				restart(rng.IntN(nodes), way.byDigest)
+				restart(rng.IntN(nodes), way.byDigest, way.silent)
 			}
 		})
 	}

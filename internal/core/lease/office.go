@@ -42,6 +42,9 @@ type Office struct {
 	lateness  lateness
 	evictions evictions
 
+	overdueFrom   int // Where EndOverdue goes on...
+	endingOverdue int // ...and how many of its proposals are not yet applied.
+
 	unheard      []unheard
 	nodesAtFirst int
 	behind       time.Duration // See Behind.
@@ -142,6 +145,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		for _, node := range cmd.GetEvict().Nodes {
 			add(o.changing, node, by)
 		}
+	case cmd.GetEndUnconfirmed() != nil:
+		o.endingOverdue += by
 	case cmd.GetReached() != nil:
 		o.reaching += by * len(cmd.GetReached().Shards)
 	case cmd.GetWarn() != nil:

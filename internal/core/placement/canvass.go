@@ -210,7 +210,7 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 		return false // Only a bid shows that a node is near enough.
 	}
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.
-	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit
+	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit && !c.office.Node(node).Unconfirmed
 	return v != nil && v.ignored || !c.hasOther(now, s) && !returns
 }
 
@@ -426,6 +426,9 @@ func (n *node) count(b *bid, by int32) {
 	}
 	if b.awaited() && b.notice != nil {
 		b.notice.open += by
+	}
+	if b.stage != out {
+		n.bidding += by
 	}
 	if b.stage == invited {
 		n.invited += by

@@ -49,7 +49,7 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 			position = new(l.KnownPosition)
 		}
 		l.Candidates = append(l.Candidates, &pb.Lease_Candidate{
-			Node: n.Name, Live: c.office.Live(now, n), Position: position, Failures: uint32(c.trouble(id).by(n.ID).count),
+			Node: n.Name, Live: c.office.Glance(now, n.ID).Live, Position: position, Failures: uint32(c.trouble(id).by(n.ID).count),
 		})
 	}
 	return l

@@ -21,6 +21,7 @@ type node struct {
 	id      lease.NodeID
 	awaited int32 // Its bids that are asked or invited.
 	invited int32 // Of those, the invitations, which count as load.
+	bidding int32 // Its bids that are not out.
 
 	missed     bool // Some vacancy sleeps for want of it.
 	positioned bool // Its last bid had a position.

@@ -89,6 +89,9 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
+	for _, id := range changes.Unconfirmed {
+		c.dropBids(now, id)
+	}
 	for batch := range slices.Chunk(changes.Touched, lease.Batch) {
 		c.scratch.shards = c.scratch.shards[:0]
 		for _, touch := range batch {
@@ -189,7 +192,7 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		if n.awaited > 0 && (!c.office.Live(now, record) || record.Drained && now >= n.drainAt) {
 			c.startWalk(&n.recheck, len(record.Stands))
 		}
-		if n.missed && c.office.Live(now, record) && !c.office.Embargoed() && !n.wake.queued {
+		if n.missed && c.office.Glance(now, n.id).Live && !c.office.Embargoed() && !n.wake.queued {
 			n.missed = false
 			c.startWalk(&n.wake, len(record.Stands))
 		}

@@ -57,7 +57,7 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		switch heard := n.LastHeard(); {
 		case n.Drained:
 			return false
-		case allWereAway && heard <= allBackBy:
+		case allWereAway && (heard <= allBackBy || n.Unconfirmed):
 			return true
 		case justOver(now, n.Absence) && now.Sub(n.Absence.Ended) < recoveryTime:
 			return true // It is back, and has yet to find its position.
@@ -98,4 +98,18 @@ func restartedSinceVacancy(now mono.Instant, s *lease.Shard, r lease.Restart) bo
 
 func offeredBy(offers []offer, n lease.NodeID) bool {
 	return slices.ContainsFunc(offers, func(o offer) bool { return o.node == n })
+}
+
+// dropBids takes a node that has restarted and left its candidacies in place. Its replicas may have lost what the last process bid.
+func (c *Chooser) dropBids(now mono.Instant, id lease.NodeID) {
+	n := c.node(id)
+	for _, shard := range c.office.Node(id).Stands {
+		if n.bidding == 0 {
+			return
+		}
+		if v := c.vacancies.at(shard); v.bid(id) != nil {
+			c.enter(now, v, v.bid(id), out)
+			c.canvass(now, v)
+		}
+	}
 }

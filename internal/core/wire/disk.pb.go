@@ -86,7 +86,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -238,6 +238,7 @@ type Command struct {
 	//	*Command_Revoke
 	//	*Command_Warn
 	//	*Command_Evict
+	//	*Command_EndUnconfirmed
 	//	*Command_Remind
 	//	*Command_Reached
 	//	*Command_CountPauses
@@ -380,6 +381,15 @@ func (x *Command) GetEvict() *Evict {
 	return nil
 }
 
+func (x *Command) GetEndUnconfirmed() *EndUnconfirmed {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndUnconfirmed); ok {
+			return x.EndUnconfirmed
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRemind() *Remind {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Remind); ok {
@@ -496,6 +506,10 @@ type Command_Evict struct {
 	Evict *Evict `protobuf:"bytes,31,opt,name=evict,proto3,oneof"`
 }
 
+type Command_EndUnconfirmed struct {
+	EndUnconfirmed *EndUnconfirmed `protobuf:"bytes,130,opt,name=end_unconfirmed,json=endUnconfirmed,proto3,oneof"`
+}
+
 type Command_Remind struct {
 	Remind *Remind `protobuf:"bytes,13,opt,name=remind,proto3,oneof"`
 }
@@ -544,6 +558,8 @@ func (*Command_Revoke) isCommand_Kind() {}
 func (*Command_Warn) isCommand_Kind() {}
 
 func (*Command_Evict) isCommand_Kind() {}
+
+func (*Command_EndUnconfirmed) isCommand_Kind() {}
 
 func (*Command_Remind) isCommand_Kind() {}
 
@@ -1114,6 +1130,51 @@ func (x *Evict) GetOnlyKept() bool {
 	return false
 }
 
+// EndUnconfirmed ends the candidacies of each of the nodes that is still unconfirmed.
+type EndUnconfirmed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndUnconfirmed) Reset() {
+	*x = EndUnconfirmed{}
+	mi := &file_wire_disk_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndUnconfirmed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndUnconfirmed) ProtoMessage() {}
+
+func (x *EndUnconfirmed) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndUnconfirmed.ProtoReflect.Descriptor instead.
+func (*EndUnconfirmed) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EndUnconfirmed) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // RaiseRevision takes a restored cluster's revision past every one that an earlier cluster issued.
 type RaiseRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1124,7 +1185,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1197,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1210,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -1170,7 +1231,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1243,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1256,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptLoss) GetRevision() uint64 {
@@ -1221,7 +1282,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1294,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1307,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -1267,7 +1328,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1340,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1353,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -1362,7 +1423,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1435,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1448,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seat) GetServer() uint64 {
@@ -1414,7 +1475,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1487,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1500,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -1480,7 +1541,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1553,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1566,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -1585,7 +1646,7 @@ type Rebalancing struct {
 
 func (x *Rebalancing) Reset() {
 	*x = Rebalancing{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1658,7 @@ func (x *Rebalancing) String() string {
 func (*Rebalancing) ProtoMessage() {}
 
 func (x *Rebalancing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1671,7 @@ func (x *Rebalancing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalancing.ProtoReflect.Descriptor instead.
 func (*Rebalancing) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rebalancing) GetAskedAt() uint64 {
@@ -1644,7 +1705,7 @@ type Rebalanced struct {
 
 func (x *Rebalanced) Reset() {
 	*x = Rebalanced{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1717,7 @@ func (x *Rebalanced) String() string {
 func (*Rebalanced) ProtoMessage() {}
 
 func (x *Rebalanced) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1730,7 @@ func (x *Rebalanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalanced.ProtoReflect.Descriptor instead.
 func (*Rebalanced) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rebalanced) GetAskedAt() uint64 {
@@ -1696,7 +1757,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1769,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1782,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1786,14 +1847,16 @@ type Node struct {
 	// Those of the certificate with which the incarnation registered.
 	Prefixes []string `protobuf:"bytes,40,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// The candidacies in its pages from this place on are an earlier incarnation's, and are only kept. Absent if none is.
-	KeptFrom      *uint32 `protobuf:"varint,130,opt,name=kept_from,json=keptFrom,proto3,oneof" json:"kept_from,omitempty"`
+	KeptFrom *uint32 `protobuf:"varint,130,opt,name=kept_from,json=keptFrom,proto3,oneof" json:"kept_from,omitempty"`
+	// All of its candidacies are those of an incarnation that was suspected. They are as a silent node's, until this one stands.
+	Unconfirmed   bool `protobuf:"varint,131,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1868,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1881,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Node) GetName() string {
@@ -1940,6 +2003,13 @@ func (x *Node) GetKeptFrom() uint32 {
 	return 0
 }
 
+func (x *Node) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 // Forgotten has a hash of the name and the request id of each registration without a date, of the nodes that one command forgot.
 type Forgotten struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1951,7 +2021,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2033,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2046,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -2023,7 +2093,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2105,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2118,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Shard) GetName() string {
@@ -2178,7 +2248,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2260,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2273,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{26}
+	return file_wire_disk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -2247,7 +2317,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2329,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2342,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{27}
+	return file_wire_disk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -2311,7 +2381,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2393,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2406,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{28}
+	return file_wire_disk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -2384,7 +2454,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2466,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2479,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{29}
+	return file_wire_disk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2460,7 +2530,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2542,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2555,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{30}
+	return file_wire_disk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2516,7 +2586,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2598,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2654,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2666,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2713,7 @@ type Pin_Shard struct {
 
 func (x *Pin_Shard) Reset() {
 	*x = Pin_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2725,7 @@ func (x *Pin_Shard) String() string {
 func (*Pin_Shard) ProtoMessage() {}
 
 func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2767,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2779,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2792,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -2759,7 +2829,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf5\x06\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbe\a\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -2770,7 +2840,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevision\x12-\n" +
 	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x12'\n" +
 	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12*\n" +
-	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12-\n" +
+	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12G\n" +
+	"\x0fend_unconfirmed\x18\x82\x01 \x01(\v2\x1b.tenure.wire.EndUnconfirmedH\x00R\x0eendUnconfirmed\x12-\n" +
 	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x120\n" +
 	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x129\n" +
 	"\fcount_pauses\x18\xaa\x01 \x01(\v2\x13.tenure.wire.PausesH\x00R\vcountPauses\x12%\n" +
@@ -2828,7 +2899,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05Evict\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x16\n" +
 	"\x06forget\x18\x02 \x01(\bR\x06forget\x12\x1c\n" +
-	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\"+\n" +
+	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\"&\n" +
+	"\x0eEndUnconfirmed\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"L\n" +
 	"\n" +
@@ -2884,7 +2957,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
 	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\x12'\n" +
 	"\x05seats\x18\x04 \x03(\v2\x11.tenure.wire.SeatR\x05seats\x12,\n" +
-	"\x06seated\x18\x05 \x01(\v2\x14.tenure.wire.EntryIDR\x06seated\"\xe7\x05\n" +
+	"\x06seated\x18\x05 \x01(\v2\x14.tenure.wire.EntryIDR\x06seated\"\x8a\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -2905,7 +2978,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\fderegistered\x18\v \x01(\bR\fderegistered\x12\x16\n" +
 	"\x06warned\x18\x0f \x01(\bR\x06warned\x12\x1a\n" +
 	"\bprefixes\x18( \x03(\tR\bprefixes\x12!\n" +
-	"\tkept_from\x18\x82\x01 \x01(\rH\x00R\bkeptFrom\x88\x01\x01\x1ae\n" +
+	"\tkept_from\x18\x82\x01 \x01(\rH\x00R\bkeptFrom\x88\x01\x01\x12!\n" +
+	"\vunconfirmed\x18\x83\x01 \x01(\bR\vunconfirmed\x1ae\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -2972,7 +3046,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),                 // 1: tenure.wire.Batch
@@ -2988,84 +3062,86 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Pauses)(nil),                // 11: tenure.wire.Pauses
 	(*Pin)(nil),                   // 12: tenure.wire.Pin
 	(*Evict)(nil),                 // 13: tenure.wire.Evict
-	(*RaiseRevision)(nil),         // 14: tenure.wire.RaiseRevision
-	(*AcceptLoss)(nil),            // 15: tenure.wire.AcceptLoss
-	(*LiftEmbargo)(nil),           // 16: tenure.wire.LiftEmbargo
-	(*Step)(nil),                  // 17: tenure.wire.Step
-	(*Seat)(nil),                  // 18: tenure.wire.Seat
-	(*EntryID)(nil),               // 19: tenure.wire.EntryID
-	(*Head)(nil),                  // 20: tenure.wire.Head
-	(*Rebalancing)(nil),           // 21: tenure.wire.Rebalancing
-	(*Rebalanced)(nil),            // 22: tenure.wire.Rebalanced
-	(*Membership)(nil),            // 23: tenure.wire.Membership
-	(*Node)(nil),                  // 24: tenure.wire.Node
-	(*Forgotten)(nil),             // 25: tenure.wire.Forgotten
-	(*Shard)(nil),                 // 26: tenure.wire.Shard
-	(*Known)(nil),                 // 27: tenure.wire.Known
-	(*CandidacyPage)(nil),         // 28: tenure.wire.CandidacyPage
-	(*Identity)(nil),              // 29: tenure.wire.Identity
-	(*HighWater)(nil),             // 30: tenure.wire.HighWater
-	(*Bans)(nil),                  // 31: tenure.wire.Bans
-	(*Reached_Shard)(nil),         // 32: tenure.wire.Reached.Shard
-	(*Pauses_Pause)(nil),          // 33: tenure.wire.Pauses.Pause
-	(*Pin_Shard)(nil),             // 34: tenure.wire.Pin.Shard
-	(*Node_Registration)(nil),     // 35: tenure.wire.Node.Registration
-	(*v1.Call)(nil),               // 36: tenure.v1.Call
-	(*v1.BarredNode)(nil),         // 37: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),          // 38: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 39: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 40: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 41: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 42: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 43: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 44: tenure.v1.Ban
+	(*EndUnconfirmed)(nil),        // 14: tenure.wire.EndUnconfirmed
+	(*RaiseRevision)(nil),         // 15: tenure.wire.RaiseRevision
+	(*AcceptLoss)(nil),            // 16: tenure.wire.AcceptLoss
+	(*LiftEmbargo)(nil),           // 17: tenure.wire.LiftEmbargo
+	(*Step)(nil),                  // 18: tenure.wire.Step
+	(*Seat)(nil),                  // 19: tenure.wire.Seat
+	(*EntryID)(nil),               // 20: tenure.wire.EntryID
+	(*Head)(nil),                  // 21: tenure.wire.Head
+	(*Rebalancing)(nil),           // 22: tenure.wire.Rebalancing
+	(*Rebalanced)(nil),            // 23: tenure.wire.Rebalanced
+	(*Membership)(nil),            // 24: tenure.wire.Membership
+	(*Node)(nil),                  // 25: tenure.wire.Node
+	(*Forgotten)(nil),             // 26: tenure.wire.Forgotten
+	(*Shard)(nil),                 // 27: tenure.wire.Shard
+	(*Known)(nil),                 // 28: tenure.wire.Known
+	(*CandidacyPage)(nil),         // 29: tenure.wire.CandidacyPage
+	(*Identity)(nil),              // 30: tenure.wire.Identity
+	(*HighWater)(nil),             // 31: tenure.wire.HighWater
+	(*Bans)(nil),                  // 32: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 33: tenure.wire.Reached.Shard
+	(*Pauses_Pause)(nil),          // 34: tenure.wire.Pauses.Pause
+	(*Pin_Shard)(nil),             // 35: tenure.wire.Pin.Shard
+	(*Node_Registration)(nil),     // 36: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 37: tenure.v1.Call
+	(*v1.BarredNode)(nil),         // 38: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),          // 39: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 40: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 41: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 42: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 43: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 44: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 45: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	36, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	37, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	16, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	17, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	14, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	17, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	18, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	15, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	9,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
 	7,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
 	13, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
-	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
-	10, // 12: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
-	11, // 13: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
-	12, // 14: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
-	37, // 15: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
-	15, // 16: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	22, // 17: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	32, // 18: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	33, // 19: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
-	34, // 20: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
-	0,  // 21: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	38, // 22: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	39, // 23: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	18, // 24: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
-	19, // 25: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	21, // 26: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
-	40, // 27: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	40, // 28: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	41, // 29: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	42, // 30: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	19, // 31: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	18, // 32: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
-	19, // 33: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	35, // 34: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	27, // 35: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	43, // 36: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	41, // 37: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	30, // 38: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	44, // 39: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	14, // 11: tenure.wire.Command.end_unconfirmed:type_name -> tenure.wire.EndUnconfirmed
+	6,  // 12: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
+	10, // 13: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
+	11, // 14: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
+	12, // 15: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
+	38, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	16, // 17: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
+	23, // 18: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
+	33, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	34, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	35, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	0,  // 22: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	39, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	40, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	19, // 25: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
+	20, // 26: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	22, // 27: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
+	41, // 28: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	41, // 29: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	42, // 30: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	43, // 31: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	20, // 32: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	19, // 33: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
+	20, // 34: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
+	36, // 35: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	28, // 36: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	44, // 37: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	42, // 38: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	31, // 39: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	45, // 40: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -3084,6 +3160,7 @@ func file_wire_disk_proto_init() {
 		(*Command_Revoke)(nil),
 		(*Command_Warn)(nil),
 		(*Command_Evict)(nil),
+		(*Command_EndUnconfirmed)(nil),
 		(*Command_Remind)(nil),
 		(*Command_Reached)(nil),
 		(*Command_CountPauses)(nil),
@@ -3092,15 +3169,15 @@ func file_wire_disk_proto_init() {
 		(*Command_AcceptLoss)(nil),
 		(*Command_Rebalanced)(nil),
 	}
-	file_wire_disk_proto_msgTypes[23].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[31].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[24].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,7 @@ const Version = 8
 
 // Rules is what a leader puts in each Batch. A change to what a command does needs a new number, and must leave the
 // batches that have an earlier one doing as they did.
-const Rules = 4
+const Rules = 5
 
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.

@@ -35,6 +35,11 @@ func (s *Spec) checkCandidacies(cmd *wire.Command) {
 	if cmd.GetCall().Kind().Is(pb.Write) {
 		return
 	}
+	for name, n := range s.latest().nodes {
+		if record := s.table.NodeNamed(name); record != nil && record.Unconfirmed != n.unconfirmed {
+			s.violate(rightCandidates, "after {%v} node %s is unconfirmed: %v", cmd, name, record.Unconfirmed)
+		}
+	}
 	unfit := map[candidacy]bool{}
 	for id := range s.table.ShardIDs {
 		for _, c := range s.table.Shard(id).Candidates {
@@ -43,5 +48,61 @@ func (s *Spec) checkCandidacies(cmd *wire.Command) {
 	}
 	if !maps.Equal(unfit, s.latest().unfit) {
 		s.violate(rightCandidates, "after {%v} the candidacies are %v, in the state %#v", cmd, unfit, *s.latest())
+	}
+}
+
+func (s *state) setUnconfirmed(name string, unconfirmed bool) {
+	if n, known := s.nodes[name]; known {
+		n.unconfirmed = unconfirmed
+		s.nodes[name] = n
+	}
+}
+
+// supersede ends a node's candidacies, or leaves them unconfirmed. That depends on suspicion, so it takes the table's word for which.
+func (s *Spec) supersede(name string) {
+	st := s.latest()
+	if !s.table.NodeNamed(name).Unconfirmed {
+		st.withdrawAll(name)
+		return
+	}
+	st.setUnconfirmed(name, true)
+	maps.DeleteFunc(st.leftBy, func(_, by string) bool { return by == name })
+}
+
+// confirmAll takes a stand, and reports whether it is the digest of all that the node has yet to confirm. Any other ends those.
+func (s *Spec) confirmAll(p process, r *pb.StandRequest) bool {
+	st := s.latest()
+	if !st.nodes[p.name].unconfirmed {
+		return false
+	}
+	var all []*pb.Candidacy
+	for c := range st.unfit {
+		if c.node == p.name {
+			all = append(all, s.stoodFor[c])
+		}
+	}
+	if !proto.Equal(pb.DigestOf(all), r.AsBefore) {
+		st.withdrawAll(p.name)
+		return false
+	}
+	s.Confirmed++
+	st.setUnconfirmed(p.name, false)
+	maps.DeleteFunc(st.successors, func(_, next string) bool { return next == p.name })
+	return true
+}
+
+// endUnconfirmed comes before anything that the command grants.
+func (s *Spec) endUnconfirmed(cmd *wire.Command) {
+	st, names := s.latest(), cmd.GetEndUnconfirmed().GetNodes()
+	switch call := cmd.GetCall(); {
+	case cmd.GetEvict().GetOnlyKept():
+		names = cmd.GetEvict().Nodes
+	case (call.GetAcquire() != nil || call.GetAccept() != nil) && st.current(actor(call)):
+		names = []string{actor(call).name}
+	}
+	for _, name := range names {
+		if st.nodes[name].unconfirmed {
+			st.withdrawAll(name)
+		}
 	}
 }

@@ -68,6 +68,7 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	for _, token := range cmd.GetRevoke().GetTokens() {
 		s.revoke(token, cmd.GetRevoke().Late)
 	}
+	s.endUnconfirmed(cmd)
 	s.evict(cmd.GetEvict())
 	s.countPauses(at, cmd.GetCountPauses())
 	s.pin(cmd.GetPin())
@@ -163,7 +164,7 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 		was = node{since: st.revision, drainedAt: st.forgotten}
 	}
 	st.nodes[r.Node] = node{incarnation: st.revision, since: was.since, address: r.Address, zone: r.Zone, drained: was.drained, drainedAt: was.drainedAt}
-	st.withdrawAll(r.Node)
+	s.supersede(r.Node)
 	return outcome{true, told(st.revision)}
 }
 
@@ -227,6 +228,7 @@ func (s *state) use(shard string) {
 }
 
 func (s *state) withdrawAll(node string) {
+	s.setUnconfirmed(node, false)
 	maps.DeleteFunc(s.leftBy, func(_, by string) bool { return by == node })
 	for c := range s.unfit {
 		if c.node == node {
@@ -258,7 +260,7 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 		return refusedAs(pb.Reason_TOO_OLD)
 	}
 	candidacies := r.Candidacies
-	if r.AsBefore != nil {
+	if all := s.confirmAll(p, r); !all && r.AsBefore != nil {
 		var confirmed bool
 		if candidacies, confirmed = s.confirmed(p, r); !confirmed {
 			return refusedAs(pb.Reason_CONFLICT)
@@ -465,7 +467,7 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		return refusedAs(pb.Reason_TOO_OLD)
 	case holds:
 		delete(st.successors, r.Shard)
-	case !stands || unfit || st.nodes[r.Node].drained:
+	case !stands || st.nodes[r.Node].unconfirmed || unfit || st.nodes[r.Node].drained:
 		return refusedAs(pb.Reason_INVALID)
 	default:
 		st.successors[r.Shard] = r.Node

@@ -43,6 +43,7 @@ type node struct {
 	drained       bool
 	drainedAt     uint64
 	deregistered  bool
+	unconfirmed   bool // Its candidacies are an earlier incarnation's.
 	lastStand     uint64
 	lastAcquire   uint64 // The highest id of an acquire or accept of this incarnation that has won or renewed a lease.
 }
@@ -346,7 +347,7 @@ func (s *state) listNodes(r *pb.ListNodesRequest) *pb.ListNodesResponse {
 		n := s.nodes[name]
 		listed := &pb.ListNodesResponse_Node{Name: name, Incarnation: n.incarnation, Address: n.address, Zone: n.zone, Drained: n.drained, Leases: s.heldBy(name)}
 		for c := range s.unfit {
-			if c.node == name {
+			if c.node == name && !n.unconfirmed {
 				listed.Candidacies++
 			}
 		}

@@ -55,7 +55,7 @@ func (f *fence) strays(n *lease.Node, within pb.Prefixes) bool {
 		return false
 	}
 	f.visited += len(n.Held) + len(n.Stands)
-	strays := f.anyOutside(n.Held, within) || f.anyOutside(n.Stands, within)
+	strays := f.anyOutside(n.Held, within) || !n.Unconfirmed && f.anyOutside(n.Stands, within)
 	f.vetted[n.ID] = vetting{n.Incarnation, within, strays}
 	return strays
 }

@@ -70,9 +70,10 @@ func (d *desk) listNodes(c *pb.Call) *pb.Answer {
 			page.Next = page.Nodes[size-1].Name
 			break
 		}
+		standing, _ := n.Candidacies()
 		page.Nodes = append(page.Nodes, &pb.ListNodesResponse_Node{
 			Name: n.Name, Incarnation: n.Incarnation, Address: n.Address, Zone: n.Zone, Live: d.office.Live(d.now(), n),
-			Drained: n.Drained, Leases: uint32(len(n.Held)), Candidacies: uint32(len(n.Stands)),
+			Drained: n.Drained, Leases: uint32(len(n.Held)), Candidacies: uint32(standing),
 		})
 	}
 	return &pb.Answer{Response: &pb.Answer_ListNodes{ListNodes: page}}

@@ -1,5 +1,7 @@
 package lease
 
+import "tenure/internal/core/wire"
+
 // A storm touches millions of shards, in no order, so nearly all of its time would go on cache misses. One costs about 200 ns. But a
 // processor can wait for twenty at once, if they are close together in the program and do not depend on each other. So before a batch
 // of shards is worked on, short loops read a word of every cache line that the work will need. None of them changes anything that matters.
@@ -62,4 +64,33 @@ func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
 	}
 	t.prefetched = sum
 	return nodes
+}
+
+// PrefetchRecords fetches what LoadShard will need for each of a batch: the slot for its name, its token's run, and its holder.
+func (t *Table) PrefetchRecords(batch []wire.Shard) {
+	var hashes [Batch]uint32
+	var holders [Batch]*Node
+	for i := range batch {
+		hashes[i] = t.names.hash(batch[i].Name)
+		holders[i] = t.NodeNamed(batch[i].Holder)
+	}
+	sum := 0
+	for _, hash := range hashes[:len(batch)] {
+		p := t.names.partOf(hash)
+		sum += int(p.slots[p.home(hash)].id)
+	}
+	for i := range batch {
+		sum += int(t.tokens.shard(Token(batch[i].Token)))
+	}
+	for _, n := range holders {
+		if n != nil {
+			sum += len(n.Held) + n.usable + int(n.horizon.renewable)
+		}
+	}
+	for _, n := range holders {
+		if n != nil && len(n.Held) > 0 {
+			sum += int(n.Held[len(n.Held)-1]) + len(n.Address) + int(n.SuspectRemainingNs+n.RemindedRemainingNs)
+		}
+	}
+	t.prefetched = sum
 }

@@ -14,34 +14,49 @@ import (
 // only objects that it makes are the table's own.
 
 func loadShards(r Reader, into *lease.Table) error {
-	var s wire.Shard
-	return loadInPlace(r, shardPrefix, func(f codec.Fields) bool {
-		s = wire.Shard{}
-		parseShard(f, &s)
-		return f.Err() == nil && into.LoadShard(&s)
+	batch := make([]wire.Shard, 0, lease.Batch)
+	var encoded []byte // What the batch's strings point into.
+	var bad error
+	load := func() {
+		into.PrefetchRecords(batch)
+		for i := 0; i < len(batch) && bad == nil; i++ {
+			if !into.LoadShard(&batch[i]) {
+				bad = misfit(shardPrefix + batch[i].Name)
+			}
+		}
+		clear(batch)
+		batch, encoded = batch[:0], encoded[:0]
+	}
+	fields := codec.FieldsOf(nil)
+	err := scanKeys(r, shardPrefix, "", func(key, value []byte) bool {
+		batch, encoded = batch[:len(batch)+1], append(encoded, value...)
+		if parseShard(fields.Another(encoded[len(encoded)-len(value):]), &batch[len(batch)-1]); fields.Err() != nil {
+			bad = misfit(string(key))
+		} else if len(batch) == cap(batch) {
+			load()
+		}
+		return bad == nil
 	})
+	load()
+	return errors.Join(err, bad)
 }
 
 func loadPages(r Reader, into *lease.Table) error {
 	var page wire.CandidacyPage
-	return loadInPlace(r, pagePrefix, func(f codec.Fields) bool {
-		page = wire.CandidacyPage{Candidacies: page.Candidacies[:0]}
-		parsePage(f, &page)
-		return f.Err() == nil && into.LoadPage(&page)
-	})
-}
-
-// loadInPlace gives each record to load, which reports whether it is well formed and fits with those before.
-func loadInPlace(r Reader, prefix string, load func(codec.Fields) bool) error {
 	var bad error
-	f := codec.FieldsOf(nil)
-	err := scanKeys(r, prefix, "", func(key, value []byte) bool {
-		if !load(f.Another(value)) {
-			bad = fmt.Errorf("%w: record %q is malformed, refers to another that is not there, or repeats one", ErrCorrupt, key)
+	fields := codec.FieldsOf(nil)
+	err := scanKeys(r, pagePrefix, "", func(key, value []byte) bool {
+		page = wire.CandidacyPage{Candidacies: page.Candidacies[:0]}
+		if parsePage(fields.Another(value), &page); fields.Err() != nil || !into.LoadPage(&page) {
+			bad = misfit(string(key))
 		}
 		return bad == nil
 	})
 	return errors.Join(err, bad)
+}
+
+func misfit(key string) error {
+	return fmt.Errorf("%w: record %q is malformed, refers to another that is not there, or repeats one", ErrCorrupt, key)
 }
 
 func parseShard(f codec.Fields, s *wire.Shard) {

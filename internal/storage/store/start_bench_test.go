@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -12,11 +13,13 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/hugepages"
 	"tenure/internal/storage/disk/disktest"
 )
 
 // BenchmarkStart opens the largest fleet's store and loads it into fresh memory, as a server's start does. Each shard has three candidates.
 func BenchmarkStart(b *testing.B) {
+	hugepages.Use(min(math.MaxInt, 8<<30)) // As a server does.
 	d, dir := disktest.On(vfs.Default), b.TempDir()+"/state"
 	s, err := Create(d, dir)
 	disktest.Must(b, err)

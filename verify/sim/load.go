@@ -100,14 +100,19 @@ func (r *run) startNode(i int) {
 	if r.stands[i] == nil || r.Chance(0.5) { // Otherwise it can confirm what the cluster has kept.
 		r.stands[i] = r.candidacies()
 	}
-	stands, split := r.stands[i], r.Rand.IntN(len(r.stands[i])+1)
+	stands, split, together := r.stands[i], r.Rand.IntN(len(r.stands[i])+1), r.Chance(0.5)
 	n.OnceRegistered(func() {
 		n.Do(func(h *holder.Node, now mono.Instant) {
 			if split > 0 {
 				h.Stand(now, stands[:split], nil)
 			}
-			h.Stand(now, stands[split:], nil)
+			if together {
+				h.Stand(now, stands[split:], nil)
+			}
 		})
+		if !together {
+			n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, stands[split:], nil) })
+		}
 	})
 }
 

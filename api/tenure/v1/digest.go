@@ -7,13 +7,22 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// MaxDigested is the most candidacies in one digest, which weigh as much as MaxShards by name.
+const MaxDigested = 8 * MaxShards
+
 // DigestOf returns what a StandRequest may carry in place of the candidacies.
 func DigestOf(candidacies []*Candidacy) *CandidacyDigest {
-	d := &CandidacyDigest{Count: uint32(len(candidacies))}
+	d := &CandidacyDigest{}
+	d.Add(candidacies)
+	return d
+}
+
+// Add makes it the digest of these too.
+func (d *CandidacyDigest) Add(candidacies []*Candidacy) {
+	d.Count += uint32(len(candidacies))
 	for _, c := range candidacies {
 		d.Sum += c.Hash()
 	}
-	return d
 }
 
 // Hash is the candidacy's term in a CandidacyDigest.
@@ -35,7 +44,7 @@ func (r *StandRequest) validate() *Refusal {
 		return Refuse(Reason_INVALID, "a stand that has as_before can have no candidacies and withdraw none")
 	}
 	return cmp.Or(ValidName("node", r.GetNode()),
-		atMost("candidacies in as_before", int(r.GetAsBefore().GetCount()), MaxShards),
+		atMost("candidacies in as_before", int(r.GetAsBefore().GetCount()), MaxDigested),
 		validShards(r.GetCandidacies(), (*Candidacy).GetShard, MaxShards),
 		validShards(r.GetWithdrawn(), itself, MaxShards))
 }

@@ -767,7 +767,7 @@ func (x *StandRequest) GetAsBefore() *CandidacyDigest {
 
 type CandidacyDigest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 4,096.
+	// At most 32,768.
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// The sum, modulo 2^64, of each candidacy's XXH64 with a seed of 0. That is taken of its priority in 4 bytes; a byte that has 1 for unfit
 	// and 2 for a max_lag; the max_lag, or zero, in 8 bytes; and the shard's name. Numbers are little-endian.

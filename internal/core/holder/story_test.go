@@ -99,6 +99,11 @@ func (s *story) callNode() {
 			candidacies = append(candidacies, &pb.Candidacy{Shard: shard, Unfit: true})
 		}
 		s.node.Stand(s.now, candidacies, s.list("not"))
+		for _, shard := range s.list("then") {
+			s.node.Stand(s.now, []*pb.Candidacy{{Shard: shard}}, nil)
+		}
+	case "kept": // As if the answer to its registration had said so.
+		s.node.calls.Kept(int(s.number("count")))
 	case "bid":
 		s.node.Bid(s.word(0), s.number("position"), s.d.HasArg("position"))
 	case "close":

@@ -257,6 +257,9 @@ func describe(call *pb.Call) string {
 	case *pb.Call_GetMeta:
 		return "get " + r.GetMeta.Key
 	case *pb.Call_Stand:
+		if digest := r.Stand.AsBefore; digest != nil {
+			return fmt.Sprintf("stand as before for %d, sum %x id=%d", digest.Count, digest.Sum, r.Stand.RequestId)
+		}
 		var shards []string
 		for _, c := range r.Stand.Candidacies {
 			shards = append(shards, c.Shard)

@@ -53,7 +53,7 @@ func (t *Table) stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 	}
 	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
 	t.noteKept(n)
-	if len(r.Candidacies)+int(r.AsBefore.GetCount()) < pb.MaxShards { // Otherwise more may follow.
+	if count := len(r.Candidacies) + int(r.AsBefore.GetCount()); count == 0 || count%pb.MaxShards != 0 { // Otherwise more may follow.
 		delete(t.returns.restarting, n.ID)
 	}
 	return nil

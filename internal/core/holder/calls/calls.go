@@ -242,7 +242,8 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 		t.backlog.turnedAway(now, Hint(refusal))
 	}
 	if op.purpose == ToStand && refusal.GetReason() == pb.Reason_CONFLICT {
-		t.spellOut(op)
+		t.spellOut()
+		t.resend(op)
 		return Pending
 	}
 	if refusal.GetReason().Transient() && !op.outOfPatience(now) {
@@ -374,6 +375,9 @@ func (t *Table) nextStand(finished *Op) {
 	first := t.stands.pop()
 	if first != finished {
 		panic(fmt.Sprintf("%v has finished before %v", finished.Call, first.Call))
+	}
+	if finished.brief != nil && finished.Err != nil {
+		t.spellOut()
 	}
 	if t.stands.len() > 0 {
 		t.enqueue(t.stands.first())

@@ -36,7 +36,7 @@ type Op struct {
 	// Token is the lease that an Acquire got.
 	Token uint64
 
-	brief      *pb.Call // If set, it is sent in place of Call. See Abbreviate.
+	brief      *pb.Call // If set, it is sent in place of Call. See abbreviate.
 	purpose    Purpose
 	class      Class
 	weight     int

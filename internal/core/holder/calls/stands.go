@@ -2,24 +2,32 @@ package calls
 
 import pb "tenure/api/tenure/v1"
 
-// Abbreviate has a Stand that only adds candidacies sent as their digest, if the cluster may have kept so many. It must not have been started.
-func (t *Table) Abbreviate(op *Op) {
-	r := op.Call.GetStand()
-	if len(r.Withdrawn) > 0 || len(r.Candidacies) == 0 || len(r.Candidacies) > t.kept {
-		return
-	}
-	t.kept -= len(r.Candidacies)
-	op.brief = pb.CallOf(&pb.StandRequest{Node: r.Node, Incarnation: r.Incarnation, RequestId: r.RequestId, AsBefore: pb.DigestOf(r.Candidacies)})
-}
-
 // Kept takes the number of candidacies that the cluster has kept for the node.
 func (t *Table) Kept(count int) { t.kept = count }
 
-// spellOut takes a Stand whose digest has not matched. This process is not repeating the last one's calls, so no later digest is tried.
-func (t *Table) spellOut(op *Op) {
-	t.kept = 0
-	for _, waiting := range t.stands.all() {
-		waiting.brief = nil
+// abbreviate takes the first Stand, as it is about to leave. It is sent as a digest, if the cluster may have kept so many. That is
+// also of the Stands that wait behind it, such as the other parts of a long list, and those then go empty.
+func (t *Table) abbreviate() {
+	var digest pb.CandidacyDigest
+	for i, op := range t.stands.all() {
+		r := op.Call.GetStand()
+		if more := len(r.Candidacies); len(r.Withdrawn) > 0 || more == 0 || more > t.kept || int(digest.Count)+more > pb.MaxDigested {
+			return
+		}
+		t.kept -= len(r.Candidacies)
+		digest.Add(r.Candidacies)
+		brief := &pb.StandRequest{Node: r.Node, Incarnation: r.Incarnation, RequestId: r.RequestId}
+		if i == 0 {
+			brief.AsBefore = &digest
+		}
+		op.brief = pb.CallOf(brief)
 	}
-	t.resend(op)
+}
+
+// spellOut follows a digest that has been refused. This process is not repeating the last one's calls, so no other is tried.
+func (t *Table) spellOut() {
+	t.kept = 0
+	for _, op := range t.stands.all() {
+		op.brief = nil
+	}
 }

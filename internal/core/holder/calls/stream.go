@@ -224,6 +224,9 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.
 		t.countCopy(now, s, op)
 	}
 
+	if op.purpose == ToStand && op.Copies == 1 && op.brief == nil {
+		t.abbreviate()
+	}
 	call := cmp.Or(op.brief, op.Call)
 	if len(merged) > 0 {
 		call = merge(c)

@@ -70,7 +70,6 @@ func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *call
 // Stand makes a Change here at once, and starts telling the cluster.
 func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
 	c.changes = append(c.changes, c.apply(op.Call.GetStand()))
-	c.calls.Abbreviate(op)
 	c.calls.Start(now, op)
 }
 

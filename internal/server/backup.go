@@ -25,12 +25,12 @@ const (
 	backupByteCost = 3 * time.Nanosecond
 )
 
-// currentView returns a view that has all that was acknowledged before the call. The leader has confirmed its revision with a majority.
+// currentView returns a view that has all that was acknowledged before the call. The leader has confirmed its index with a majority.
 func (h *host) currentView(ctx context.Context, confirm func(context.Context) (uint64, *pb.Refusal)) (*store.View, error) {
 	if h.store == nil {
 		return nil, pb.Refuse(pb.Reason_NOT_LEADER, "this server has no state yet").After(retryHint())
 	}
-	revision, refusal := confirm(ctx)
+	index, refusal := confirm(ctx)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -39,11 +39,11 @@ func (h *host) currentView(ctx context.Context, confirm func(context.Context) (u
 		if err != nil { // As when the replica has ended, and the confirmation may be its successor's.
 			break
 		}
-		if head.Revision >= revision {
+		if head.Applied.GetIndex() >= index {
 			return h.store.View(), nil
 		}
 	}
-	lagging := pb.Refuse(pb.Reason_NOT_LEADER, "this server lags behind the leader's revision, %d", revision).After(retryHint())
+	lagging := pb.Refuse(pb.Reason_NOT_LEADER, "this server lags behind entry %d of the log", index).After(retryHint())
 	if view := h.status.Load().View; view.GetLeader() != view.GetServer() {
 		lagging.Leader = view.Configuration.Server(view.Leader).GetAddress()
 	}

@@ -13,7 +13,7 @@ import (
 	"tenure/internal/storage/disk/disktest"
 )
 
-func TestABackupWaitsForTheRevisionThatTheLeaderConfirmed(t *testing.T) {
+func TestABackupWaitsForTheIndexThatTheLeaderConfirmed(t *testing.T) {
 	h := stillVoter(t, vfs.NewMem())
 	confirm := func(context.Context) (uint64, *pb.Refusal) { return 11, nil }
 	h.status.Store(&replica.Status{CallTimeout: 50 * time.Millisecond})
@@ -22,8 +22,10 @@ func TestABackupWaitsForTheRevisionThatTheLeaderConfirmed(t *testing.T) {
 	}
 
 	h.status.Store(&replica.Status{CallTimeout: time.Minute})
+	updates := grants(10)
+	updates[9].Head.Applied.Index = 11
 	stored := make(chan error, 1)
-	time.AfterFunc(20*time.Millisecond, func() { stored <- h.writeState(state.NewStorer(), grants(10)) })
+	time.AfterFunc(20*time.Millisecond, func() { stored <- h.writeState(state.NewStorer(), updates) })
 	view, err := h.currentView(t.Context(), confirm)
 	disktest.Must(t, err)
 	defer view.Close()

@@ -96,8 +96,8 @@ func TestARestartedServerRefusesToResumeAWatchFromBeforeItsStart(t *testing.T) {
 	disktest.Must(t, h.store.Flush())
 	h = afterPowerCut(t, mem)
 	defer h.end()
-	h.hub.Confirm = func(context.Context) (uint64, *pb.Refusal) { return 11, nil }
-	h.hub.Applied(&state.Update{Head: &wire.Head{Revision: 11}})
+	h.hub.Confirm = func(context.Context) (uint64, *pb.Refusal) { return 1, nil }
+	h.hub.Applied(&state.Update{Head: &wire.Head{Applied: &wire.EntryID{Index: 1, Term: 1}, Revision: 11}})
 	go h.hub.Run(h.ctx)
 	watcher := &watchtest.Watcher{}
 	watcher.Refuse(errors.New("it was about to be served"))

@@ -128,7 +128,7 @@ func (h *host) load() (image replica.Disk, err error) {
 	image.Base = log.Base
 	image.Terms = log.Terms
 	image.Entries = log.Entries
-	h.hub = h.newHub(image.State.Leases.Revision())
+	h.hub = h.newHub(&wire.Head{Applied: image.State.Applied, Revision: image.State.Leases.Revision()})
 	if err != nil {
 		return image, err
 	}

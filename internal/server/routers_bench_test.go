@@ -43,7 +43,7 @@ func newBenchServer(b *testing.B) *benchServer {
 	}
 	disktest.Must(b, s.store.Flush())
 	s.revision.Store(s.drawn)
-	s.hub = s.newHub(s.drawn)
+	s.hub = s.newHub(&wire.Head{Applied: &wire.EntryID{Index: s.drawn}, Revision: s.drawn})
 	s.hub.Confirm = func(context.Context) (uint64, *pb.Refusal) { return s.revision.Load(), nil }
 	go s.hub.Run(b.Context())
 
@@ -84,7 +84,7 @@ func (s *benchServer) draw(shards []int, perAccept int) *state.Update {
 		}
 		u.Holders = append(u.Holders, c)
 	}
-	u.Head = &wire.Head{Applied: &wire.EntryID{Index: 1, Term: 1}, Revision: s.drawn}
+	u.Head = &wire.Head{Applied: &wire.EntryID{Index: s.drawn, Term: 1}, Revision: s.drawn}
 	return u
 }
 

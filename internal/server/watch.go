@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
@@ -29,13 +30,13 @@ func (s *server) newBudget() *budget.Budget {
 	})
 }
 
-func (h *host) newHub(revision uint64) *watch.Hub {
+func (h *host) newHub(applied *wire.Head) *watch.Hub {
 	return watch.NewHub(watch.Host{
 		Budget: h.budget, Store: h.store, Confirm: h.confirm, RetryHint: retryHint,
 		OpenView: func() watch.View { return h.store.View() },
 		Patience: func() time.Duration { return h.status.Load().CallTimeout },
 		Describe: func() *pb.Description { return h.status.Load().Description },
-	}, revision)
+	}, applied)
 }
 
 // current confirms that this server leads, and returns a host whose store has all that was acknowledged before the call.
@@ -48,7 +49,7 @@ func (s *server) current(ctx context.Context) (*host, error) {
 	return h, err
 }
 
-// confirm asks the leader for its revision, in a session of the server's own, which a follower relays as it does any other.
+// confirm asks the leader for a read index, in a session of the server's own, which a follower relays as it does any other.
 func (s *server) confirm(ctx context.Context) (uint64, *pb.Refusal) {
 	wake := mailbox.NewBell()
 	session := s.sessions.open(s.itself, wake.Ring)
@@ -60,7 +61,7 @@ func (s *server) confirm(ctx context.Context) (uint64, *pb.Refusal) {
 	ctx, cancel := context.WithTimeout(ctx, s.status.Load().CallTimeout+timing.LoopGrace)
 	defer cancel()
 	answer := await(ctx, session, wake)
-	return answer.Revision, answer.GetRefusal()
+	return answer.ReadIndex, answer.GetRefusal()
 }
 
 // ownConn is the connection, which carries nothing, to which a server's own calls are charged.

@@ -12,7 +12,7 @@ import (
 // read draws any of the reads that travel in sessions.
 func (r *run) read() *pb.Call {
 	switch dice := r.Rand.IntN(100); {
-	case dice < 1: // What a server asks for its watchers.
+	case dice < 4: // What a server asks for its readers and watchers.
 		return pb.CallOf(&pb.ConfirmRequest{})
 	case dice < 40:
 		return pb.CallOf(&pb.GetMetaRequest{Shard: r.shard(), Key: r.key()})

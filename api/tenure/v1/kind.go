@@ -87,7 +87,7 @@ func (c *Call) Kind() Kind {
 	case *Call_Bans:
 		return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_Confirm: // Routers must not fall silent whenever writes are crowded.
-		return Kind{Grants, 1, ByOperator, AtMostOnce, ReadOnly | anyServerUnless(r.Confirm.GetIndexOnly())}
+		return Kind{Grants, 1, ByOperator, AtMostOnce, ReadOnly}
 
 	case *Call_Status, *Call_History:
 		return Kind{Grants, 1, ByAnyone, AtMostOnce, AboutCluster | ReadOnly}

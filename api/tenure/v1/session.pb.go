@@ -766,12 +766,10 @@ func (*Call_Leave) isCall_Request() {}
 
 func (*Call_Rebalance) isCall_Request() {}
 
-// A ConfirmRequest asks only for the answer's revision, which covers all that was acknowledged before it was sent. A server that has
-// watchers sends these, to learn whether its own map is current.
+// A ConfirmRequest asks the leader for Answer.read_index, and does not wait for it to apply that. A server sends one for all the
+// reads that it has gathered, for all of its watchers, or for a backup.
 type ConfirmRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ask the leader for Answer.read_index instead, and do not wait for it to apply that. A follower sends one for all the reads that it has gathered.
-	IndexOnly     bool `protobuf:"varint,150,opt,name=index_only,json=indexOnly,proto3" json:"index_only,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,13 +804,6 @@ func (*ConfirmRequest) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_session_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ConfirmRequest) GetIndexOnly() bool {
-	if x != nil {
-		return x.IndexOnly
-	}
-	return false
-}
-
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -820,7 +811,7 @@ type Answer struct {
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Names the history that the answer came from. It may be absent. See Call.stamp.
 	Stamp []byte `protobuf:"bytes,40,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// An index of the log that covers all that was committed before the call. See ConfirmRequest.index_only.
+	// An index of the log that covers all that was committed before the call. Only for a ConfirmRequest.
 	ReadIndex uint64 `protobuf:"varint,150,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	// Absent on a success that has nothing to tell, such as a heartbeat with no stale token.
 	//
@@ -1602,10 +1593,8 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\frelease_many\x18\xa0\x01 \x01(\v2\x1d.tenure.v1.ReleaseManyRequestH\x00R\vreleaseMany\x120\n" +
 	"\x05leave\x18\xa1\x01 \x01(\v2\x17.tenure.v1.LeaveRequestH\x00R\x05leave\x12<\n" +
 	"\trebalance\x18\xa2\x01 \x01(\v2\x1b.tenure.v1.RebalanceRequestH\x00R\trebalanceB\t\n" +
-	"\arequestJ\x04\b\x1a\x10\x1b\"0\n" +
-	"\x0eConfirmRequest\x12\x1e\n" +
-	"\n" +
-	"index_only\x18\x96\x01 \x01(\bR\tindexOnly\"\xb8\f\n" +
+	"\arequestJ\x04\b\x1a\x10\x1b\"\x10\n" +
+	"\x0eConfirmRequest\"\xb8\f\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +

@@ -1141,18 +1141,6 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IndexOnly {
-		i--
-		if m.IndexOnly {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x9
-		i--
-		dAtA[i] = 0xb0
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -2666,9 +2654,6 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.IndexOnly {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4972,26 +4957,6 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ConfirmRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 150:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IndexOnly", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IndexOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,7 @@ import (
 const (
 	// While it has watchers a server asks the leader this often, for all of them together. For a new one it asks sooner.
 	confirmEvery, confirmAtMost = 100 * time.Millisecond, 10 * time.Millisecond
-	// A server lags if it takes longer than this to apply a revision that the leader has told it of.
+	// A server lags if it takes longer than this to apply an entry that the leader has told it of.
 	maxLag = 500 * time.Millisecond
 )
 
@@ -50,9 +50,10 @@ func (h *Hub) keepInTouch(ctx context.Context) {
 
 func (h *Hub) renew(ctx context.Context) {
 	askedAt := time.Now()
-	revision, refusal := h.Confirm(ctx)
+	var revision uint64
+	index, refusal := h.Confirm(ctx)
 	if refusal == nil {
-		refusal = h.catchUp(ctx, revision)
+		revision, refusal = h.catchUp(ctx, index)
 	}
 	switch overdue := time.Now().Add(-h.Patience()); {
 	case refusal == nil:
@@ -64,15 +65,18 @@ func (h *Hub) renew(ctx context.Context) {
 	}
 }
 
-// catchUp waits for the feed to have a revision.
-func (h *Hub) catchUp(ctx context.Context, revision uint64) *pb.Refusal {
+// catchUp waits for an entry to be applied, and then for the feed to have its changes. It returns a revision that covers them.
+func (h *Hub) catchUp(ctx context.Context, index uint64) (uint64, *pb.Refusal) {
+	applied := h.applied.Load()
 	for began := time.Now(); ; {
-		reached := h.feed.skipQuiet()
-		if reached >= revision {
-			return nil
+		if applied.Applied.GetIndex() < index {
+			applied = h.applied.Load()
+		}
+		if applied.Applied.GetIndex() >= index && h.feed.skipQuiet() >= applied.Revision {
+			return applied.Revision, nil
 		}
 		if time.Since(began) >= maxLag || !sleep(ctx, timing.Tick) {
-			return pb.Refuse(pb.Reason_NO_QUORUM, "this server lags: it is at revision %d, and the leader at %d", reached, revision).After(h.RetryHint())
+			return 0, pb.Refuse(pb.Reason_NO_QUORUM, "this server lags: it is at entry %d, and the leader at %d", applied.Applied.GetIndex(), index).After(h.RetryHint())
 		}
 	}
 }

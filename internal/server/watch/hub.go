@@ -15,10 +15,12 @@ package watch
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/budget"
 )
@@ -36,7 +38,7 @@ type Host struct {
 	Budget   *budget.Budget
 	Store    state.Reader
 	OpenView func() View
-	// Confirm returns a revision that covers all that was acknowledged before the call, on the word of a leader that a majority has confirmed since.
+	// Confirm returns an index of the log that covers all that was acknowledged before the call, on the word of a leader that a majority has confirmed since.
 	Confirm func(context.Context) (uint64, *pb.Refusal)
 	// Patience is how long that may take at present.
 	Patience  func() time.Duration
@@ -48,6 +50,7 @@ type Host struct {
 type Hub struct {
 	Host
 	feed      *Feed
+	applied   atomic.Pointer[wire.Head]
 	encodings encodings
 	views     views
 	touch     touch
@@ -59,9 +62,10 @@ type Hub struct {
 	closed   error
 }
 
-// NewHub returns the hub of a replica that has applied the given revision.
-func NewHub(host Host, revision uint64) *Hub {
-	h := &Hub{Host: host, feed: NewFeed(revision), grown: mailbox.NewBell(), watchers: map[string]map[*watcher]struct{}{}}
+// NewHub returns the hub of a replica that has applied so much.
+func NewHub(host Host, applied *wire.Head) *Hub {
+	h := &Hub{Host: host, feed: NewFeed(applied.Revision), grown: mailbox.NewBell(), watchers: map[string]map[*watcher]struct{}{}}
+	h.applied.Store(applied)
 	h.views.opening = make(chan struct{}, 1)
 	h.touch.wanted = mailbox.NewBell()
 	h.touch.latest.Store(&confirmation{superseded: make(chan struct{})})
@@ -71,6 +75,7 @@ func NewHub(host Host, revision uint64) *Hub {
 // Applied takes what some entries have done. It costs the same however much that is, and never waits.
 func (h *Hub) Applied(u *state.Update) {
 	h.feed.Add(max(u.Head.FirstRevision, u.Head.LossAcceptedAt), u.Head.Revision, u.Holders)
+	h.applied.Store(u.Head)
 	if len(u.Holders) > 0 {
 		h.grown.Ring()
 	}

@@ -10,9 +10,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
-	"tenure/internal/core/wire"
 	"tenure/internal/routes"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/watch"
@@ -241,7 +239,7 @@ func TestEveryWatcherListsAgainOnceALossIsAccepted(t *testing.T) {
 		resume := &pb.WatchRequest{AfterRevision: c.Grant("a", "s"), Packed: true}
 		running := s.Watch(resume)
 		time.Sleep(time.Second)
-		s.Hub().Applied(&state.Update{Head: &wire.Head{Revision: 1 << 40, LossAcceptedAt: 1 << 40}})
+		c.AcceptLoss()
 		late := s.Watch(resume)
 		time.Sleep(time.Second)
 		for _, w := range []*watchtest.Watcher{running, late} {

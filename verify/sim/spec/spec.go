@@ -155,7 +155,7 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 	case a.GetRefusal().GetHistoryLost():
 		s.violate(NoFalseAlarm, "{%v} was answered {%v}", w.call, a)
 	case reason.Transient():
-	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && reason == 0 && a.Revision < s.steps[w.from].revision:
+	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && w.call.GetConfirm() == nil && reason == 0 && a.Revision < s.steps[w.from].revision:
 		s.violate(RightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
 	case !s.explains(w, a):
 		s.violate(RightAnswer, "{%v} was answered {%v}, between the states\n%#v and\n%#v", w.call, a, s.steps[w.from].state, *s.latest())

@@ -60,8 +60,11 @@ func (w *World) checked(call *pb.Call, then func(*pb.Answer)) func(*pb.Answer) {
 	if w.spec == nil {
 		return then
 	}
-	window := w.Spec().Arrived(w.now, call)
+	window, committed := w.Spec().Arrived(w.now, call), w.Committed()
 	return func(a *pb.Answer) {
+		if call.GetConfirm() != nil && a.GetRefusal() == nil && (a.ReadIndex < committed || a.ReadIndex > w.Committed()) {
+			w.Violate(spec.RightAnswer, "index %d was confirmed, between the commits of entries %d and %d", a.ReadIndex, committed, w.Committed())
+		}
 		w.Spec().Answered(w.now, window, a)
 		if !a.GetRefusal().GetReason().Transient() {
 			w.Checked[string(call.ProtoReflect().WhichOneof(Requests).Name())]++

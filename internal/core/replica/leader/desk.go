@@ -251,7 +251,7 @@ func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {
 // needNotCatchUp reports whether a confirmed call may be decided before the store has reached its batch's
 // index. A caller that has been told of a later entry must wait, or it would be taken for evidence of lost data.
 func (d *desk) needNotCatchUp(c *requests.Call) bool {
-	return (c.Kind.Is(pb.Diskless) || c.GetConfirm().GetIndexOnly()) && !d.estranged(c)
+	return (c.Kind.Is(pb.Diskless) || c.GetConfirm() != nil) && !d.estranged(c)
 }
 
 // decide acts on a call, after a majority has confirmed that we led when it arrived.
@@ -300,8 +300,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.chooser.Explain(d.now(), req.GetLease)}})
 	case *pb.Call_Check:
 		d.Requests.Answer(c, d.State.LookUp(c.Call))
-	case *pb.Call_Confirm:
-		d.confirm(c, req.Confirm)
+	case *pb.Call_Confirm: // It has no revision, since ours may be short of the index.
+		d.Requests.AnswerAsItIs(c, &pb.Answer{ReadIndex: d.confirmed, Stamp: d.State.Stamp()})
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(c.Call))
 	case *pb.Call_FindLeases:
@@ -345,14 +345,6 @@ func (d *desk) revoke(c *requests.Call, req *pb.RevokeRequest) {
 	answer := d.office.Revoke(req)
 	c.InDoubt = c.InDoubt || answer == nil // The proposal goes on, whatever becomes of the call.
 	d.answerOrBlock(c, answer)
-}
-
-func (d *desk) confirm(c *requests.Call, req *pb.ConfirmRequest) {
-	if req.IndexOnly { // Our revision may be short of the index.
-		d.Requests.AnswerAsItIs(c, &pb.Answer{ReadIndex: d.confirmed, Stamp: d.State.Stamp()})
-	} else {
-		d.Requests.Answer(c, d.State.LookUp(c.Call))
-	}
 }
 
 func (d *desk) acquire(c *requests.Call, req *pb.AcquireRequest) {

@@ -106,7 +106,7 @@ func (t *Table) ask() {
 	r.asked = append(r.asked, question{r.numbered, r.gathered})
 	r.gathered = nil
 	r.askedAt = t.env.Now
-	call := &pb.Call{Request: &pb.Call_Confirm{Confirm: &pb.ConfirmRequest{IndexOnly: true}}}
+	call := &pb.Call{Request: &pb.Call_Confirm{Confirm: &pb.ConfirmRequest{}}}
 	t.admit(&Call{Call: call, id: r.numbered, from: Origin{itself: true}}, t.env.Now)
 }
 

@@ -147,6 +147,7 @@ func (c *Cluster) AcceptLoss() {
 
 func (c *Cluster) commit(u *state.Update) uint64 {
 	u.Head.LossAcceptedAt = max(u.Head.LossAcceptedAt, c.log[len(c.log)-1].Head.LossAcceptedAt)
+	u.Head.Applied = &wire.EntryID{Index: uint64(len(c.log))}
 	c.log = append(c.log, u)
 	for _, s := range c.Servers {
 		s.apply()
@@ -206,7 +207,7 @@ func (s *Server) Restart() {
 		OpenView:  func() watch.View { return view{read(s, &s.store), &s.Scans} },
 		Patience:  func() time.Duration { return timing.CallTimeout },
 		RetryHint: func() time.Duration { return timing.MinRetryHint },
-	}, s.cluster.revision())
+	}, s.cluster.log[len(s.cluster.log)-1].Head)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(s.cluster.t.Context())
 	go s.hub.Run(ctx)
@@ -225,7 +226,7 @@ func (s *Server) confirm(context.Context) (uint64, *pb.Refusal) {
 	for began := time.Now(); time.Since(began) < timing.CallTimeout; {
 		if time.Sleep(time.Millisecond); read(s, &s.ailment) < CutOff {
 			log := read(s, &s.cluster.log)
-			return log[len(log)-1].Head.Revision, nil
+			return uint64(len(log) - 1), nil
 		}
 	}
 	return 0, pb.Refuse(pb.Reason_NO_QUORUM, "no leader answers").After(timing.MinRetryHint)

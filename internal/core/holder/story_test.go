@@ -83,7 +83,9 @@ func (s *story) callNode() {
 	case "abandon":
 		s.node.Abandon(s.now, s.last, errors.New("abandoned"))
 	case "release":
-		s.node.Release(s.now, Token(s.number("token")))
+		for _, token := range s.numbers("token") {
+			s.node.Release(s.now, Token(token))
+		}
 	case "put":
 		s.last = put(s.word(0), 1)
 		s.last.Shed = s.d.HasArg("shed")
@@ -190,6 +192,8 @@ func (s *story) answerCall() {
 		answer = nil
 	} else if s.d.HasArg("tokens") {
 		answer.Response = &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: s.numbers("tokens")}}
+	} else if s.d.HasArg("stale") {
+		answer.Response = &pb.Answer_ReleaseMany{ReleaseMany: &pb.ReleaseManyResponse{Stale: s.numbers("stale")}}
 	} else if s.d.HasArg("refuse") {
 		answer = pb.Refuse(pb.Reason(pb.Reason_value[s.text("refuse")]), "").After(s.duration(s.text("hint"))).Answer()
 	}

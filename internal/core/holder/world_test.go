@@ -250,6 +250,8 @@ func describe(call *pb.Call) string {
 		return fmt.Sprintf("accept %s id=%d", strings.Join(r.Accept.Shards, ","), r.Accept.RequestId)
 	case *pb.Call_Release:
 		return fmt.Sprintf("release %s#%d", r.Release.Shard, r.Release.Token)
+	case *pb.Call_ReleaseMany:
+		return fmt.Sprint("releases ", r.ReleaseMany.Shards, r.ReleaseMany.Tokens)
 	case *pb.Call_Deregister:
 		return "deregister"
 	case *pb.Call_Put:
@@ -376,6 +378,9 @@ func (w *world) answer(server, what string, answer *pb.Answer) bool {
 			}
 			if r := answer.GetRefusal(); r == nil || r.Reason == pb.Reason_STALE_TOKEN {
 				delete(w.live, l.pending[i].GetRelease().GetToken())
+				for _, token := range l.pending[i].GetReleaseMany().GetTokens() {
+					delete(w.live, token)
+				}
 			}
 			delete(w.live, 0)
 			answer.Id = l.pending[i].Id

@@ -154,6 +154,14 @@ func (s *story) command() *wire.Command {
 		}))}
 	case "release":
 		c.Request = &pb.Call_Release{Release: &pb.ReleaseRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
+	case "releases": // NODE SHARD:TOKEN,SHARD:TOKEN
+		r := &pb.ReleaseManyRequest{Node: node, Incarnation: s.incarnation()}
+		for held := range strings.SplitSeq(s.words[2], ",") {
+			shard, text, _ := strings.Cut(held, ":")
+			token, _ := strconv.ParseUint(text, 10, 64)
+			r.Shards, r.Tokens = append(r.Shards, shard), append(r.Tokens, token)
+		}
+		c = pb.CallOf(s.office.NarrowRelease(r))
 	case "put":
 		c.Request = &pb.Call_Put{Put: &pb.PutRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
 	case "stand":
@@ -305,6 +313,8 @@ func describe(a *pb.Answer) string {
 		return fmt.Sprint("incarnation ", a.GetRegister().Incarnation)
 	case a.GetAcquire() != nil:
 		return fmt.Sprint("token ", a.GetAcquire().Token)
+	case len(a.GetReleaseMany().GetStale()) > 0:
+		return fmt.Sprint("stale ", a.GetReleaseMany().Stale)
 	case a.GetAccept() != nil:
 		return fmt.Sprint("tokens ", a.GetAccept().Tokens)
 	case len(a.GetHeartbeat().GetStale())+len(a.GetRenew().GetStale()) > 0:

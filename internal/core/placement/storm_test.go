@@ -24,6 +24,7 @@ type storm struct {
 	perCall, perBid, perGrant time.Duration
 	sync                      time.Duration // From proposing to applying.
 	answers                   func(lease.NodeID) bool
+	yields                    func(*lease.Node, []uint64) // Nil unless nodes do.
 
 	inbox  []timed[*pb.Call]
 	log    []timed[*wire.Command]
@@ -112,7 +113,12 @@ func (s *storm) serve(c timed[*pb.Call]) {
 	bid := c.item.GetBid()
 	accept := c.item.GetAccept()
 	cost := s.perCall + s.perBid*time.Duration(len(bid.GetBids())) + s.perGrant*time.Duration(len(accept.GetShards()))
-	s.busyTo = max(s.busyTo, c.at).Add(cost)
+	release := c.item.GetReleaseMany()
+	s.busyTo = max(s.busyTo, c.at).Add(cost + s.perGrant*time.Duration(len(release.GetShards())))
+	if release != nil {
+		s.office.Propose(command(pb.CallOf(s.office.NarrowRelease(release))))
+		return
+	}
 	if bid != nil {
 		s.chooser.Bid(s.now, s.office.NodeNamed(bid.Node), bid.Bids)
 		return
@@ -128,6 +134,9 @@ func (s *storm) notify(id lease.NodeID, notice *pb.Notice) {
 		return
 	}
 	n := s.office.Node(id)
+	if s.yields != nil {
+		s.yields(n, notice.Yield)
+	}
 	if len(notice.Invite) > 0 {
 		s.send(&pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{
 			Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(pb.MaxTTL), RequestId: uint64(s.notices),

@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tenure/client"
+)
+
+const denseLeases = 12_000 // Six times what a leader asks for at first.
+
+// dense joins a node that stands for many shards, and returns once it has been given so many.
+func (c *cluster) dense(t *testing.T, cfg client.Config, awaited int) *client.Node {
+	var granted sync.WaitGroup
+	granted.Add(awaited)
+	lead := cfg.OnLease
+	cfg.OnLease = func(l *client.Lease) {
+		if awaited > 0 {
+			granted.Done()
+		}
+		lead(l)
+	}
+	n := c.join(t, cfg)
+	candidacies := make([]client.Candidacy, denseLeases)
+	for i := range candidacies {
+		candidacies[i].Shard = fmt.Sprint("shard", i)
+	}
+	check(t, n.Stand(patient(t), candidacies...))
+	granted.Wait()
+	return n
+}
+
+func TestADenseNodeLeadsEachShardUntilItsTurnAndLeavesItsHolderTheMargin(t *testing.T) {
+	c := newCluster(t)
+	var acting sync.Map // The shards for which the old holder is still at work.
+	var ended, overlaps atomic.Int64
+	var leases sync.Map
+	firstEnded := make(chan struct{})
+	old := c.dense(t, client.Config{Name: "old", TTL: time.Minute, Margin: 20 * time.Millisecond, OnLease: func(l *client.Lease) {
+		acting.Store(l.Shard(), true)
+		leases.Store(l, true)
+		<-l.Context().Done()
+		if errors.Is(l.Err(), client.ErrClosed) && ended.Add(1) == 1 {
+			close(firstEnded)
+		}
+		time.Sleep(10 * time.Millisecond)
+		acting.Delete(l.Shard())
+	}}, denseLeases)
+	taken := make(chan struct{}, denseLeases)
+	c.dense(t, client.Config{Name: "new", TTL: time.Minute, Margin: client.NoMargin, OnLease: func(l *client.Lease) {
+		if _, still := acting.Load(l.Shard()); still {
+			overlaps.Add(1)
+		}
+		taken <- struct{}{}
+	}}, 0)
+
+	closed := make(chan error)
+	go func() { closed <- old.Close(patient(t)) }()
+	receive(t, firstEnded)
+	old.Submit() // It waits for the step that ended that one.
+	stillLed := false
+	for l := range leases.Range {
+		stillLed = stillLed || l.(*client.Lease).Held()
+	}
+	if !stillLed {
+		t.Error("all of the leases ended together")
+	}
+	check(t, receive(t, closed))
+	for range denseLeases {
+		receive(t, taken)
+	}
+	if ended.Load() != denseLeases || overlaps.Load() > 0 {
+		t.Errorf("%d leases ended with ErrClosed, and %d were granted again while their holders were at work", ended.Load(), overlaps.Load())
+	}
+}
+
+// With no leader to ask it for them, a dense node's leases end all the same, and in time for their holders to stop.
+func TestADenseNodeThatIsCutOffEndsItsLeasesBeforeCloseReturns(t *testing.T) {
+	c := newCluster(t)
+	var leading atomic.Int64
+	n := c.dense(t, client.Config{Name: "old", TTL: time.Minute, Margin: time.Millisecond, OnLease: func(l *client.Lease) {
+		leading.Add(1)
+		<-l.Context().Done()
+		leading.Add(-1)
+	}}, denseLeases)
+	c.silence(c.founders...)
+	if err := n.Close(context.Background()); !errors.Is(err, client.ErrOutcomeUnknown) || leading.Load() != 0 {
+		t.Errorf("Close returned %v, with %d shards still led", err, leading.Load())
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"tenure/client"
 )
 
-const denseLeases = 12_000 // Six times what a leader asks for at first.
+const denseLeases = 20_000 // Five times what a leader asks for at first.
 
 // dense joins a node that stands for many shards, and returns once it has been given so many.
 func (c *cluster) dense(t *testing.T, cfg client.Config, awaited int) *client.Node {

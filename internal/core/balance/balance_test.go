@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
@@ -365,4 +366,17 @@ func TestATargetThatFailsAtEachPromotionIsTriedEverMoreRarely(t *testing.T) {
 	if before == 0 || f.releases-before > 4 {
 		t.Errorf("%d leases were released in the first hour, and %d in the second", before, f.releases-before)
 	}
+}
+
+func TestAPausedPrefixIsLeftAlone(t *testing.T) {
+	f := lopsided(t, 30) // Of s1 to s30, eleven begin with s1.
+	f.apply(pb.CallOf(&pb.PauseRequest{Prefix: "s1", Duration: durationpb.New(time.Hour)}))
+	f.rebalance()
+	f.expect(19, 11, 10, 9)
+	if b := f.plan().Balance; b.Paused != 11 || !b.Even() {
+		t.Errorf("the balance is said to be %v", b)
+	}
+	f.apply(pb.CallOf(&pb.DrainRequest{Node: "a"}))
+	f.run(time.Second)
+	f.expect(19, 11, 10, 9)
 }

@@ -145,3 +145,18 @@ func afterAbsence(b *testing.B, nodes, shards int, skew float64) *fleet {
 	}
 	return f
 }
+
+// BenchmarkRun gives the simulated time that a single run takes at the default rate. Use -benchtime 1x.
+func BenchmarkRun(b *testing.B) {
+	for _, nodes := range []int{20_000, 600} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
+			for b.Loop() {
+				f := afterAbsence(b, nodes, 2_000_000, 0.2)
+				f.rebalance()
+				b.ReportMetric(f.now.Sub(0).Seconds(), "s-rebalancing")
+				b.ReportMetric(float64(f.releases), "moves")
+				b.ReportMetric(float64(f.status().Balance.Uneven), "uneven")
+			}
+		})
+	}
+}

@@ -13,16 +13,16 @@ import (
 // end. The leader therefore keeps as many open as it has lately filled in the time that one should take, however many there are to do.
 
 const (
-	handoverTime = 100 * time.Millisecond
-	// So many may be open however few have been filled: a tenth of a second's work for a leader that is very short of CPU.
+	handoverTime = 200 * time.Millisecond
+	// So many may be open however few have been filled: handoverTime's work for a leader that is very short of CPU.
 	// Where the round trips alone exceed handoverTime, this bounds the rate.
-	leastOpen = 2048
+	leastOpen = 4096
 	// A holder may take any time to finish its work, and keeps a place only for this long.
-	holderPatience = 2 * handoverTime
+	holderPatience = handoverTime
 	// A shard that nobody takes keeps its place for as long as a canvass can last.
 	vacancyPatience = timesTold * repeatEvery
 	// Nodes take turns at yielding so many. One call releases them all.
-	shedTogether = 256
+	shedTogether = 1024
 )
 
 // handovers paces the requests to yield that come by the thousand.
@@ -97,7 +97,7 @@ func (c *Chooser) beginPass(n *lease.Node) {
 
 // MayHandOver reports whether a shard that was yielded now would be granted at once. Failovers go first.
 func (c *Chooser) MayHandOver(now mono.Instant) bool {
-	return len(c.handovers.open) < max(c.handovers.limit, leastOpen) && c.Progress(now).Saturated < handoverTime/2
+	return len(c.handovers.open) < max(c.handovers.limit, leastOpen) && c.Progress(now).Saturated < handoverTime/4
 }
 
 // shed gives the nodes that are in the line their turns.

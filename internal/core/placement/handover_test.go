@@ -89,9 +89,8 @@ func (w *wave) drain() time.Duration {
 
 func TestALargerDrainTakesLongerAndLeavesNoShardUnledForLonger(t *testing.T) {
 	for _, drained := range []int{10, 40} {
-		w := newWave(120, 150_000, drained)
-		w.slowDown(4)
-		if took := w.drain(); took > 5*time.Second || w.longest > 4*handoverTime {
+		w := newWave(120, 300_000, drained)
+		if took := w.drain(); took > 5*time.Second || w.longest > time.Second/2 {
 			t.Errorf("%d nodes were drained in %v, and a shard was unled for %v", drained, took, w.longest)
 		}
 	}

@@ -34,6 +34,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
 | [choosing](choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |
+| [kept-candidacies](kept-candidacies.md) | a node that restarts confirms its candidacies by a digest | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
 | [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
@@ -99,6 +100,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [linearizability](linearizability.md) | judging a busy shard | stands |  |
 | [record](record.md) | a record that survives its writer | stands |  |
 | [fleet](fleet.md) | a fleet whose processes never talk | stands |  |
+| [node-cost](node-cost.md) | the lab lets its nodes' costly work through one piece at a time | stands |  |
 | [lab-at-scale](lab-at-scale.md) | a lab for 20,000 nodes, with routers and delays | stands |  |
 | [faults](faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](clocks.md) | judging machines whose clocks differ | stands |  |

@@ -47,3 +47,21 @@ have arrived, and given up at the next read or write.
 
 It was changed together with [the granting of shards](mass-grants.md), and not measured alone. Together they brought the fleet's rejoining
 from 3.5 s to 2.0.
+
+## A fleet of 20,000
+
+Its restart is 40,000 handshakes. Three things were cut, with `BenchmarkHandshake` on one core of a busy shared machine. Each row has the changes above it.
+
+| | µs for both ends, three runs |
+|---|---|
+| before | 1,326, 1,572, 1,299 |
+| the process remembers which chains have led to which authorities, and until when | 1,214, 1,194, 1,094 |
+| the Go client offers only P-256 for the key exchange | 1,030, 1,022, 1,025 |
+
+The first spares a server one of its two checks of a signature for any node that it has seen before. The second reverses the choice above, where the two curves cost the same; the difference is small beside this machine's noise.
+Servers accept both.
+
+The benchmark does not show the third. A handshake that found its files a second old parsed and verified them again, and a node's handshakes are nearly always a second apart. That was a fifth of the client's part.
+They are still read, but parsed only if they differ or have expired.
+
+Session tickets stay off. A process that has just started has none, and a resumed handshake would still need its key exchange.

@@ -51,6 +51,7 @@ type Config struct {
 	// is chosen. It is called for many shards at once, each on its own goroutine. An error, or no
 	// result before ctx ends, declines the shard this time. Nil is like returning [ErrNoPosition], which ranks as zero.
 	// If a shard has a [Candidacy.MaxLag], it is also called about once a second while this node holds that shard.
+	// Rebalancing calls it for a shard that is led, on every candidate, before it moves that.
 	//
 	// It gains the choice of the furthest replica, which was not measured. It is off because only the program knows a position. Turn it on if
 	// replicas can lag. See journal/placement.md.

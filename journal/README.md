@@ -37,6 +37,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [kept-candidacies](kept-candidacies.md) | a node that restarts confirms its candidacies by a digest | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
+| [handovers](handovers.md) | planned work queues at the holders, and releases share calls | stands | unpaced yields, `6f57596e` |
+| [rebalancing](rebalancing.md) | even out by chains of moves, each a request to yield | stands | two levellings, `4ef5ed0` |
 | [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |

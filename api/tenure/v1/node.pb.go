@@ -860,7 +860,7 @@ func (*StandResponse) Descriptor() ([]byte, []int) {
 // a unary call, in the answer to the next. It gives no rights and may be lost, repeated or late.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Bid for each of these shards. It is vacant, or else this node holds it and it has a max_lag.
+	// Bid for each of these shards. It is vacant, or rebalancing may move it, or else this node holds it and it has a max_lag.
 	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
 	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`

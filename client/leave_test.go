@@ -41,14 +41,14 @@ func TestADenseNodeLeadsEachShardUntilItsTurnAndLeavesItsHolderTheMargin(t *test
 	var ended, overlaps atomic.Int64
 	var leases sync.Map
 	firstEnded := make(chan struct{})
-	old := c.dense(t, client.Config{Name: "old", TTL: time.Minute, Margin: 20 * time.Millisecond, OnLease: func(l *client.Lease) {
+	old := c.dense(t, client.Config{Name: "old", TTL: time.Minute, Margin: 500 * time.Millisecond, OnLease: func(l *client.Lease) {
 		acting.Store(l.Shard(), true)
 		leases.Store(l, true)
 		<-l.Context().Done()
 		if errors.Is(l.Err(), client.ErrClosed) && ended.Add(1) == 1 {
 			close(firstEnded)
 		}
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(400 * time.Millisecond)
 		acting.Delete(l.Shard())
 	}}, denseLeases)
 	taken := make(chan struct{}, denseLeases)

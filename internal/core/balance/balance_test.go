@@ -360,6 +360,8 @@ func TestATargetThatFailsAtEachPromotionIsTriedEverMoreRarely(t *testing.T) {
 	f.stand("b", &pb.Candidacy{Shard: f.add(1, "a")[0], Priority: 1})
 	f.nodes["b"].sick = true
 	f.ask(pb.RebalanceRequest_AUTOMATIC, 0)
+	f.run(2 * time.Minute)
+	f.expect(2, 1, 0) // While the failure is remembered, the holder is not troubled again.
 	f.run(time.Hour)
 	before := f.releases
 	f.run(time.Hour)

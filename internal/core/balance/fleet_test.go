@@ -159,6 +159,9 @@ func (f *fleet) tick() {
 
 func (f *fleet) heartbeats() {
 	for _, n := range f.office.Nodes() {
+		for f.nodes[n.Name].sick && len(n.Held) > 0 {
+			f.release(f.office.Shard(n.Held[0]).Name)
+		}
 		if !f.nodes[n.Name].dead {
 			f.office.Renew(f.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
 		}
@@ -179,9 +182,6 @@ func (f *fleet) hear(n *lease.Node, notice *pb.Notice) {
 	for _, shard := range notice.Invite {
 		if f.chooser.Permits(f.now, f.office.ShardNamed(shard), n.ID) {
 			f.acquire(n.Name, shard)
-			if r.sick {
-				f.release(shard)
-			}
 		}
 	}
 	for _, token := range notice.Yield {

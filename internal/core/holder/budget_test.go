@@ -48,7 +48,7 @@ func TestALeaderThatFinishesNothingIsSentLittleMore(t *testing.T) {
 func TestAFailoverMovesAnyNumberOfCallsWithoutWaitingForTheBudget(t *testing.T) {
 	const writes = 200
 	w, copies := writing(t, writes)
-	_, follower := w.carriers()
+	follower := w.follower()
 	w.states[follower] = down
 	w.advance(500 * time.Millisecond)
 	answered := 0

@@ -82,5 +82,5 @@ func (c *Config) heartbeats() heartbeats.Config {
 }
 
 func (c *Config) routing(lot uint64) routing.Config {
-	return routing.Config{Servers: c.Servers, ClusterID: c.ClusterID, Known: c.Known, TTL: c.TTL, Margin: c.Margin, Lot: lot}
+	return routing.Config{Servers: c.Servers, ClusterID: c.ClusterID, Known: c.Known, LeaseLasts: c.TTL - c.Margin, Lot: lot}
 }

@@ -10,7 +10,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
-	"tenure/verify/known"
 )
 
 // writeThrough makes a write every 100 ms, and has the given servers answer them. It returns the longest that one waited.
@@ -43,7 +42,7 @@ func (w *world) writeThrough(period time.Duration, answering func(server string)
 func TestWritesLeaveAFollowerThatRelaysOnlyHeartbeats(t *testing.T) {
 	for seed := range uint64(10) {
 		w := warmedUp(t, seed, Config{})
-		_, follower := w.carriers()
+		follower := w.follower()
 		w.states[follower] = choked
 		dials := len(w.dials)
 		if longest := w.writeThrough(9*time.Second, func(server string) bool { return server != follower }); longest > time.Second {
@@ -85,7 +84,7 @@ func TestWritesStayWithAFollowerThatIsNotToBlame(t *testing.T) {
 	}
 	for name, strike := range causes {
 		w := warmedUp(t, 1, Config{})
-		_, follower := w.carriers()
+		follower := w.follower()
 		strike(w, follower)
 		probes := 0
 		w.tap = func(out *Effects) {
@@ -104,25 +103,11 @@ func TestWritesStayWithAFollowerThatIsNotToBlame(t *testing.T) {
 	}
 }
 
-// The follower's link to the next leader may be sound.
-func TestADetourEndsWithTheTerm(t *testing.T) {
-	w := warmedUp(t, 1, Config{})
-	leader, follower := w.carriers()
-	w.states[follower] = choked
-	w.writeThrough(2*time.Second, func(server string) bool { return server != follower })
-	w.states[follower] = "up"
-	w.elect(leader)
-	w.writeThrough(time.Second, func(string) bool { return true })
-	if _, carrier := w.carriers(); carrier != follower {
-		t.Errorf("the node writes through %s, not %s", carrier, follower)
-	}
-}
-
 // Writes that have waited for a leader to be replaced cannot afford to find out that it is no better as a relay.
 func TestWritesAreNotRelayedByTheLeaderThatHeldThemUp(t *testing.T) {
 	for seed := range uint64(10) {
 		w := warmedUp(t, seed, Config{})
-		leader, follower := w.carriers()
+		leader, follower := w.leader, w.follower()
 		w.states[leader] = choked
 		w.writeThrough(500*time.Millisecond, func(string) bool { return false })
 		w.elect(follower)
@@ -137,7 +122,7 @@ func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 	const step, lag = 10 * time.Millisecond, 1500 * time.Millisecond
 	for slowFor := 10 * time.Second; slowFor < 15*time.Second; slowFor += 500 * time.Millisecond {
 		w := warmedUp(t, 1, Config{})
-		leader, follower := w.carriers()
+		leader, follower := w.leader, w.follower()
 		w.states = map[string]string{"s1": down, "s2": down, "s3": down}
 		w.states[leader], w.states[follower] = "up", holding
 		arrived := map[*pb.Call]mono.Instant{}
@@ -148,10 +133,11 @@ func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 
 		w.states[follower] = "up"
 		w.advance(step)
+		w.answerLate(follower, 0, arrived)
+		w.states[leader] = choked
 		w.elect(follower)
-		w.advance(step)
-		if carrier, _ := w.carriers(); carrier != follower {
-			t.Errorf("after %v of slowness %s leads, and is still suspected", slowFor, follower)
+		if longest := w.writeThrough(time.Second, func(server string) bool { return server == follower }); longest > 100*time.Millisecond {
+			t.Errorf("after %v of slowness %s leads, and a write waited %v to go by it", slowFor, follower, longest)
 		}
 	}
 }
@@ -173,7 +159,6 @@ func TestANodeThatHasJustJoinedGoesRoundTwoStuckFollowersInTime(t *testing.T) {
 // On a crowded machine handshakes and answers are slow. The node may then reach its own follower before it has judged the first.
 func TestANodeWithSlowAnswersGoesRoundItsStuckFollowersInTime(t *testing.T) {
 	const step, handshake, lag = 10 * time.Millisecond, 300 * time.Millisecond, 100 * time.Millisecond
-	bug := known.Bug(t, "two-stuck-followers")
 	for seed := range uint64(200) {
 		w, err := newWorld(seed, Config{Servers: []string{"s2"}})
 		if err != nil {
@@ -200,7 +185,7 @@ func TestANodeWithSlowAnswersGoesRoundItsStuckFollowersInTime(t *testing.T) {
 			w.answerPastStuckFollowers(lag, arrived)
 		}
 		if first := writes[0]; first.Ended == 0 || first.Err != nil {
-			bug.Errorf("seed %d: the first write has not succeeded in %v (%v), and the node has dialed %v", seed, timing.Promise, first.Err, w.dials)
+			t.Errorf("seed %d: the first write has not succeeded in %v (%v), and the node has dialed %v", seed, timing.Promise, first.Err, w.dials)
 			return
 		}
 	}

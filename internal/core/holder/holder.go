@@ -96,7 +96,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
 	n.grants = grants.New(cfg.terms(), n.calls, n.leases)
 	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls)
-	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, n.leases, &n.out.Orders)
+	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
 	n.register(now, register, 0)
 	return n, nil
 }

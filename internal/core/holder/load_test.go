@@ -83,7 +83,7 @@ func TestAGapLeavesOnlyTheHeartbeats(t *testing.T) {
 // Another session would cost a busy cluster a handshake from every node, and be no quicker.
 func TestAFollowerThatIsOnlySlowIsNoReasonToDial(t *testing.T) {
 	w := warmedUp(t, 1, Config{})
-	_, follower := w.carriers()
+	follower := w.follower()
 	w.states[follower] = holding
 	dials, avoided := len(w.dials), false
 	arrived := map[*pb.Call]mono.Instant{}

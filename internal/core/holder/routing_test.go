@@ -14,7 +14,7 @@ func TestASlowFollowerIsLeftUntilItRecovers(t *testing.T) {
 	for _, lag := range []time.Duration{150 * time.Millisecond, 1900 * time.Millisecond} {
 		w, _ := newWorld(1, Config{Servers: []string{"s1"}, RenewInterval: 3 * time.Second})
 		w.advance(20 * time.Second)
-		_, follower := w.carriers()
+		follower := w.follower()
 		w.states[follower] = holding
 		for _, other := range []string{"s2", "s3"} {
 			if other != follower {
@@ -54,7 +54,7 @@ func loseAllButASlowFollower(t *testing.T, then func(w *world, follower string))
 	for slowFor := 20 * time.Second; slowFor < 25*time.Second; slowFor += 500 * time.Millisecond {
 		w, _ := newWorld(1, Config{Servers: []string{"s1"}})
 		w.advance(20 * time.Second)
-		leader, follower := w.carriers()
+		leader, follower := w.leader, w.follower()
 		w.states = map[string]string{"s1": down, "s2": down, "s3": down}
 		w.states[leader], w.states[follower] = "up", holding
 		arrived := map[*pb.Call]mono.Instant{}
@@ -82,7 +82,7 @@ func TestALateAnswerHasASlowFollowerTriedAgainAtOnce(t *testing.T) {
 	for slowFor := 20 * time.Second; slowFor < 25*time.Second; slowFor += 500 * time.Millisecond {
 		w, _ := newWorld(1, Config{Servers: []string{"s1"}, TTL: 2 * time.Second})
 		w.advance(20 * time.Second)
-		leader, follower := w.carriers()
+		leader, follower := w.leader, w.follower()
 		w.states = map[string]string{"s1": down, "s2": down, "s3": down}
 		w.states[leader], w.states[follower] = "up", holding
 		arrived := map[*pb.Call]mono.Instant{}
@@ -108,7 +108,7 @@ func TestANodeLeavesTwoDeadServersInTimeThoughOneHadBeenSlow(t *testing.T) {
 	const step, lag = 10 * time.Millisecond, 2 * time.Second
 	w, _ := newWorld(1, Config{Servers: []string{"s1"}, TTL: 2 * time.Second})
 	w.advance(20 * time.Second)
-	leader, follower := w.carriers()
+	leader, follower := w.leader, w.follower()
 	w.states = map[string]string{"s1": down, "s2": down, "s3": down}
 	w.states[leader], w.states[follower] = "up", holding
 	arrived := map[*pb.Call]mono.Instant{}
@@ -131,7 +131,7 @@ func TestANodeLeavesTwoDeadServersInTimeThoughOneHadBeenSlow(t *testing.T) {
 func TestARenewalDoesNotWaitForAWriteOnASuspectedSession(t *testing.T) {
 	w, _ := newWorld(1, Config{Servers: []string{"s1"}})
 	w.advance(20 * time.Second)
-	_, follower := w.carriers()
+	follower := w.follower()
 	w.node.Submit(w.now, &Op{Call: pb.CallOf(&pb.PutRequest{Shard: "a", Token: 1, Node: "n1", Incarnation: 1, Key: "k"})})
 	w.advance(time.Millisecond)
 	w.states = map[string]string{"s1": down, "s2": down, "s3": down}
@@ -148,7 +148,7 @@ func TestANodeThatIsAnsweredAgainSparesAStarvedServerItsHandshake(t *testing.T) 
 	w, _ := newWorld(1, Config{Servers: []string{"s1"}})
 	w.credit = pb.NewCredit(1, pb.MaxGap)
 	w.advance(20 * time.Second)
-	leader, follower := w.carriers()
+	leader, follower := w.leader, w.follower()
 	w.states = map[string]string{"s1": mute, "s2": mute, "s3": mute}
 	w.states[leader], w.states[follower] = holding, holding
 	dialing := func(l *link) bool { return l.view == "" }
@@ -212,7 +212,7 @@ func TestShortLeasesOutliveAnyOneServer(t *testing.T) {
 					renewed = max(renewed, op.Sent)
 				}
 			}
-			_, follower := w.carriers()
+			follower := w.follower()
 			strike(w, follower)
 			w.advance(5 * time.Second)
 			if w.now.Sub(renewed) > ttl {

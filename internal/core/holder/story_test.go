@@ -43,7 +43,7 @@ func (s *story) play() {
 	switch s.d.Cmd {
 	case "start": // A new node, which has done nothing yet.
 		s.start()
-	case "joined": // A new node, with a session to the leader s1 and another to s2.
+	case "joined": // A new node, with a session to s1, which relays its calls, and another to the leader s2.
 		s.joined()
 	case "cluster", "given": // The same, except that the node does not yet get to react to "given".
 		s.changeCluster()
@@ -143,6 +143,7 @@ func (s *story) start() {
 
 func (s *story) joined() {
 	s.start()
+	s.leader = "s2"
 	s.states["s3"] = down
 	s.advance(15 * time.Second)
 	delete(s.states, "s3")

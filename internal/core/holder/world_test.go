@@ -414,6 +414,12 @@ func (w *world) carriers() (ofLeases, ofOthers string) {
 	return cmp.Or(direct.Address, "none"), cmp.Or(relayed.Address, "none")
 }
 
+// follower names the one that relays.
+func (w *world) follower() string {
+	_, ofOthers := w.carriers()
+	return ofOthers
+}
+
 // sessions lists the servers to which there are established sessions, beginning with the one that carries calls about leases.
 func (w *world) sessions() []string {
 	others := map[string]bool{}

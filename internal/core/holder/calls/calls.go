@@ -174,7 +174,7 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 		if t.stands.len() == 1 {
 			t.enqueue(op)
 		}
-	case !op.class.AboutLeases():
+	case op.class.Lane() == Data:
 		op.weight = op.Call.Kind().Weight
 		t.gateOf(op.class).enter(op)
 	default:
@@ -356,7 +356,7 @@ func (t *Table) finish(now mono.Instant, op *Op, err error) {
 	if !op.purpose.routine() {
 		t.unfinished--
 	}
-	if !op.class.AboutLeases() {
+	if op.class.Lane() == Data {
 		t.gateOf(op.class).finished(op)
 	}
 	if op.class == reading {

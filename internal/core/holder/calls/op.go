@@ -114,9 +114,6 @@ const (
 // Vital reports whether a node that held back the class's calls could lose its leases.
 func (c Class) Vital() bool { return c <= enabling }
 
-// AboutLeases reports whether the class's calls win, keep or give up leases. The others read and write.
-func (c Class) AboutLeases() bool { return c <= granting }
-
 func classOf(op *Op) Class {
 	switch kind := op.Call.Kind(); {
 	case op.purpose == ToRenew:

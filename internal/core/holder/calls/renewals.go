@@ -17,6 +17,8 @@ const (
 	// Only a heartbeat is then added to it, and only while it owes fewer renewals than this. With one, a lease would
 	// have to outlast two round trips.
 	maxLateRenewals = 2
+	// Two that left together would be no better than one, so another goes after this part of the ttl in any case.
+	lateRenewalsPerTTL = 4
 )
 
 // sendRenewals sends those that wait, if the stream can take them now.
@@ -48,15 +50,16 @@ func (t *Table) sendRenewals(now mono.Instant, s *Stream, p *parcel) {
 // node's renewals. A second from each would double the wait, and beyond timing.CallTimeout all of them are refused, and none served.
 func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 	heartbeatWaits := slices.ContainsFunc(t.ready[Renewing].all(), func(op *Op) bool { return len(op.tokens()) == 0 })
-	if since, owes := s.OwesRenewal(); owes && now.Sub(since) > prompt {
-		return heartbeatWaits && len(s.renewals) < maxLateRenewals && s.credit.Gap() == 0
+	if since, owes := s.OwesPing(Leases); owes && now.Sub(since) > prompt {
+		owed := s.pings[Leases]
+		return heartbeatWaits && s.credit.Gap() == 0 && (len(owed) < maxLateRenewals || t.alarm.Due(now, owed[len(owed)-1].Add(t.cfg.Timeout/lateRenewalsPerTTL)))
 	}
 	return heartbeatWaits || t.alarm.Due(now, t.renewedAt.Add(s.credit.Gap()))
 }
 
-// Renew puts every unfinished renewal on a stream at once, in one call, unless it is there already. None then waits
-// for another stream.
-func (t *Table) Renew(now mono.Instant, s *Stream) {
+// Renew puts every unfinished renewal on a stream at once, in one call, unless it is there already, and reports whether there was any.
+// Those that wait for another stream go on waiting, since this one may be dead.
+func (t *Table) Renew(now mono.Instant, s *Stream) (sent bool) {
 	var ops []*Op
 	for _, op := range t.mortal.all() {
 		if op.class == Renewing && !op.done && op.on&s.bit == 0 {
@@ -64,10 +67,7 @@ func (t *Table) Renew(now mono.Instant, s *Stream) {
 		}
 	}
 	t.sendMerged(now, s, &parcel{}, ops)
-	t.ready[Renewing].deleteFunc(func(op *Op) bool {
-		op.queued = false
-		return true
-	})
+	return len(ops) > 0
 }
 
 // sendMerged sends renewals in as few calls as can name all their tokens, which is one for any ordinary node.

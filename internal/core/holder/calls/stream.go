@@ -53,10 +53,11 @@ type Stream struct {
 	bit     streamSet
 
 	// The copies from the oldest unanswered one, which has the id retired+1. An answered one has no Op.
-	copies   queue[Copy]
-	retired  uint64
-	latest   uint64         // The highest id that has been answered.
-	renewals []mono.Instant // When each unanswered copy of a renewal was sent, in order.
+	copies  queue[Copy]
+	retired uint64
+	// See pings.go.
+	pings   [Lanes][]mono.Instant // When each unanswered one was sent, in order.
+	vouched [classes]uint64       // No copy of the class up to this id is Unvouched.
 
 	quietSince mono.Instant
 	credit     *pb.Credit
@@ -67,24 +68,6 @@ func (s *Stream) Idle() bool { return s.copies.len() == 0 }
 
 // OwedSince is when the oldest unanswered copy was sent. The stream must not be idle.
 func (s *Stream) OwedSince() mono.Instant { return s.copies.first().Sent }
-
-// OwesRenewal returns when the oldest unanswered renewal was sent, if there is one.
-func (s *Stream) OwesRenewal() (since mono.Instant, owes bool) {
-	if len(s.renewals) == 0 {
-		return 0, false
-	}
-	return s.renewals[0], true
-}
-
-// Unheard is when the first copy was sent that is later than every answered one, if there is one. A call that takes
-// long, and has been passed by others, says nothing about the way to the leader.
-func (s *Stream) Unheard() (sent mono.Instant, ok bool) {
-	later := s.copies.all()[s.latest-s.retired:]
-	if len(later) == 0 {
-		return 0, false
-	}
-	return later[0].Sent, true
-}
 
 // QuietSince is when the stream was last Heard, or else when it came to owe an answer.
 func (s *Stream) QuietSince() mono.Instant { return s.quietSince }
@@ -119,16 +102,18 @@ func (t *Table) CloseStream(s *Stream) {
 			}
 		}
 	}
-	s.renewals = nil
+	s.pings = [Lanes][]mono.Instant{}
 	s.copies = queue[Copy]{}
 	t.streams &^= s.bit
 }
 
-// Hedge has everything that a stream owes sent again, unless its class is next sent to the same stream.
-func (t *Table) Hedge(s *Stream) {
+// Hedge has all that a stream owes in a lane sent again, unless its class is next sent to the same stream.
+func (t *Table) Hedge(s *Stream, l Lane) {
 	for _, c := range s.copies.all() {
 		for op := range c.Ops {
-			t.resend(op)
+			if op.class.Lane() == l {
+				t.resend(op)
+			}
 		}
 	}
 }
@@ -142,13 +127,9 @@ func (t *Table) Match(s *Stream, id uint64) (Copy, bool) {
 	}
 	c := copies[i]
 	copies[i] = Copy{}
-	s.latest = max(s.latest, id)
+	s.answered(c, id)
 	for op := range c.Ops {
 		op.on &^= s.bit
-	}
-	if c.Op.class == Renewing {
-		at := slices.Index(s.renewals, c.Sent)
-		s.renewals = slices.Delete(s.renewals, at, at+1)
 	}
 	for !s.Idle() && s.copies.first().Op == nil {
 		s.copies.pop()
@@ -202,13 +183,6 @@ func (t *Table) budgetAllows(s *Stream, op *Op) bool {
 	return op.on&s.bit != 0 || !op.needsBudget() || t.budgets[op.class].allows()
 }
 
-// Probe puts a call on a stream at once, in a message of its own. Only the stream's account hears of its answer.
-func (t *Table) Probe(now mono.Instant, s *Stream, call *pb.Call) *Op {
-	op := &Op{Call: call, purpose: ToProbe, class: reading}
-	t.pack(&parcel{}, s, t.copyFor(now, s, op))
-	return op
-}
-
 // copyFor returns the next copy of op and of any renewals that are merged with it, and notes when it was sent and that s
 // owes its answer.
 func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.Call {
@@ -217,8 +191,9 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.
 	}
 	c := Copy{op, now, slices.Clone(merged)}
 	s.copies.push(c)
-	if op.class == Renewing {
-		s.renewals = append(s.renewals, now)
+	id := s.retired + uint64(s.copies.len())
+	if l, ping := c.Ping(); ping {
+		s.pinged(l, c, id)
 	}
 	for op := range c.Ops {
 		t.countCopy(now, s, op)
@@ -233,7 +208,7 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.
 	} else if op.Copies > 1 {
 		call = &pb.Call{Request: call.Request} // The first may still be waiting to be encoded.
 	}
-	call.Id = s.retired + uint64(s.copies.len())
+	call.Id = id
 	call.Stamp = t.stamp
 	if len(t.stamp) == 0 { // An upgraded cluster gives none until it has logged a command.
 		call.SeenRevision = uint64(t.seenRevision)

@@ -363,23 +363,6 @@ func (b *Book) Lapse(now mono.Instant) (next mono.Instant) {
 	return b.nextLapse
 }
 
-// NextLapse is when the next lease will lapse unless it is renewed. It looks at each only if that may be by the horizon.
-func (b *Book) NextLapse(horizon mono.Instant) mono.Instant {
-	next := b.nextLapse // Renewals do not move it on.
-	if next <= horizon {
-		next = mono.Never
-		for _, l := range b.alone {
-			if !l.lapsed && !b.forgotten(l) {
-				next = min(next, b.stopAt(l.deadline))
-			}
-		}
-	}
-	if b.shared > 0 {
-		next = min(next, b.stopAt(b.kept))
-	}
-	return next
-}
-
 func (b *Book) lapseAlone(now mono.Instant) {
 	b.nextLapse = mono.Never
 	b.alone = slices.DeleteFunc(b.alone, b.forgotten)

@@ -72,9 +72,10 @@ type need int
 
 const (
 	needNothing need = iota
-	needAny          // No session is answering, or not in time for a lease.
+	needAny          // No session is sound.
 	needRefuge       // Every session is to a server that is leaving.
-	needBetter       // There is only one that is answering, or none to a server that should carry calls.
+	needLeader       // Reads and writes are stuck at every follower.
+	needBetter       // Only one is sound, or there is none to a home.
 )
 
 // listPlaces merges the addresses from all sources, and keeps what is known about each.
@@ -149,32 +150,33 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		r.hangUp(s) // A second address of the same server.
 		return false
 	}
-	if first || view.Serving != s.serving() {
-		s.acquit()
+	if first {
 		s.probeAt = r.nextProbe(now)
 	}
 	for _, other := range r.open {
 		if id := other.view.GetServer(); slices.Contains(view.Silent, id) && !slices.Contains(s.view.GetSilent(), id) {
 			other.probeAt = now // Or an idle one could be dead for seconds, and found out only when it is needed.
+			if other == r.noticesBy {
+				r.heart.Beat(now)
+			}
 		}
 	}
-	if s.suspected && view.Term > s.view.GetTerm() {
-		s.acquit() // The last leader may have been to blame, and if it is dead its session must not outrank this one.
+	if view.Term > s.view.GetTerm() || view.Serving != s.view.GetServing() {
+		s.refusing = false
+		s.retryAt = 0
 	}
 	s.view = view
 	s.member = r.config.Server(view.Server)
+	s.refusing = s.refusing || s.lostQuorum()
 	if view.Leader != 0 && view.Term >= r.term {
 		if view.Term > r.term {
-			r.beginTerm(now, view.Leader)
+			r.beginTerm(now)
 		}
 		r.leader = view.Leader
 		r.term = view.Term
 	}
-	if !view.Serving {
-		r.calls.Hedge(s.stream)
-		if r.need == needAny {
-			r.dialAt = now
-		}
+	if !view.Serving && r.need == needAny {
+		r.dialAt = now
 	}
 	return true
 }
@@ -186,9 +188,7 @@ func (r *Router) adopt(now mono.Instant, config *pb.Configuration) {
 	r.chooseHomes()
 	r.listPlaces(now)
 	for _, s := range r.open {
-		if s.member = config.Server(s.view.GetServer()); s.member == nil {
-			r.calls.Hedge(s.stream) // It may be switched off, and only a member's session is ever suspected.
-		}
+		s.member = config.Server(s.view.GetServer())
 	}
 }
 
@@ -214,36 +214,50 @@ func (r *Router) Reached(now mono.Instant, id calls.SessionID) {
 
 // stays reports whether the session's server will outlast the change in flight.
 func (s *session) stays() bool {
-	return s.member != nil && !s.member.Leaving && (s.answering() || s.member.Joining && !s.serving())
+	return s.member != nil && !s.member.Leaving && (s.sound || s.member.Joining && !s.view.Serving)
 }
 
-// lacks reports whether a server should carry a route's calls, and there is no session to it.
-func (r *Router) lacks(server *pb.Server) bool {
-	return r.wants(server.Id) && !r.avoids(server.Id) && r.count(func(s *session) bool { return s.view.GetServer() == server.Id }) == 0
+// lacks reports whether there is no session to a server, and one might be had.
+func (r *Router) lacks(server uint64) bool {
+	return r.count(func(s *session) bool {
+		return s.view.GetServer() == server || s.sound && slices.Contains(s.view.Silent, server)
+	}) == 0
 }
 
-func (r *Router) needs() need {
-	switch answering := r.count((*session).answering); {
-	case answering == 0, r.rescuing:
+// stuckAt is when a follower will have kept a probe for so long, with no other session doing better, that the leader is worth dialing.
+// It is not while any server sets a limit, which explains the wait.
+func (r *Router) stuckAt(s *session) mono.Instant {
+	since, owes := s.stream.OwesPing(calls.Data)
+	if !owes || !s.sound || s.ways[calls.Data].beaten || !r.lacks(r.leader) || r.count(func(s *session) bool { return s.stream.Credit() != nil }) > 0 {
+		return mono.Never
+	}
+	return r.overdueAt(max(since, r.termBegan), calls.Data)
+}
+
+func (r *Router) needs(now mono.Instant) need {
+	switch sound := r.count((*session).isSound); {
+	case sound == 0:
 		return needAny
 	case r.count((*session).stays) == 0:
 		return needRefuge
-	case answering == 1, slices.ContainsFunc(r.config.Servers, r.lacks):
+	case r.count(func(s *session) bool { return now >= r.stuckAt(s) }) > 0:
+		return needLeader
+	case sound == 1, slices.ContainsFunc(r.homes[:], func(home uint64) bool { return home != 0 && r.lacks(home) }):
 		return needBetter
 	}
 	return needNothing
 }
 
 func (r *Router) tendDials(now mono.Instant) {
-	if need := r.needs(); need != r.need {
+	if need := r.needs(now); need != r.need {
 		if r.need == needAny && r.squeezed() {
 			r.abandonDials()
 		}
 		r.need = need
 		r.dialAt = now
-		if need != needAny {
+		if need == needRefuge || need == needBetter {
 			r.dialAt = now.Add(r.dialGap())
-		} else if len(r.places) > 0 {
+		} else if need == needAny && len(r.places) > 0 {
 			r.discoverAt = max(r.discoverAt, now.Add(discoverAfter))
 		}
 	}
@@ -268,7 +282,7 @@ func (r *Router) tendDials(now mono.Instant) {
 	if handshakes >= r.handshakesAtOnce() {
 		return
 	}
-	if p := r.pickPlace(now, knownOnly); p != nil && len(r.open) < calls.MaxStreams {
+	if p := r.pickPlace(now, knownOnly); p != nil && len(r.open) < calls.MaxStreams && (r.need != needLeader || r.calls.Afford()) {
 		r.dial(now, p)
 		r.dialAt = now.Add(r.dialGap())
 		r.alarm.Set(r.dialAt)
@@ -284,15 +298,11 @@ func (r *Router) abandonDials() {
 	}
 }
 
-// handshakesAtOnce is one, unless two servers have fallen silent together, or the only one that the node had. The next may then be frozen too, and its
-// kernel accepts connections as a busy server's does. No more than three of seven can be, and the node needs two sessions anyway.
-// A lease that is about to lapse cannot wait for any.
+// handshakesAtOnce is one, unless two servers have fallen silent together, or the only one that the node had. More may then be frozen, and their
+// kernels accept connections as a busy server's does. So it is one more than what is left of a minority.
 func (r *Router) handshakesAtOnce() int {
-	switch suspected := r.count(func(s *session) bool { return s.suspected }); {
-	case r.rescuing:
-		return calls.MaxStreams
-	case suspected >= 2, suspected == 1 && r.need == needAny && !r.squeezed():
-		return 2
+	if failed := r.count(func(s *session) bool { return s.usable() && !s.sound }); failed >= 2 || failed == 1 && r.need == needAny && !r.squeezed() {
+		return max(2, len(r.config.Servers)/2-failed+1)
 	}
 	return 1
 }
@@ -306,7 +316,7 @@ func (r *Router) dialGap() time.Duration {
 	case needRefuge:
 		return r.between(stagger, maxRefugeDelay)
 	}
-	return r.between(minJitter, maxJitter) + 2*r.slowest()
+	return r.between(minJitter, maxJitter) + 2*r.quickest()
 }
 
 // pickPlace returns the most promising address that is free to be dialed.
@@ -335,8 +345,10 @@ func (r *Router) suits(p *place) bool {
 		return true
 	case needRefuge:
 		return p.member != nil && !p.member.Leaving
+	case needLeader:
+		return p.member.GetId() == r.leader
 	}
-	return p.member != nil && (r.lacks(p.member) || r.count((*session).answering) == 1)
+	return p.member != nil && r.lacks(p.member.Id) && (r.isHome(p.member.Id) || r.count((*session).isSound) == 1)
 }
 
 func (r *Router) prefers(p, q *place) bool {
@@ -369,9 +381,7 @@ func (r *Router) standing(server *pb.Server) int {
 		return 1
 	case server.Leaving:
 		return 2
-	case server.Id == r.leader && (r.detour.seeksLeader || r.need == needAny && r.count((*session).serving) > 0): // It does not fail with a follower.
-		return 5
-	case r.wants(server.Id):
+	case r.isHome(server.Id):
 		return 4
 	}
 	return 3
@@ -382,37 +392,4 @@ func (r *Router) dial(now mono.Instant, p *place) {
 	r.lastHearsay = !p.known
 	r.open = append(r.open, &session{id: r.lastSession, stream: r.calls.OpenStream(r.lastSession), place: p, dialed: now})
 	r.out.Dials = append(r.out.Dials, Dial{r.lastSession, p.address})
-}
-
-// prune hangs up one session that owes nothing and is not needed: its server has been removed, or
-// there are two healthy ones without it. The worst goes first, and of equals the oldest, so that
-// the fleet does not gather on the servers that have been up longest.
-func (r *Router) prune() {
-	var worst *session
-	// One that is on trial does not count, or the only one that has answered would go for being the only idle one.
-	healthy := r.count(func(s *session) bool { return s.healthy() && !s.trial.open })
-	for _, s := range r.open {
-		switch {
-		case s == r.carrier[direct] || s == r.carrier[relayed] || s.view == nil || !s.idle():
-			continue
-		case s.member == nil:
-		case healthy < 2 || healthy == 2 && s.healthy():
-			continue
-		case r.wants(s.view.Server) && s.healthy(), s.stays() && r.count((*session).stays) == 1:
-			continue
-		}
-		if worst == nil || r.worth(s) < r.worth(worst) {
-			worst = s
-		}
-	}
-	if worst != nil {
-		r.hangUp(worst)
-	}
-}
-
-func (r *Router) worth(s *session) int {
-	if !s.healthy() {
-		return -1
-	}
-	return r.standing(s.member)
 }

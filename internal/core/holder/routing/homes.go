@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
 
@@ -31,9 +32,90 @@ func (r *Router) chooseHomes() {
 	}
 }
 
-// wants reports whether the node should have a session to a server.
-func (r *Router) wants(server uint64) bool {
-	return slices.Contains(r.homes[:], server) || r.detour.seeksLeader && server == r.leader
+func (r *Router) isHome(server uint64) bool { return slices.Contains(r.homes[:], server) }
+func (r *Router) leads(s *session) bool     { return s.view != nil && s.view.Server == r.leader }
+func settled(server *pb.Server) bool        { return server.Role == pb.Voter && !server.Leaving }
+
+const preferences = 6
+
+var Direct = ""
+
+// preference orders sessions that are about as quick as each other. It is below preferences.
+func (r *Router) preference(s *session, l calls.Lane) int {
+	switch {
+	case r.leads(s):
+		if Direct != "" && l == calls.Leases && r.isHome(r.leader) && s.usual(l) < 5*time.Millisecond+time.Duration(r.cfg.Lot>>8%uint64(15*time.Millisecond)) {
+			return 5
+		}
+		return 1
+	case s.view.Server == r.homes[0]:
+		return 4
+	case s.view.Server == r.homes[1]:
+		return 3
+	case settled(s.member):
+		return 2
+	}
+	return 0
+}
+
+// A session that carries no heartbeats is probed this often on average: at most 4,000 reads a second from 20,000 nodes.
+const probeEvery = 5 * time.Second
+
+// probeIdle finds out whether a session would serve, and how soon. Heartbeats do that for the one that carries them.
+func (r *Router) probeIdle(now mono.Instant) {
+	for _, s := range r.open {
+		if s == r.carrier[calls.Leases] && !s.ways[calls.Data].beaten {
+			s.probeAt = max(s.probeAt, now.Add(probeEvery/2))
+			continue
+		}
+		if _, owes := s.asked(calls.Data); owes || s.view == nil {
+			continue
+		}
+		at := s.probeAt
+		if s.refusing && r.carrier[calls.Leases] != nil {
+			at = now
+		} else if s.refusing {
+			continue // It is sent the heartbeats.
+		}
+		if r.alarm.Due(now, max(at, s.retryAt)) {
+			r.ping(now, s, calls.Data)
+		}
+	}
+}
+
+func (r *Router) nextProbe(now mono.Instant) mono.Instant {
+	return now.Add(r.between(probeEvery/2, probeEvery*3/2))
+}
+
+// prune hangs up one session that owes nothing and is not needed: its server has been removed, or
+// there are two sound ones without it. The worst goes first.
+func (r *Router) prune(now mono.Instant) {
+	var worst *session
+	sound := r.count((*session).isSound)
+	for _, s := range r.open {
+		switch {
+		case s.view == nil || !s.idle() || slices.Contains(r.carrier[:], s):
+			continue
+		case s.member == nil:
+		case sound < 2, s.sound && (sound == 2 || r.isHome(s.view.Server) || now < s.keptUntil):
+			continue
+		case s.stays() && r.count((*session).stays) == 1:
+			continue
+		}
+		if worst == nil || r.worth(s) < r.worth(worst) {
+			worst = s
+		}
+	}
+	if worst != nil {
+		r.hangUp(worst)
+	}
+}
+
+func (r *Router) worth(s *session) int {
+	if !s.sound {
+		return -1
+	}
+	return r.standing(s.member)
 }
 
 // A crowded server is asked again within this, and no sooner than half of it: at most 1,000 handshakes a second from 20,000 nodes.
@@ -43,7 +125,7 @@ const crowdedBackoff = 30 * time.Second
 // that neither could hold whole.
 func (r *Router) makeRoom(now mono.Instant) {
 	for _, s := range r.open {
-		serves := func(o *session) bool { return o != s && o.healthy() && o.stays() }
+		serves := func(o *session) bool { return o != s && o.sound && o.stays() }
 		if s.crowded && s.idle() && r.count(serves) > 0 {
 			s.place.crowdedUntil = now.Add(r.between(crowdedBackoff/2, crowdedBackoff))
 			r.hangUp(s)

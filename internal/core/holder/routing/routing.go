@@ -1,14 +1,20 @@
-// Package routing says which server a node's calls go to. A node keeps two sessions (homes.go). Calls about its leases go
-// straight to the leader if one of them is to it.
-// Reads and writes go to a follower, which relays them in batches, so that their packets cannot fill the leader's link.
-// Either session carries everything when the other is suspected (health.go) or stuck (detour.go). Sessions are opened as
-// they are needed (dialing.go), and all at once for a lease that is about to lapse (rescue.go).
+// Package routing says which server a node's calls go to. A node keeps sessions to two servers (homes.go), and opens
+// others as they are needed (dialing.go). Followers relay in batches, so calls go by one if they can, and the fleet's packets
+// do not fill the leader's link.
+//
+// One rule moves them (delay.go): what should take some time is late after twice that, and a moment.
+//
+//	a call is late      ──▶ a ping follows it, to tell the way from the disks
+//	a ping is late      ──▶ it is hedged by the other session
+//	late by that one's  ──▶ the session is beaten, and its lane's calls move
+//	late by a dial's    ──▶ another server is dialed
 //
 // It never looks at what a call asks or wins, so nothing here can make two holders.
 package routing
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -18,10 +24,10 @@ import (
 
 // Config says where a Router starts from.
 type Config struct {
-	Servers     []string
-	ClusterID   string
-	Known       *pb.Configuration // The last one saved, if any.
-	TTL, Margin time.Duration
+	Servers    []string
+	ClusterID  string
+	Known      *pb.Configuration // The last one saved, if any.
+	LeaseLasts time.Duration     // The ttl, less the margin.
 	// Lot is drawn at random, to tell this node's choice of servers from others'.
 	Lot uint64
 }
@@ -44,44 +50,26 @@ type Heart interface {
 	Beat(now mono.Instant) (started bool)
 }
 
-// A route is the way that some classes of call should take to the leader.
-type route int
-
-const (
-	direct route = iota
-	relayed
-	routes
-)
-
-func routeOf(c calls.Class) route {
-	if c.AboutLeases() {
-		return direct
-	}
-	return relayed
-}
-
-// A Router has a node's sessions. Its carriers are among the open ones, and both are nil if none of those serves.
+// A Router has a node's sessions. Its carriers are among the open ones, and both are nil if none of those is sound.
 type Router struct {
-	cfg    Config
-	rng    *rand.Rand
-	alarm  *mono.Alarm
-	calls  *calls.Table
-	heart  Heart
-	leases Leases
-	out    *Orders
+	cfg      Config
+	patience time.Duration
+	rng      *rand.Rand
+	alarm    *mono.Alarm
+	calls    *calls.Table
+	heart    Heart
+	out      *Orders
 
-	open    []*session
-	carrier [routes]*session
+	open      []*session
+	carrier   [calls.Lanes]*session
+	noticesBy *session // The leader's notices follow the latest heartbeat. It may have been closed.
 
 	leader, term uint64 // From the view with the highest term.
 	homes        [homes]uint64
-	basePatience time.Duration
+	termBegan    mono.Instant
 	ledAt        mono.Instant // When an answer last showed that there is a leader.
 	wakeAt       mono.Instant // When the node should next run, at the latest...
 	thawedAt     mono.Instant // ...and when it last ran well after that.
-	detour       detour
-	rescuing     bool       // See rescue.go.
-	heartbeats   roundTrips // Of those that were served, by any session. A relay's own refusal says nothing of the way.
 
 	clusterID  string
 	config     *pb.Configuration // The newest heard of.
@@ -97,9 +85,9 @@ type Router struct {
 }
 
 // New returns a Router that is about to find the cluster, and notes in out what it wants done.
-func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, leases Leases, out *Orders) *Router {
-	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, leases: leases, out: out, wakeAt: now, clusterID: cfg.ClusterID}
-	r.basePatience = min(r.between(minPatience, maxPatience), cfg.TTL/patiencesPerTTL)
+func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, out *Orders) *Router {
+	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, out: out, wakeAt: now, clusterID: cfg.ClusterID}
+	r.patience = r.between(minPatience, maxPatience)
 	if known := cfg.Known; known != nil && (r.clusterID == "" || r.clusterID == known.ClusterId) {
 		r.clusterID = known.ClusterId
 		r.config = known
@@ -112,97 +100,173 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table 
 // Route judges the sessions, opens any that is needed, and sends the calls that are ready.
 func (r *Router) Route(now mono.Instant) {
 	r.noticePause(now)
-	r.judgeWaits(now)
-	r.tendDetour(now)
+	r.judge(now)
 	r.makeRoom(now)
-	r.chooseCarriers(now)
-	r.tendRescue(now)
-	r.prune()
+	for l := range calls.Lanes {
+		r.steer(now, l)
+		r.hedge(now, l)
+	}
+	r.keepNotices(now)
+	r.prune(now)
 	r.probeIdle(now)
 	r.tendDials(now)
 	r.calls.Send(now, func(c calls.Class) *calls.Stream { return r.streamFor(now, c) })
-	for _, s := range r.open {
-		r.alarm.Set(min(r.tryAt(s), r.suspectAt(s), s.deadAt()))
-	}
+	r.setAlarm(now)
 	r.wakeAt = r.alarm.At()
 }
 
-// rank says how well a session would carry a route's calls. Zero means not at all.
-func (r *Router) rank(s *session, way route) int {
-	switch {
-	case !s.serving():
-		return 0
-	case !s.healthy():
-		return 1
-	case s.view.Term < r.term: // It may be the leader whose death caused the election.
-		return 2
-	case r.avoids(s.view.Server):
-		return 2
-	case way == direct && r.leads(s) && r.wants(r.leader):
-		return 7
-	case !r.leads(s) && s.view.Server == r.homes[0]:
-		return 6
-	case !r.leads(s) && s.view.Server == r.homes[1]:
-		return 5
-	case !r.leads(s) && settled(s.member):
-		return 4
+// judge finds which sessions are dead, which are sound, and which are beaten.
+func (r *Router) judge(now mono.Instant) {
+	for _, s := range slices.Backward(r.open) {
+		if now >= s.deadAt() {
+			r.fail(now, s, errSilent)
+		}
 	}
-	return 3
+	for _, s := range r.open {
+		deposed := s.view.GetTerm() < r.term && s.view.GetLeader() == s.view.GetServer() // Its death may be why.
+		s.sound = s.usable() && !s.refusing && !deposed && now < r.silentAt(s)
+	}
+	for _, s := range r.open {
+		for l := range calls.Lanes {
+			s.ways[l].beaten = r.count(func(other *session) bool { return now >= r.beatenAt(now, s, other, l) }) > 0
+		}
+	}
 }
 
-func (r *Router) leads(s *session) bool { return s.view != nil && s.view.Server == r.leader }
-func settled(server *pb.Server) bool    { return server.Role == pb.Voter && !server.Leaving }
-
-// chooseCarriers gives each route to the session that ranks highest, and with it the calls that others owe.
-func (r *Router) chooseCarriers(now mono.Instant) {
-	for way := range routes {
-		best := r.best(way)
-		if best == r.carrier[way] {
+// steer gives a lane to the session that ranks highest, and with it the calls that beaten ones owe.
+func (r *Router) steer(now mono.Instant, l calls.Lane) {
+	var best *session
+	for _, s := range r.open {
+		if s.sound && (best == nil || r.rank(s, l) > r.rank(best, l)) {
+			best = s
+		}
+	}
+	r.carrier[l] = best
+	for _, s := range r.open {
+		w := &s.ways[l]
+		if s == best || best == nil || !w.beaten && !s.ways[calls.Leases].beaten {
+			w.movedTo = nil
 			continue
 		}
-		r.carrier[way] = best
-		for _, s := range r.open {
-			r.calls.Hedge(s.stream)
+		if since, owes := best.asked(l); w.movedTo != best && (!owes || now.Sub(since) < r.limit(best.usual(l))) { // Or it may be about to fail too.
+			w.movedTo = best
+			r.calls.Hedge(s.stream, l)
+			if _, asked := s.stream.OwesPing(calls.Leases); s == r.carrier[calls.Leases] && !asked && !r.squeezed() {
+				r.ping(now, s, calls.Leases) // It may be dead, and notices would be lost until the next heartbeat.
+			}
 		}
-		if way == direct && best != nil && !r.calls.Waiting(calls.Renewing) {
-			r.heart.Beat(now) // The leader's notices follow the latest heartbeat.
+		if s.sound {
+			best.keptUntil = now.Add(probeEvery)
 		}
 	}
 }
 
-// best prefers the present carrier to its equals. It returns nil if no session serves.
-func (r *Router) best(way route) (best *session) {
-	highest := 0
+// rank is higher for a sound session that would carry a lane's calls better. One that is late with renewals is no good for anything.
+func (r *Router) rank(s *session, l calls.Lane) int {
+	rank := r.preference(s, l)
+	if !s.ways[calls.Leases].beaten {
+		rank += preferences
+	}
+	if !s.ways[l].beaten {
+		rank += 2 * preferences
+	}
+	return rank
+}
+
+// hedge sends the pings that late calls have drawn. A fleet's renewals may double by that, but no more.
+func (r *Router) hedge(now mono.Instant, l calls.Lane) {
 	for _, s := range r.open {
-		if rank := r.rank(s, way); rank > highest || rank == highest && rank > 0 && s == r.carrier[way] {
-			best = s
-			highest = rank
+		if s.idle() {
+			continue
+		}
+		if now >= r.checkAt(s, l) && r.calls.Afford() {
+			s.ways[l].checkedAt = now
+			r.ping(now, s, l)
+		}
+		for _, other := range r.open {
+			if now >= r.hedgeAt(s, other, l) {
+				other.ways[l].hedgedAt = now
+				r.ping(now, other, l)
+			}
 		}
 	}
-	return best
 }
 
-// streamFor returns the stream for the next call of a class, or nil if it must wait. A session that carries calls for
-// want of a healthy one gets vital calls alone, one at a time: a cluster in trouble is spared the backlog.
-func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
-	s := r.carrier[routeOf(c)]
+// ping uses a heartbeat for the lane of leases, since that renews by whichever way it arrives.
+func (r *Router) ping(now mono.Instant, s *session, l calls.Lane) {
 	switch {
-	case s == nil:
-		return nil
-	case !s.suspected, s.hasRoomFor(c) && r.alarm.Due(now, s.retryAt):
+	case l == calls.Data:
+		r.calls.Probe(now, s.stream, l)
+		s.probeAt = r.nextProbe(now)
+	case r.calls.Held(now, calls.Renewing), r.calls.Renew(now, s.stream):
+	case r.heart.Beat(now):
+		r.calls.Renew(now, s.stream)
+	default:
+		r.calls.Probe(now, s.stream, l)
+	}
+}
+
+// keepNotices sends a heartbeat out of turn if the last one went by a session that has since failed.
+func (r *Router) keepNotices(now mono.Instant) {
+	s, carrier := r.noticesBy, r.carrier[calls.Leases]
+	if s == nil || carrier == nil || !s.ways[calls.Leases].beaten && slices.Contains(r.open, s) {
+		return
+	}
+	r.noticesBy = nil
+	if _, owes := carrier.stream.OwesPing(calls.Leases); !owes && !r.calls.Waiting(calls.Renewing) {
+		r.heart.Beat(now)
+	}
+}
+
+// streamFor returns the stream for the next call of a class, or nil if it must wait. For want of a sound session the others
+// get vital calls alone, one at a time: a cluster in trouble is spared the backlog.
+func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
+	if s := r.carrier[c.Lane()]; s != nil {
 		return s.stream
+	}
+	for _, s := range r.open {
+		if s.view.GetServing() && s.hasRoomFor(c) && r.alarm.Due(now, s.retryAt) {
+			return s.stream
+		}
 	}
 	return nil
 }
 
-// hasRoomFor is for a suspected session. A renewal does not wait for a write or a probe, which an overloaded server serves last.
+// hasRoomFor is for a session that is not sound. A renewal does not wait for a write or a probe, which an overloaded server serves last.
 func (s *session) hasRoomFor(c calls.Class) bool {
 	if c == calls.Renewing {
-		_, owes := s.stream.OwesRenewal()
+		_, owes := s.stream.OwesPing(calls.Leases)
 		return !owes
 	}
 	return c.Vital() && s.idle()
 }
+
+// setAlarm comes after the sending, which starts new waits.
+func (r *Router) setAlarm(now mono.Instant) {
+	set := func(at mono.Instant) {
+		if at > now {
+			r.alarm.Set(at)
+		}
+	}
+	for _, s := range r.open {
+		set(s.deadAt())
+		if s.idle() {
+			continue
+		}
+		set(r.silentAt(s))
+		set(r.stuckAt(s))
+		for l := range calls.Lanes {
+			set(r.checkAt(s, l))
+			for _, other := range r.open {
+				set(r.hedgeAt(s, other, l))
+				set(r.beatenAt(now, s, other, l))
+			}
+		}
+	}
+}
+
+// CutOff reports whether no session reaches a leader, and none has since an instant.
+func (r *Router) CutOff(since mono.Instant) bool { return r.need == needAny && r.ledAt < since }
 
 // HangUpAll ends every session.
 func (r *Router) HangUpAll() {
@@ -212,9 +276,9 @@ func (r *Router) HangUpAll() {
 }
 
 // Carriers returns the Dials of the sessions that carry calls about leases, and other calls. They may be the same,
-// and are zero if no session serves.
+// and are zero if no session is sound.
 func (r *Router) Carriers() (ofLeases, ofOthers Dial) {
-	return r.carrier[direct].dial(), r.carrier[relayed].dial()
+	return r.carrier[calls.Leases].dial(), r.carrier[calls.Data].dial()
 }
 
 func (r *Router) between(least, most time.Duration) time.Duration {

@@ -18,15 +18,14 @@ type session struct {
 	view       *pb.View   // Nil until it is established.
 	member     *pb.Server // Its server in the newest configuration, if it is there.
 
-	crowded    bool // Its server has just said so.
-	suspected  bool // See health.go.
-	slow       bool // It has answered since it was suspected, but too late to be trusted again.
-	roundTrips roundTrips
-	trial      trial
-	sounding   sounding     // See detour.go.
-	retryAt    mono.Instant // While suspected, it is sent nothing before this.
-	probeAt    mono.Instant
-	reprobeAt  mono.Instant // In place of that, while suspected. It may be seconds away, and must not hold up a renewal.
+	ways [calls.Lanes]way
+	// It reaches a leader, however slowly, for all that we know. Another would cost a busy cluster a handshake.
+	sound     bool
+	refusing  bool         // Its server has said that it has no leader.
+	crowded   bool         // Its server has just said so.
+	retryAt   mono.Instant // After a refusal, it is sent no ping before this.
+	probeAt   mono.Instant
+	keptUntil mono.Instant // It has lately done what a home could not.
 }
 
 func (s *session) dial() Dial {
@@ -36,13 +35,9 @@ func (s *session) dial() Dial {
 	return Dial{s.id, s.place.address}
 }
 
-func (s *session) serving() bool { return s.view.GetServing() }
-func (s *session) healthy() bool { return s.serving() && s.member != nil && !s.suspected }
+func (s *session) usable() bool  { return s.view.GetServing() && s.member != nil }
 func (s *session) idle() bool    { return s.stream.Idle() }
-
-// answering reports whether the session reaches a leader, however slowly. Another would cost a busy cluster a handshake,
-// and be no quicker.
-func (s *session) answering() bool { return s.healthy() || s.slow && s.member != nil }
+func (s *session) isSound() bool { return s.sound }
 
 // lostQuorum reports whether the session's server says that most of the voters are silent.
 func (s *session) lostQuorum() bool {
@@ -89,9 +84,6 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 	if led {
 		s.stream.Heard(now)
 	}
-	if d.View != nil && s.lostQuorum() {
-		r.suspect(s)
-	}
 	return true
 }
 
@@ -100,7 +92,7 @@ func (r *Router) Match(now mono.Instant, id calls.SessionID, answer *pb.Answer) 
 	s := r.session(id)
 	c, ok := r.calls.Match(s.stream, answer.Id)
 	if ok {
-		r.judge(now, s, c, answer.GetRefusal())
+		r.learn(now, s, c, answer.GetRefusal())
 	}
 	return c, ok
 }
@@ -120,9 +112,9 @@ func (r *Router) fail(now mono.Instant, s *session, why error) {
 func (r *Router) hangUp(s *session) {
 	r.calls.CloseStream(s.stream)
 	r.open = slices.DeleteFunc(r.open, func(o *session) bool { return o == s })
-	for way := range routes {
-		if r.carrier[way] == s {
-			r.carrier[way] = nil
+	for l := range calls.Lanes {
+		if r.carrier[l] == s {
+			r.carrier[l] = nil
 		}
 	}
 	r.out.Hangups = append(r.out.Hangups, s.id)

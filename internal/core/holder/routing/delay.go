@@ -1,0 +1,235 @@
+package routing
+
+import (
+	"errors"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
+	"tenure/internal/core/mono"
+)
+
+const (
+	// The fixed part of a limit is drawn from this range. Two of them pass before a write leaves a dead server.
+	minPatience, maxPatience = 35 * time.Millisecond, 50 * time.Millisecond
+	// It is this much instead for a session that has yet to be dialed, which must outlast two elections: the whole fleet would
+	// dial at once. That leaves more than half of the promised 2 s for a third server.
+	dialPatience = 600 * time.Millisecond
+
+	// An average follows about this much of the past, or the last eight answers. None counts for more than maxSample, so an outage is soon forgotten.
+	memory, maxSample = 2 * time.Second, 400 * time.Millisecond
+	// A node that runs this late was paused. A quota's slices are shorter, and are part of every round trip.
+	ownPause = 250 * time.Millisecond
+
+	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
+	// If answers have been slow, it is more likely saturated, and gets this many round trips on top.
+	deadSilence    = 2500 * time.Millisecond
+	deadRoundTrips = 12
+	// A server that talks but leaves a call unanswered for this long is broken too.
+	deadCall = 10 * time.Second
+)
+
+var errSilent = errors.New("it does not answer")
+
+// An estimate follows how long answers take. Slowness that lasts is believed after two, so that it is not taken for a fault.
+type estimate struct {
+	average, last, beforeLast time.Duration
+	at                        mono.Instant // Of the last answer.
+	answers                   int
+}
+
+func (e *estimate) add(now mono.Instant, took time.Duration) {
+	weight := min(1, max(1.0/8, now.Sub(e.at).Seconds()/memory.Seconds()))
+	e.average += time.Duration(weight * float64(min(took, maxSample)-e.average))
+	e.last, e.beforeLast = took, e.last
+	e.at = now
+	e.answers++
+}
+
+func (e *estimate) usual() time.Duration { return max(e.average, min(e.last, e.beforeLast)) }
+
+// A way is one lane of one session.
+type way struct {
+	pings, work estimate     // Work is any other call, which may wait for a disk.
+	proven      mono.Instant // When the latest of the answered pings was sent.
+	checkedAt   mono.Instant // When late work last drew a ping...
+	hedgedAt    mono.Instant // ...and when another session's late ping did.
+
+	beaten  bool     // By some other session's.
+	movedTo *session // While it is: where the calls that it owes have been sent again.
+}
+
+// usual is what a ping should take, by the last ones or by the server's own word.
+func (s *session) usual(l calls.Lane) time.Duration {
+	return max(s.ways[l].pings.usual(), s.stream.Credit().Gap())
+}
+
+// delay is what a ping would take now.
+func (s *session) delay(now mono.Instant, l calls.Lane) time.Duration {
+	delay := max(s.usual(l), s.ways[l].pings.last)
+	if since, owes := s.asked(l); owes {
+		return max(delay, now.Sub(since))
+	}
+	return delay
+}
+
+// asked returns since when a session has owed a ping that tells of a lane. Whatever holds up renewals holds up all else.
+func (s *session) asked(l calls.Lane) (since mono.Instant, owes bool) {
+	if since, owes = s.stream.OwesPing(l); owes {
+		return since, true
+	}
+	return s.stream.OwesPing(calls.Leases)
+}
+
+// limit is the rule: what should take so long is late after twice that, and a moment.
+func (r *Router) limit(expected time.Duration) time.Duration { return r.patience + 2*expected }
+
+// Each of the following is when something will befall a session, unless it answers first.
+
+// checkAt is when late work draws a ping after it. The work itself is not sent again, since a disk or a busy leader would hold up both copies.
+func (r *Router) checkAt(s *session, l calls.Lane) mono.Instant {
+	w := &s.ways[l]
+	since, waits := s.stream.Unvouched(l)
+	if _, owes := s.asked(l); !waits || owes || w.beaten {
+		return mono.Never
+	}
+	return max(s.retryAt, since.Add(r.limit(max(w.work.usual(), s.usual(calls.Leases), 2*w.checkedAt.Sub(s.stream.OwedSince())))))
+}
+
+// hedgeAt is when a late ping is sent by another session too. One that was slow may have recovered, but one that owes a ping has been asked already.
+func (r *Router) hedgeAt(s, other *session, l calls.Lane) mono.Instant {
+	since, owes := s.stream.OwesPing(l)
+	if _, asked := other.asked(calls.Data); !owes || asked || s.ways[l].beaten || !other.usable() || other.ways[l].proven >= since {
+		return mono.Never
+	}
+	if since == s.ways[l].hedgedAt && s != r.carrier[l] { // Or the two would take turns for as long as both were slow.
+		return mono.Never
+	}
+	return max(other.retryAt, since.Add(r.limit(min(s.ways[l].pings.usual(), other.ways[l].pings.usual()))))
+}
+
+// beatenAt is when a session is late by the measure of another. A ping's age counts only if the other has answered a later one:
+// an election delays both alike, and sending everything twice would only add to the load.
+func (r *Router) beatenAt(now mono.Instant, s, other *session, l calls.Lane) mono.Instant {
+	if !other.sound || s == other {
+		return mono.Never
+	}
+	limit := r.limit(other.delay(now, l))
+	switch {
+	case !s.sound:
+		return now
+	case l == calls.Data && r.leads(other) && other.stream.Credit().Gap() > 0: // It is short of CPU as it is.
+		return mono.Never
+	case s.usual(l) > limit:
+		return now
+	}
+	if since, owes := s.stream.OwesPing(l); owes && other.ways[l].proven >= since {
+		return since.Add(limit)
+	}
+	return mono.Never
+}
+
+// overdueAt is when a ping is late even by the measure of a session that has yet to be dialed. What slows one server often slows all.
+func (r *Router) overdueAt(since mono.Instant, l calls.Lane) mono.Instant {
+	var slowest time.Duration
+	for _, s := range r.open {
+		slowest = max(slowest, s.usual(l), s.usual(calls.Leases))
+	}
+	return max(since, r.thawedAt).Add(dialPatience + 2*slowest)
+}
+
+// silentAt is when a session ceases to be counted on. A short lease cannot wait that long, though the session may be answering all else.
+func (r *Router) silentAt(s *session) mono.Instant {
+	at := mono.Never
+	for l := range calls.Lanes {
+		if since, owes := s.stream.OwesPing(l); owes {
+			at = min(at, r.overdueAt(max(since, s.stream.QuietSince()), l))
+		}
+	}
+	if since, owes := s.stream.OwesPing(calls.Leases); owes && !r.squeezed() {
+		at = min(at, max(since, r.thawedAt).Add(max(r.cfg.LeaseLasts/3, r.limit(r.quickest()))))
+	}
+	return at
+}
+
+func (s *session) deadAt() mono.Instant {
+	switch {
+	case s.view == nil:
+		return s.dialed.Add(openTimeout)
+	case s.idle():
+		return mono.Never
+	}
+	usual := max(s.usual(calls.Leases), s.usual(calls.Data))
+	return min(s.stream.QuietSince().Add(deadSilence+deadRoundTrips*usual), s.stream.OwedSince().Add(deadCall))
+}
+
+// quickest is the least that renewals usually take by any session that has carried some, or zero.
+func (r *Router) quickest() (quickest time.Duration) {
+	known := false
+	for _, s := range r.open {
+		if usual := s.usual(calls.Leases); s.ways[calls.Leases].pings.answers >= 2 && (!known || usual < quickest) {
+			quickest, known = usual, true
+		}
+	}
+	return quickest
+}
+
+// squeezed reports whether any server asks for a gap, in which case calls are late for want of CPU, and handshakes would hurt.
+func (r *Router) squeezed() bool {
+	return r.count(func(s *session) bool { return s.stream.Credit().Gap() > 0 }) > 0
+}
+
+// beginTerm has every session start level with the best, since the last leader's links may have been to blame.
+func (r *Router) beginTerm(now mono.Instant) {
+	r.termBegan = now
+	for _, s := range r.open {
+		for l, best := range r.carrier {
+			if best != nil && s.ways[l].beaten {
+				s.ways[l].pings = best.ways[l].pings
+			}
+		}
+	}
+}
+
+// noticePause keeps the node's own pause out of its estimates. The answers that have waited for it all look as slow as that was long,
+// and if their server has died meanwhile, it would be waited for twelve times as long.
+func (r *Router) noticePause(now mono.Instant) {
+	if r.wakeAt < now.Add(-ownPause) {
+		r.thawedAt = now
+	}
+}
+
+// learn takes from an answer whether the session reaches a leader, and how soon.
+func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.Refusal) {
+	l, ping := c.Ping()
+	reason := refusal.GetReason()
+	unled := reason == pb.Reason_NOT_LEADER || reason == pb.Reason_NO_QUORUM
+	if unled || ping && reason.Transient() {
+		s.retryAt = now.Add(calls.Hint(refusal))
+	}
+	if unled || reason == pb.Reason_OUTCOME_UNKNOWN {
+		s.refusing = s.refusing || unled
+		return
+	}
+	s.refusing = false
+	s.place.failures = 0
+	r.ledAt = now
+
+	w, took := &s.ways[l], now.Sub(c.Sent)
+	if ping && !reason.Transient() { // A follower can refuse without asking the leader.
+		w.proven = max(w.proven, c.Sent)
+		if l == calls.Leases && !c.Op.Done() {
+			r.noticesBy = s
+		}
+	}
+	switch r.noticePause(now); {
+	case c.Sent < r.thawedAt, reason.Transient() && took < s.usual(l):
+	case !ping:
+		w.work.add(now, took)
+	default:
+		w.pings.add(now, took)
+		if leases := &s.ways[calls.Leases].pings; l == calls.Data && took < leases.usual() {
+			leases.add(now, took) // Renewals come first everywhere, so one would have been no slower.
+		}
+	}
+}

@@ -138,7 +138,8 @@ func (r *Router) overdueAt(since mono.Instant, l calls.Lane) mono.Instant {
 	return max(since, r.thawedAt).Add(dialPatience + 2*slowest)
 }
 
-// silentAt is when a session ceases to be counted on. A short lease cannot wait that long, though the session may be answering all else.
+// silentAt is when a session ceases to be counted on. Leases with two fifths of their time left cannot wait that long,
+// though the session may be answering all else.
 func (r *Router) silentAt(s *session) mono.Instant {
 	at := mono.Never
 	for l := range calls.Lanes {
@@ -146,8 +147,8 @@ func (r *Router) silentAt(s *session) mono.Instant {
 			at = min(at, r.overdueAt(max(since, s.stream.QuietSince()), l))
 		}
 	}
-	if since, owes := s.stream.OwesPing(calls.Leases); owes && !r.squeezed() {
-		at = min(at, max(since, r.thawedAt).Add(max(r.cfg.LeaseLasts/3, r.limit(r.quickest()))))
+	if since, owes := s.stream.OwesPing(calls.Leases); owes && r.renewedAt != 0 && since < r.renewedAt.Add(r.cfg.LeaseLasts) && !r.squeezed() {
+		at = min(at, max(r.renewedAt.Add(r.cfg.LeaseLasts*3/5), max(since, r.thawedAt).Add(r.limit(r.quickest()))))
 	}
 	return at
 }
@@ -163,12 +164,13 @@ func (s *session) deadAt() mono.Instant {
 	return min(s.stream.QuietSince().Add(deadSilence+deadRoundTrips*usual), s.stream.OwedSince().Add(deadCall))
 }
 
-// quickest is the least that renewals usually take by any session that has carried some, or zero.
+// quickest is the least that a renewal has lately taken, by any session that has carried two, or zero.
 func (r *Router) quickest() (quickest time.Duration) {
 	known := false
 	for _, s := range r.open {
-		if usual := s.usual(calls.Leases); s.ways[calls.Leases].pings.answers >= 2 && (!known || usual < quickest) {
-			quickest, known = usual, true
+		e := &s.ways[calls.Leases].pings
+		if took := min(e.last, e.beforeLast); e.answers >= 2 && (!known || took < quickest) {
+			quickest, known = took, true
 		}
 	}
 	return quickest
@@ -219,6 +221,7 @@ func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	if ping && !reason.Transient() { // A follower can refuse without asking the leader.
 		w.proven = max(w.proven, c.Sent)
 		if l == calls.Leases && !c.Op.Done() {
+			r.renewedAt = max(r.renewedAt, c.Sent)
 			r.noticesBy = s
 		}
 	}

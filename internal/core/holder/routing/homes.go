@@ -36,17 +36,12 @@ func (r *Router) isHome(server uint64) bool { return slices.Contains(r.homes[:],
 func (r *Router) leads(s *session) bool     { return s.view != nil && s.view.Server == r.leader }
 func settled(server *pb.Server) bool        { return server.Role == pb.Voter && !server.Leaving }
 
-const preferences = 6
-
-var Direct = ""
+const preferences = 5
 
 // preference orders sessions that are about as quick as each other. It is below preferences.
-func (r *Router) preference(s *session, l calls.Lane) int {
+func (r *Router) preference(s *session) int {
 	switch {
 	case r.leads(s):
-		if Direct != "" && l == calls.Leases && r.isHome(r.leader) && s.usual(l) < 5*time.Millisecond+time.Duration(r.cfg.Lot>>8%uint64(15*time.Millisecond)) {
-			return 5
-		}
 		return 1
 	case s.view.Server == r.homes[0]:
 		return 4

@@ -66,6 +66,7 @@ type Router struct {
 
 	leader, term uint64 // From the view with the highest term.
 	homes        [homes]uint64
+	renewedAt    mono.Instant // When the latest answered renewal was sent.
 	termBegan    mono.Instant
 	ledAt        mono.Instant // When an answer last showed that there is a leader.
 	wakeAt       mono.Instant // When the node should next run, at the latest...
@@ -163,7 +164,7 @@ func (r *Router) steer(now mono.Instant, l calls.Lane) {
 
 // rank is higher for a sound session that would carry a lane's calls better. One that is late with renewals is no good for anything.
 func (r *Router) rank(s *session, l calls.Lane) int {
-	rank := r.preference(s, l)
+	rank := r.preference(s)
 	if !s.ways[calls.Leases].beaten {
 		rank += preferences
 	}

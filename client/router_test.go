@@ -114,6 +114,21 @@ func TestRoutersSpreadOverTheFollowersAndAskThemNothing(t *testing.T) {
 	})
 }
 
+// If a zone was lost with the last leader, the storm comes a ttl later.
+func TestRoutersLeaveANewLeaderWithinTwoSeconds(t *testing.T) {
+	withRouters(t, 50, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		defer wantNoListing(t, c)()
+		time.Sleep(time.Minute)
+		next := c.Servers[1]
+		had := next.Hub().Watchers()
+		c.Reshape(next, c.Servers[0], c.Servers[2])
+		time.Sleep(2 * time.Second)
+		if has := next.Hub().Watchers(); had == 0 || has > 0 {
+			t.Errorf("it had %d as a follower, and still has %d", had, has)
+		}
+	})
+}
+
 func TestARouterWhoseServerFailsGoesOnAtAnother(t *testing.T) {
 	for ailment, limit := range map[watchtest.Ailment]time.Duration{watchtest.Dark: 750 * time.Millisecond, watchtest.CutOff: time.Second, watchtest.Lagging: time.Second} {
 		withRouters(t, 10, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {

@@ -54,6 +54,8 @@ const (
 	askAfter, askAgain = 600 * time.Millisecond, 250 * time.Millisecond
 	// About this often, a caller that is not at the server it likes best tries a better one.
 	moveEvery = 10 * time.Second
+	// One whose server leads tries within this long. If a zone was lost with the last leader, this one has a ttl until it needs all of its cores.
+	leaveLeaderWithin = 1500 * time.Millisecond
 	// See Update.Current.
 	currentFor = time.Second
 	// While the caller is busy, this much is read for its next update.
@@ -79,7 +81,7 @@ func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) err
 	f.lacks = map[string]bool{}
 	f.ahead = semaphore.NewWeighted(aheadBytes)
 	f.hedge = time.NewTimer(0)
-	move := time.NewTicker(moveEvery/2 + rand.N(moveEvery))
+	f.move = time.NewTimer(untilMove())
 	for {
 		var err error
 		select {
@@ -87,7 +89,7 @@ func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) err
 			err = f.hearAll(h)
 		case <-f.hedge.C:
 			err = f.askAnother()
-		case <-move.C:
+		case <-f.move.C:
 			f.tryBetter()
 		case <-ctx.Done():
 		}
@@ -112,6 +114,7 @@ type following struct {
 	taps    map[string]*tap     // The open ones, by address.
 	source  *tap                // The one that is listened to, if any. It is the last to have begun to speak.
 	hedge   *time.Timer
+	move    *time.Timer
 	reached uint64 // The last revision that each was given, or zero while a list is unfinished.
 	highest uint64 // Of all that it has been given. It is given none lower, unless the cluster has lost that history.
 
@@ -132,6 +135,7 @@ type tap struct {
 	cancel  context.CancelFunc
 	better  bool      // It is wanted even though the source speaks.
 	anew    bool      // It begins with a list, of which nothing has been handed on.
+	leads   bool      // Its server does, and no other has been tried since it said so.
 	since   time.Time // When it became the source.
 	held    []*pb.WatchResponse
 }
@@ -194,6 +198,10 @@ func (f *following) hear(h hearing) error {
 		f.beginRound(0)
 	}
 	f.hedge.Reset(askAfter)
+	if d := h.message.Server; d != nil && d.Leader == d.Server.GetName() {
+		h.leads = true
+		f.move.Reset(rand.N(leaveLeaderWithin))
+	}
 	return f.handOn(h.tap, h.message, h.sent)
 }
 
@@ -328,10 +336,17 @@ func (f *following) endRound() error {
 	return nil
 }
 
+func untilMove() time.Duration { return moveEvery/2 + rand.N(moveEvery) }
+
 func (f *following) tryBetter() {
+	f.move.Reset(untilMove())
 	if f.source == nil || f.listing() || f.relist || len(f.taps) > 1 {
+		if f.source != nil && f.source.leads {
+			f.move.Reset(rand.N(leaveLeaderWithin))
+		}
 		return
 	}
+	f.source.leads = false
 	sources := f.conn.sources()
 	if better := slices.Index(sources, f.source.address); better > 0 {
 		f.open(sources[rand.N(better)]).better = true

@@ -18,10 +18,11 @@ import (
 const askAgainEvery = 200 * time.Millisecond
 
 type leaseRetire struct {
-	Shards []string `arg:"" name:"shard" sep:"none"`
-	Force  bool     `xor:"how" help:"Revoke the leases of those that are held, and wait them out."`
-	Undo   bool     `xor:"how" help:"Let the names be used again. Their metadata does not come back."`
-	DryRun bool     `help:"Only check the names."`
+	Shards       []string `arg:"" name:"shard" sep:"none"`
+	Force        bool     `xor:"how" help:"Revoke the leases of those that are held, and wait them out."`
+	KeepMetadata bool     `xor:"how" help:"Only end the grants. A holder keeps its lease."`
+	Undo         bool     `xor:"how" help:"Let the names be used again. Their metadata does not come back."`
+	DryRun       bool     `help:"Only check the names."`
 }
 
 // Run checks every name before it changes anything. All of its calls have one date, so none of them overrides an undo.
@@ -32,7 +33,7 @@ func (c *leaseRetire) Run(ctx context.Context, p *program, o *operator.Operator)
 	}
 	r := retirement{Operator: o, progress: narrator{program: p}, date: status.Revision, shards: slices.Compact(slices.Sorted(slices.Values(c.Shards)))}
 	all := count(len(r.shards), "shard")
-	if err := r.tell(ctx, "checking", &pb.RetireRequest{DryRun: true, Undo: c.Undo, KeepMetadata: c.Force}); err != nil {
+	if err := r.tell(ctx, "checking", &pb.RetireRequest{DryRun: true, Undo: c.Undo, KeepMetadata: c.Force || c.KeepMetadata}); err != nil {
 		return err
 	}
 	total := &pb.RetireResponse{Done: uint32(len(r.shards))}
@@ -44,6 +45,11 @@ func (c *leaseRetire) Run(ctx context.Context, p *program, o *operator.Operator)
 			return err
 		}
 		return p.print(total, all+" may be granted again")
+	case c.KeepMetadata:
+		if err := r.endGrants(ctx); err != nil {
+			return err
+		}
+		return p.print(total, all+" will be granted no more; no metadata was deleted")
 	case c.Force:
 		err = r.oust(ctx)
 	}
@@ -82,9 +88,13 @@ func (r *retirement) batch(from int) []string {
 	return r.shards[from:min(from+pb.MaxRetired, len(r.shards))]
 }
 
+func (r *retirement) endGrants(ctx context.Context) error {
+	return r.tell(ctx, "ending grants", &pb.RetireRequest{KeepMetadata: true})
+}
+
 // oust has the shards granted no more, and only then revokes their leases. Otherwise each would pass to its next candidate.
 func (r *retirement) oust(ctx context.Context) error {
-	if err := r.tell(ctx, "ending grants", &pb.RetireRequest{KeepMetadata: true}); err != nil {
+	if err := r.endGrants(ctx); err != nil {
 		return err
 	}
 	revoking, ctx := errgroup.WithContext(ctx)

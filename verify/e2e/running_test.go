@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,9 +50,13 @@ func (c *cluster) passesTo(shard, holder string) (token uint64) {
 	return token
 }
 
+// restartAll stops the servers in good order, so that they have only their stores to go by, and no log to replay.
 func (c *cluster) restartAll() {
 	for _, m := range c.servers {
-		m.kill()
+		m.signal(syscall.SIGTERM)
+	}
+	for _, m := range c.servers {
+		m.succeeds()
 	}
 	for _, m := range c.servers {
 		m.start()
@@ -166,6 +171,24 @@ func TestARetiredShardIsGrantedNoMoreAndLosesItsMetadata(t *testing.T) {
 
 	c.tenure("lease", "retire", "--undo", "kv/1").succeeds()
 	eventually(t, "the name to return with a higher token", func() bool { return c.lease("kv/1").Token > uint64(parent.Token()) })
+}
+
+// These are the steps of docs/operate/fleet.md.
+func TestAShardIsSplitByTheRecipe(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	node, parent := c.holder("kv/1", time.Minute)
+	put(t, parent, "schema", "v7")
+	c.replica("stale", "", "kv/1")
+	c.tenure("lease", "retire", "--keep-metadata", "kv/1").succeeds("granted no more")
+	put(t, parent, "schema", "v8")
+	check(t, parent.Release(t.Context()))
+
+	child := must(node.Acquire(within(t, patience), "kv/1a"))
+	equal(t, child.Token() > parent.Token(), true)
+	put(t, child, "schema", c.tenure("meta", "get", "kv/1", "schema").succeeds().stdout.String())
+	c.tenure("lease", "retire", "kv/1").succeeds("deleted 1 key ")
+	c.tenure("meta", "get", "kv/1a", "schema").succeeds("^v8$")
+	c.tenure("lease", "failovers", "kv/1").succeeds(`^ENDED.*\n.*\(vacant\).*\n$`)
 }
 
 func TestABackupRemembersWhatWasRetired(t *testing.T) {

@@ -27,6 +27,9 @@ const (
 
 // awaitsReturn reports whether a candidate that may be further than any of the offers is likely to be back in a moment.
 func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer) bool {
+	if c.office.PinnedTo(s) != 0 {
+		return false // No other may have it.
+	}
 	allBackBy, allWereAway, gap, company := mono.Instant(0), true, returnGap, 0
 	for _, o := range offers {
 		if o.tookLastWrites(s) {

@@ -1,0 +1,135 @@
+package failovers
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+)
+
+func expired(shard string, node int32) End {
+	return End{Shard: shard, Node: node, Name: nameOf(node), Cause: pb.Failover_EXPIRED}
+}
+
+func nameOf(node int32) string { return fmt.Sprint("n", node) }
+
+func expect(t *testing.T, got []*pb.Failover, want string) {
+	t.Helper()
+	var lines []string
+	for _, f := range got {
+		lines = append(lines, fmt.Sprintf("%s %s>%s %d/%d at %d for %v", f.Shard, f.From, f.To, f.LedAgain, f.Shards, f.At.AsTime().UnixMilli(), f.Vacant.AsDuration()))
+	}
+	if text := strings.Join(lines, "; "); text != want {
+		t.Errorf("got  %s\nwant %s", text, want)
+	}
+}
+
+func TestWhatANodeLosesAtOnceIsOneLoss(t *testing.T) {
+	h := New()
+	h.Advance(1000)
+	a, _, b := h.Ended(expired("a", 1)), h.Ended(expired("other", 2)), h.Ended(expired("b", 1))
+	h.Advance(1100)
+	h.Ended(expired("c", 1))
+	h.Granted("a", a, 2)
+	h.Advance(1300)
+	h.Granted("b", b, 3)
+	h.Advance(7) // The next leader's clock is wrong.
+	h.Granted("a", h.Ended(End{Shard: "a", Node: 2, Name: "n2", Cause: pb.Failover_HANDED_OVER}), 1)
+
+	expect(t, h.Losses(false, 9), "c n1> 0/1 at 1100 for 0s; other n2> 0/1 at 1000 for 0s; a n1> 2/2 at 1000 for 300ms")
+	expect(t, h.Losses(true, 9), "a n2> 1/1 at 1300 for 0s")
+	expect(t, h.Of("a", 9, nameOf), "a n2>n1 1/1 at 1300 for 0s; a n1>n2 1/1 at 1000 for 100ms")
+	expect(t, h.Of("a", 1, nameOf), "a n2>n1 1/1 at 1300 for 0s")
+	expect(t, h.Of("c", 9, nameOf), "")
+	if totals := h.Totals(); totals.Ended[pb.Failover_EXPIRED] != 4 || totals.Vacant[7] != 1 || totals.Vacant[9] != 1 || totals.Vacant[0] != 0 {
+		t.Errorf("the totals are %+v", totals)
+	}
+}
+
+func TestAForgottenNodesNumberNamesNobody(t *testing.T) {
+	h := New()
+	h.Advance(1000)
+	h.Granted("a", h.Ended(expired("a", 1)), 2)
+	h.Forgotten(2)
+	h.Advance(2000)
+	h.Granted("a", h.Ended(expired("a", 1)), 2)
+	expect(t, h.Of("a", 9, nameOf), "a n1>n2 1/1 at 2000 for 0s; a n1> 1/1 at 1000 for 0s")
+}
+
+func TestTheOldestAreOverwrittenButNoFailureByAHandover(t *testing.T) {
+	h := New()
+	h.journals[planned].last = 1<<32 - 101 // It is about to wrap.
+	h.Advance(1)
+	h.Granted("failed", h.Ended(expired("failed", 1)), 2)
+	handOver := func(shard string, at int64) Ref {
+		h.Advance(at)
+		return h.Ended(End{Shard: shard, Node: 2, Name: "n2", Cause: pb.Failover_HANDED_OVER})
+	}
+	h.Granted("early", handOver("early", 100), 1)
+	stale := handOver("vacant", 200)
+	for i := range int64(keptGrants/plannedShare + blockSize/2) {
+		h.Granted("busy", handOver("busy", 300+100*i), 1)
+	}
+	h.Granted("vacant", stale, 1)
+	expect(t, h.Of("early", 9, nameOf), "")
+	expect(t, h.Of("vacant", 9, nameOf), "")
+	expect(t, h.Of("failed", 9, nameOf), "failed n1>n2 1/1 at 1 for 0s")
+	if losses, busy := h.Losses(true, keptLosses), h.Of("busy", keptLosses, nameOf); len(losses) != keptLosses/plannedShare || len(busy) != len(losses) {
+		t.Errorf("%d losses are kept, and %d handovers of their shard", len(losses), len(busy))
+	}
+}
+
+func TestOnlySoManyDepartedShardsAreRemembered(t *testing.T) {
+	h := New()
+	ref := h.Ended(expired("a", 1))
+	for i := range 2*keptDeparted + 1 {
+		h.Departed(fmt.Sprint(i), ref)
+	}
+	if first, middle := h.RefOf("0"), h.RefOf(fmt.Sprint(keptDeparted)); first != 0 || middle != ref {
+		t.Errorf("the first has the ref %d, and the one in the middle %d", first, middle)
+	}
+}
+
+// loseZone fails over each of the shards, a hundred to a node, and grants them in another order.
+func loseZone(h *History, ends []End, refs []Ref) {
+	h.Advance(h.now + 1000)
+	for i := range ends {
+		refs[i] = h.Ended(ends[i])
+	}
+	for i := range ends {
+		h.Granted(ends[i].Shard, refs[i*7919%len(refs)], 1)
+	}
+}
+
+func zone() (ends []End, refs []Ref) {
+	for i := range 666_600 {
+		ends = append(ends, expired(fmt.Sprintf("orders/%03d/shard-%d", i%1000, i), int32(i/100)))
+	}
+	return ends, make([]Ref, len(ends))
+}
+
+func TestALostZoneAllocatesOnlyBlocks(t *testing.T) {
+	ends, refs := zone()
+	if allocations := testing.AllocsPerRun(1, func() { loseZone(New(), ends, refs) }); allocations > float64(len(ends))/400 {
+		t.Errorf("%v allocations", allocations)
+	}
+}
+
+func BenchmarkLostZone(b *testing.B) {
+	ends, refs := zone()
+	for b.Loop() {
+		loseZone(New(), ends, refs)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ends)), "ns/shard")
+}
+
+func BenchmarkOf(b *testing.B) {
+	h := New()
+	ends, refs := zone()
+	loseZone(h, ends, refs)
+	loseZone(h, ends, refs)
+	for b.Loop() {
+		h.Of(ends[0].Shard, 50, nameOf)
+	}
+}

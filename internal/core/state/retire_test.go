@@ -1,0 +1,82 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+)
+
+func (s *server) keysOf(shard string) (count int) {
+	for key := range s.disk {
+		if strings.HasPrefix(key, string(appendMetaKey(nil, shard, ""))) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestMetadataIsErasedAPageAtATime(t *testing.T) {
+	s := newServer(t)
+	s.release()
+	fill := func(shard string, keys, size int) {
+		for i := range keys {
+			s.disk.Set(appendMetaKey(nil, shard, fmt.Sprint(i)), make([]byte, 8+size))
+		}
+	}
+	fill("a", maxErasedKeys+10, 0)
+	fill("aa", 3, 0)
+	fill("b", maxErasedKeys-10, 0)
+	fill("c", 6, pb.MaxValueBytes)
+	var pages []string
+	for request := (&pb.RetireRequest{Shards: []string{"a", "b", "c"}}); len(request.Shards) > 0; {
+		page := s.do(pb.CallOf(request))[0].GetRetire()
+		pages = append(pages, fmt.Sprint(page.Deleted))
+		request = &pb.RetireRequest{Shards: request.Shards[page.Done:], After: page.Next}
+	}
+	if got := fmt.Sprint(pages, s.keysOf("a"), s.keysOf("aa"), s.keysOf("b"), s.keysOf("c")); got != "[4096 4096 4 2] 0 3 0 0" {
+		t.Errorf("the pages, and the keys that are left of each shard: %s", got)
+	}
+}
+
+func TestAnErasedLargeValueIsAbsentToACondition(t *testing.T) {
+	s := newServer(t)
+	s.do(s.put("k", strings.Repeat("x", largeValue), &pb.PutRequest{}))
+	s.release()
+	s.do(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}}), pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Undo: true}))
+	s.token = s.acquire("a")
+	if refusal := s.do(s.put("k", "", &pb.PutRequest{IfRevision: new(uint64(0))}))[0].GetRefusal(); refusal != nil {
+		t.Error(refusal)
+	}
+}
+
+func TestALateRetireSparesANameThatHasReturned(t *testing.T) {
+	s := newServer(t)
+	s.release()
+	retire := pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, IfNoneSince: new(s.Leases.Revision())})
+	s.do(retire)
+	s.restart()
+	if !s.Leases.Retired("a") {
+		t.Error("a restart has undone the retirement")
+	}
+	s.do(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Undo: true}))
+	s.token = s.acquire("a")
+	s.do(s.put("k", "new", &pb.PutRequest{}))
+	s.release()
+	s.restart()
+	if reason := s.do(retire)[0].GetRefusal().GetReason(); reason != pb.Reason_TOO_OLD || s.keysOf("a") != 1 {
+		t.Errorf("the late copy is answered %v, and leaves %d keys", reason, s.keysOf("a"))
+	}
+}
+
+func TestADryRunKnowsAShardByAnyTrace(t *testing.T) {
+	s := newServer(t)
+	s.disk.Set(appendMetaKey(nil, "only-keys", "k"), make([]byte, 8))
+	s.do(pb.CallOf(&pb.RetireRequest{Shards: []string{"retired"}}))
+	for shard, want := range map[string]pb.Reason{"a": pb.Reason_HELD, "only-keys": 0, "retired": 0, "only": pb.Reason_NOT_FOUND} {
+		if got := s.query(pb.CallOf(&pb.RetireRequest{Shards: []string{shard}, DryRun: true})).GetRefusal().GetReason(); got != want {
+			t.Errorf("%s: %v, want %v", shard, got, want)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/hugepages"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -83,6 +85,7 @@ func heldRecord(shard int) []byte {
 }
 
 func newBenchFleet(b *testing.B) benchFleet {
+	hugepages.Use(min(math.MaxInt, 8<<30)) // As a server does.
 	s, err := Create(disktest.On(vfs.Default), b.TempDir()+"/state")
 	disktest.Must(b, err)
 	b.Cleanup(func() { s.Close() })

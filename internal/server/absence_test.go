@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -135,5 +137,48 @@ func TestAFollowerThatIsBehindEveryLogCatchesUpByASnapshot(t *testing.T) {
 		}
 		time.Sleep(absence)
 		away.await(t, away.start(t), func(d *pb.Description) bool { return d.Revision >= revision })
+	}
+}
+
+func TestTheLogIsKeptForASnapshotThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	var downloads atomic.Int32
+	var held atomic.Bool
+	released := make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	c := foundTrio(t, func(i int, m *machine) {
+		m.Disk = disktest.On(errorfs.Wrap(m.Disk.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if i == 2 && op.Kind == errorfs.OpRename && op.Path == "dir/data/download/partial" && held.Load() && downloads.CompareAndSwap(0, 1) {
+				<-released
+			} else if i == 2 && op.Kind == errorfs.OpRename && op.Path == "dir/data/download/files" && downloads.Load() > 0 {
+				downloads.Add(1)
+			}
+			return nil
+		})))
+		m.Disk.FlushEvery, m.LogCache, m.Disk.Budget = 100*time.Millisecond, 1, disk.UsualBudget
+		m.Disk.Budget.KeptLog, m.Disk.Budget.LogSlack = 1<<10, 4<<10
+	})
+	write := func(length time.Duration) (revision uint64) {
+		for began, n := time.Now(), 0; time.Since(began) < length || n < 200; n++ {
+			revision = c.register(t, fmt.Sprint("n", rand.Uint64()))
+			time.Sleep(2 * time.Millisecond)
+		}
+		return revision
+	}
+	away := c.machines[2]
+	away.stop()
+	write(time.Second)
+	time.Sleep(2 * time.Second) // For the others to cut their logs.
+	held.Store(true)
+	running := away.start(t)
+	away.await(t, running, func(*pb.Description) bool { return downloads.Load() > 0 })
+	time.Sleep(time.Second) // For them to hear of it.
+	revision := write(2 * time.Second)
+	time.Sleep(2 * time.Second)
+	release()
+	away.await(t, running, func(d *pb.Description) bool { return d.Revision >= revision })
+	if installed := downloads.Load() - 1; installed != 1 {
+		t.Errorf("it installed %d snapshots", installed)
 	}
 }

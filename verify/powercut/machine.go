@@ -57,6 +57,7 @@ type machine struct {
 // A tuning is how much log a server keeps. Zero values mean the defaults, with which a run never fills one.
 type tuning struct {
 	logLimit   int64
+	elastic    bool // The limit gives way to a download, as it does unless an operator has set it.
 	logCache   int
 	flushEvery time.Duration
 }
@@ -100,7 +101,7 @@ func (m *machine) start() {
 }
 
 func (k knobs) drawTuning() *tuning {
-	return &tuning{logLimit: k.logLimits[rand.IntN(len(k.logLimits))], logCache: k.logCache, flushEvery: k.flushEvery}
+	return &tuning{logLimit: k.logLimits[rand.IntN(len(k.logLimits))], elastic: rand.IntN(2) == 0, logCache: k.logCache, flushEvery: k.flushEvery}
 }
 
 // retune restarts the server with a tuning that it keeps from then on.
@@ -117,9 +118,13 @@ func (p *process) serve(t tuning) {
 	files := p.volume.mount()
 	files.before = p.beforeChange
 	files.dead = p.dead
+	budget := disk.UsualBudget
+	if t.elastic {
+		budget.KeptLog, budget.LogSlack, t.logLimit = t.logLimit, t.logLimit, 0
+	}
 	err := server.Run(p.terminated, server.Options{
 		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint, Witness: p,
-		Disk:     disk.Disk{FS: files, FlushEvery: t.flushEvery, BufferBytes: storeBuffer, Fatal: p.exit},
+		Disk:     disk.Disk{FS: files, Budget: budget, FlushEvery: t.flushEvery, BufferBytes: storeBuffer, Fatal: p.exit},
 		LogLimit: t.logLimit, LogCache: t.logCache, Linger: r.linger,
 		Log: slog.New(processLog{r.log.Handler(), p}).With("on", m.name),
 	})

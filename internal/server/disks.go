@@ -198,6 +198,8 @@ func (h *host) read(q replica.Query) (*pb.Answer, error) {
 	answer, err := state.Query(from, q.Call)
 	if errors.Is(err, store.ErrTooLarge) {
 		answer, err = noRoom.Answer(), nil
+	} else if errors.Is(err, store.ErrBusy) {
+		answer, err = pb.Refuse(pb.Reason_OVERLOADED, "%v", store.ErrBusy).After(retryHint()).Answer(), nil
 	}
 	size := replica.Reply{Answer: answer}.Size()
 	h.unreported.add(q.Via, size)

@@ -83,6 +83,12 @@ func (b *buffer) peek(key []byte, see func(change)) (changed bool) {
 	return c != nil
 }
 
+func (b *buffer) keys() int {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.open.keys + b.sealed.keys
+}
+
 // drain returns once Pebble has every update so far.
 func (b *buffer) drain() error {
 	if b.seal() {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,6 +13,12 @@ import (
 
 // leastKeys is how many a scan gets through however late it is, so that a starved server's lists still end.
 const leastKeys = 16
+
+// manyKeys take about a tenth of a second to go from the buffer to Pebble, which a scan must wait for. Only a storm leaves more.
+const manyKeys = 200_000
+
+// ErrBusy is what Paged says in place of waiting for that, which could pass for a stalled disk. It lasts a moment.
+var ErrBusy = errors.New("the store is taking in a burst of changes")
 
 // Paged is the store for callers' lists. Each Scan, which needs an upper bound, ends with state.Unfinished once it has taken so long.
 //
@@ -25,6 +32,10 @@ type pagedStore struct {
 }
 
 func (s pagedStore) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if s.buffer.keys() > manyKeys {
+		go s.use(s.buffer.drain) // The next update reports a failure.
+		return ErrBusy
+	}
 	if err := s.use(s.buffer.drain); err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
@@ -82,5 +84,30 @@ func expectPages(t *testing.T, want map[string]bool, fetch func(after string) (n
 	}
 	if !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
 		t.Fatalf("the pages have %d names of %d: %v", len(got), len(want), got)
+	}
+}
+
+func TestAPageIsRefusedWhileAStormLeavesTheBufferAndThenShowsIt(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	must(t, s.Update(func(w state.Writer) error {
+		for k := range manyKeys + 1 {
+			w.Set(fmt.Append(nil, "k", k), nil)
+		}
+		return nil
+	}))
+	found := false
+	scan := func() error {
+		return s.Paged(time.Hour).Scan([]byte("k"), []byte("l"), func(_, _ []byte) bool { found = true; return false })
+	}
+	err := scan()
+	if !errors.Is(err, ErrBusy) {
+		t.Fatalf("the first page ends with %v", err)
+	}
+	for ; errors.Is(err, ErrBusy); err = scan() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err != nil || !found {
+		t.Errorf("a later one ends with %v, and finds a key: %v", err, found)
 	}
 }

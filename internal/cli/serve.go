@@ -40,7 +40,7 @@ type serve struct {
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
 	SnapshotRate    int64         `placeholder:"BYTES" help:"The most bytes a second of a snapshot."`
 	WatchRate       int64         `placeholder:"BYTES" help:"The most bytes a second for all watchers and backups together (default: 500 MiB)."`
-	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up."`
+	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up (default: what a download needs, if the disk has room)."`
 
 	LogFormat string     `enum:"text,json" default:"text" help:"One of ${enum}."`
 	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn and error."`

@@ -6,7 +6,8 @@ package hosting
 // for ever. So all that is written during a download is kept, and a server is given up only for the ground that it loses at other
 // times. Its sizes are in whatever the log is measured in.
 type Patience struct {
-	owed int64 // What downloads have added to the log, and has yet to be caught up with.
+	owed  int64 // What downloads have added to the log, and has yet to be caught up with.
+	begun bool  // A server that has restarted takes all of its log to be owed.
 }
 
 // A Backlog is how things stand when the log is about to be cut.
@@ -23,8 +24,8 @@ type Backlog struct {
 
 // Limit never lets the log have more than it leaves of the disk's room.
 func (p *Patience) Limit(b Backlog) int64 {
-	if beyond := max(b.Size-b.Keep, 0); b.Downloading || beyond < p.owed {
-		p.owed = beyond
+	if beyond := max(b.Size-b.Keep, 0); b.Downloading || beyond < p.owed || !p.begun {
+		p.owed, p.begun = beyond, true
 	}
 	return min(p.owed+b.Slack, b.Size/2+b.Room/2)
 }

@@ -25,3 +25,9 @@ func TestPatienceWaitsOutADownloadAndNotAServerThatLosesGround(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartDoesNotGiveUpAServerThatIsCatchingUp(t *testing.T) {
+	if got := new(Patience).Limit(Backlog{Size: 510, Keep: 10, Slack: 100, Room: 10_000}); got != 600 {
+		t.Errorf("the limit is %d", got)
+	}
+}

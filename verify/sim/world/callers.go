@@ -62,8 +62,9 @@ func (w *World) checked(call *pb.Call, then func(*pb.Answer)) func(*pb.Answer) {
 	}
 	window, committed := w.Spec().Arrived(w.now, call), w.Committed()
 	return func(a *pb.Answer) {
-		if call.GetConfirm() != nil && a.GetRefusal() == nil && (a.ReadIndex < committed || a.ReadIndex > w.Committed()) {
-			w.Violate(spec.RightAnswer, "index %d was confirmed, between the commits of entries %d and %d", a.ReadIndex, committed, w.Committed())
+		// The index may be beyond the ledger, which hears of a commit only when some server applies it.
+		if call.GetConfirm() != nil && a.GetRefusal() == nil && a.ReadIndex < committed {
+			w.Violate(spec.RightAnswer, "index %d was confirmed, though entry %d had been applied before the call", a.ReadIndex, committed)
 		}
 		w.Spec().Answered(w.now, window, a)
 		if !a.GetRefusal().GetReason().Transient() {

@@ -1,6 +1,6 @@
 // Package models searches every interleaving of a small model, where the simulator draws some of the real code's.
 //
-// This one is of a leader that renews before its first commit (internal/core/lease/interim.go). It has Raft's
+// lastseen.go has that of a count which outlives its leader. This one is of a leader that renews before its first commit (internal/core/lease/interim.go). It has Raft's
 // elections, commit rule and joint configuration, one node with one lease, and clocks that agree. It fails if any server
 // applies the lease's expiry while the holder may still act.
 //
@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"strings"
 )
 
 const (
@@ -189,7 +188,7 @@ func (s step) String() string {
 }
 
 func (s set) String() (names string) {
-	for i := range maxServers {
+	for i := range 8 {
 		if s.has(i) {
 			names += string(rune('A' + i))
 		}
@@ -471,22 +470,8 @@ func (m Model) Search() (states int, story string) {
 	}
 	start.servers[0] = server{term: 1, leads: true, office: true, remaining: ttl}
 
-	worlds, parents := []world{start}, []int32{0}
-	seen := map[world]struct{}{m.essence(start): {}}
-	for at := 0; at < len(worlds); at++ {
-		if worlds[at].twoHolders() {
-			return len(worlds), m.tell(worlds, parents, at)
-		}
-		m.next(worlds[at], func(next world, _ step) {
-			essence := m.essence(next)
-			if _, known := seen[essence]; !known {
-				seen[essence] = struct{}{}
-				worlds = append(worlds, next)
-				parents = append(parents, int32(at))
-			}
-		})
-	}
-	return len(worlds), ""
+	next := func(w world, out func(world, step)) { m.next(w, out) }
+	return search(start, next, m.essence, func(w world) bool { return w.twoHolders() })
 }
 
 // essence is the same for worlds that differ only in the names of the old voters, or in a count that will begin again.
@@ -503,19 +488,4 @@ func (m Model) essence(w world) world {
 		return cmp.Or(cmp.Compare(a.term, b.term), a.compare(&b.log), cmp.Compare(a.applied, b.applied), cmp.Compare(a.remaining, b.remaining))
 	})
 	return w
-}
-
-func (m Model) tell(worlds []world, parents []int32, end int) string {
-	var steps []string
-	for at := end; at != 0; at = int(parents[at]) {
-		var taken step
-		m.next(worlds[parents[at]], func(next world, s step) {
-			if next == worlds[at] {
-				taken = s
-			}
-		})
-		steps = append(steps, taken.String())
-	}
-	slices.Reverse(steps)
-	return strings.Join(steps, "; ")
 }

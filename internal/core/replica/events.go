@@ -52,11 +52,14 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	// A removed server may have any term, and must not be able to raise ours.
 	if !r.peers.Removed(p) {
 		for _, m := range e.Raft {
-			r.step(p, m)
+			r.step(p, e, m)
 		}
 	}
 	if e.Tail != nil {
 		r.life.TakeTail(p.ID, e.Tail)
+	}
+	if e.LastSeen != nil && r.lead != nil {
+		r.lastSeen.TakeReport(p.ID, e.LastSeen)
 	}
 	r.requests.Hear(e)
 	seconded := e.Run != nil && r.lead != nil && r.raft.Seconded(p.ID, *e.Run)
@@ -86,7 +89,7 @@ func (r *Replica) hearGossip(p *peers.Peer, e *wire.Envelope) {
 }
 
 // step hands Raft a message from another server, if every part allows it. To lose one is always safe.
-func (r *Replica) step(p *peers.Peer, encoded []byte) {
+func (r *Replica) step(p *peers.Peer, e *wire.Envelope, encoded []byte) {
 	if !r.life.Member() {
 		return
 	}
@@ -103,6 +106,9 @@ func (r *Replica) step(p *peers.Peer, encoded []byte) {
 		return
 	}
 	r.life.NoteSynced(m)
+	if m.GetType() == raftpb.MsgHeartbeat {
+		r.lastSeen.Hear(e)
+	}
 	r.raft.Step(m)
 	if r.raft.FromLeader(m) {
 		r.state.Served()

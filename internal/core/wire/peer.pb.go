@@ -111,6 +111,10 @@ type Envelope struct {
 	Window uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
 	// The last entry that the sender has applied. A follower tells no reader of one that its leader has yet to.
 	Applied uint64 `protobuf:"varint,150,opt,name=applied,proto3" json:"applied,omitempty"`
+	// With a leader's heartbeats: the incarnations whose renewals this round is to confirm, and how many its replica has named before.
+	Named       []uint64  `protobuf:"varint,15,rep,packed,name=named,proto3" json:"named,omitempty"`
+	NamedBefore uint64    `protobuf:"varint,16,opt,name=named_before,json=namedBefore,proto3" json:"named_before,omitempty"`
+	LastSeen    *LastSeen `protobuf:"bytes,17,opt,name=last_seen,json=lastSeen,proto3" json:"last_seen,omitempty"`
 	// With gossip: the revision of the bans that the sender enforces, and those bans if the receiver has named an earlier one.
 	BansRevision  uint64 `protobuf:"varint,40,opt,name=bans_revision,json=bansRevision,proto3" json:"bans_revision,omitempty"`
 	Bans          *Bans  `protobuf:"bytes,41,opt,name=bans,proto3" json:"bans,omitempty"`
@@ -272,6 +276,27 @@ func (x *Envelope) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Envelope) GetNamed() []uint64 {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *Envelope) GetNamedBefore() uint64 {
+	if x != nil {
+		return x.NamedBefore
+	}
+	return 0
+}
+
+func (x *Envelope) GetLastSeen() *LastSeen {
+	if x != nil {
+		return x.LastSeen
+	}
+	return nil
 }
 
 func (x *Envelope) GetBansRevision() uint64 {
@@ -1182,8 +1207,10 @@ type Renewals struct {
 	Sessions []uint64               `protobuf:"varint,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	Arrivals []int64                `protobuf:"fixed64,4,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// An encoded tenure.v1.Calls, and what those weigh.
-	Calls         []byte `protobuf:"bytes,5,opt,name=calls,proto3" json:"calls,omitempty"`
-	Weight        uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	Calls  []byte `protobuf:"bytes,5,opt,name=calls,proto3" json:"calls,omitempty"`
+	Weight uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Of each call.
+	Incarnations  []uint64 `protobuf:"varint,7,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1287,91 @@ func (x *Renewals) GetWeight() uint32 {
 	return 0
 }
 
+func (x *Renewals) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+// LastSeen tells the leader of a term how long ago, at least, each incarnation sent the last renewal that the sender helped to confirm.
+type LastSeen struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Run   uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Any incarnation may have sent one this long ago.
+	AnyoneMs      uint64   `protobuf:"varint,3,opt,name=anyone_ms,json=anyoneMs,proto3" json:"anyone_ms,omitempty"`
+	Incarnations  []uint64 `protobuf:"varint,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	AgesMs        []uint64 `protobuf:"varint,5,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastSeen) Reset() {
+	*x = LastSeen{}
+	mi := &file_wire_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastSeen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastSeen) ProtoMessage() {}
+
+func (x *LastSeen) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastSeen.ProtoReflect.Descriptor instead.
+func (*LastSeen) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LastSeen) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LastSeen) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *LastSeen) GetAnyoneMs() uint64 {
+	if x != nil {
+		return x.AnyoneMs
+	}
+	return 0
+}
+
+func (x *LastSeen) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *LastSeen) GetAgesMs() []uint64 {
+	if x != nil {
+		return x.AgesMs
+	}
+	return nil
+}
+
 // Renewed has the answers to some Renewals, none of which is a refusal. They share a revision and a stamp.
 type Renewed struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1275,7 +1387,7 @@ type Renewed struct {
 
 func (x *Renewed) Reset() {
 	*x = Renewed{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1399,7 @@ func (x *Renewed) String() string {
 func (*Renewed) ProtoMessage() {}
 
 func (x *Renewed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1412,7 @@ func (x *Renewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewed.ProtoReflect.Descriptor instead.
 func (*Renewed) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Renewed) GetBoot() uint64 {
@@ -1352,7 +1464,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1476,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1489,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1431,7 +1543,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1555,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1568,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1513,7 +1625,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1637,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1650,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1559,7 +1671,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xf8\x04\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xe5\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1580,7 +1692,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12\x19\n" +
-	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12#\n" +
+	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12\x14\n" +
+	"\x05named\x18\x0f \x03(\x04R\x05named\x12!\n" +
+	"\fnamed_before\x18\x10 \x01(\x04R\vnamedBefore\x122\n" +
+	"\tlast_seen\x18\x11 \x01(\v2\x15.tenure.wire.LastSeenR\blastSeen\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
 	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bansB\x06\n" +
 	"\x04_run\"\xeb\x0e\n" +
@@ -1691,14 +1806,21 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
 	"\x04call\x18\x03 \x01(\v2\x0f.tenure.v1.CallR\x04call\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
-	"\aarrived\x18\x05 \x01(\x03R\aarrived\"\x9e\x01\n" +
+	"\aarrived\x18\x05 \x01(\x03R\aarrived\"\xc2\x01\n" +
 	"\bRenewals\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x04R\bsessions\x12\x1a\n" +
 	"\barrivals\x18\x04 \x03(\x10R\barrivals\x12\x14\n" +
 	"\x05calls\x18\x05 \x01(\fR\x05calls\x12\x16\n" +
-	"\x06weight\x18\x06 \x01(\rR\x06weight\"\x83\x01\n" +
+	"\x06weight\x18\x06 \x01(\rR\x06weight\x12\"\n" +
+	"\fincarnations\x18\a \x03(\x04R\fincarnations\"\x8a\x01\n" +
+	"\bLastSeen\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1b\n" +
+	"\tanyone_ms\x18\x03 \x01(\x04R\banyoneMs\x12\"\n" +
+	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\x12\x17\n" +
+	"\aages_ms\x18\x05 \x03(\x04R\x06agesMs\"\x83\x01\n" +
 	"\aRenewed\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1736,7 +1858,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
@@ -1749,63 +1871,65 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Abandoned)(nil),         // 8: tenure.wire.Abandoned
 	(*RelayedCall)(nil),       // 9: tenure.wire.RelayedCall
 	(*Renewals)(nil),          // 10: tenure.wire.Renewals
-	(*Renewed)(nil),           // 11: tenure.wire.Renewed
-	(*RelayedReply)(nil),      // 12: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 13: tenure.wire.Greeting
-	(*Welcome)(nil),           // 14: tenure.wire.Welcome
-	nil,                       // 15: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 16: tenure.wire.Census.AskedEntry
-	nil,                       // 17: tenure.wire.Census.AnswersEntry
-	(*Bans)(nil),              // 18: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 19: tenure.v1.Configuration
-	(*EntryID)(nil),           // 20: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 21: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 22: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 23: tenure.v1.Download
-	(*v1.Call)(nil),           // 24: tenure.v1.Call
-	(*v1.Answer)(nil),         // 25: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 26: tenure.v1.Notice
-	(*v1.Description)(nil),    // 27: tenure.v1.Description
+	(*LastSeen)(nil),          // 11: tenure.wire.LastSeen
+	(*Renewed)(nil),           // 12: tenure.wire.Renewed
+	(*RelayedReply)(nil),      // 13: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 14: tenure.wire.Greeting
+	(*Welcome)(nil),           // 15: tenure.wire.Welcome
+	nil,                       // 16: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 17: tenure.wire.Census.AskedEntry
+	nil,                       // 18: tenure.wire.Census.AnswersEntry
+	(*Bans)(nil),              // 19: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 20: tenure.v1.Configuration
+	(*EntryID)(nil),           // 21: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 22: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 23: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 24: tenure.v1.Download
+	(*v1.Call)(nil),           // 25: tenure.v1.Call
+	(*v1.Answer)(nil),         // 26: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 27: tenure.v1.Notice
+	(*v1.Description)(nil),    // 28: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
 	9,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	12, // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	13, // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
 	10, // 3: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
-	11, // 4: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
-	18, // 5: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
-	19, // 6: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	20, // 7: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	21, // 8: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	22, // 9: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	20, // 10: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	23, // 11: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	22, // 12: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	3,  // 13: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	20, // 14: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 15: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	15, // 16: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	20, // 17: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	6,  // 18: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	7,  // 19: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	16, // 20: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	4,  // 21: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	17, // 22: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	20, // 23: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	20, // 24: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	20, // 25: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	8,  // 26: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	20, // 27: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	24, // 28: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	25, // 29: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	26, // 30: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	27, // 31: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	5,  // 32: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 4: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
+	11, // 5: tenure.wire.Envelope.last_seen:type_name -> tenure.wire.LastSeen
+	19, // 6: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	20, // 7: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	21, // 8: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	22, // 9: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	23, // 10: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	21, // 11: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	24, // 12: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	23, // 13: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	3,  // 14: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	21, // 15: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 16: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	16, // 17: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	21, // 18: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	6,  // 19: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	7,  // 20: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	17, // 21: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	4,  // 22: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	18, // 23: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	21, // 24: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	21, // 25: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	21, // 26: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	8,  // 27: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	21, // 28: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	25, // 29: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	26, // 30: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	27, // 31: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	28, // 32: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	5,  // 33: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1822,7 +1946,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -144,6 +144,7 @@ func (i *interim) decide(c *requests.Call) {
 	if node, _ := c.Actor(); !c.Unary {
 		i.routes[node] = c.Origin()
 	}
+	i.requests.LastSeen.Note(c.Renews())
 	i.requests.AnswerAsItIs(c, answer)
 }
 

@@ -32,6 +32,7 @@ func (t *Table) forwardRenewal(e *wire.Envelope, c *Call, arrived int64) {
 	v := e.Renewals[len(e.Renewals)-1]
 	v.Tickets = append(v.Tickets, c.ticket)
 	v.Sessions = append(v.Sessions, c.from.session)
+	v.Incarnations = append(v.Incarnations, c.Renews())
 	v.Arrivals = append(v.Arrivals, arrived)
 	v.Calls = codec.AppendElement(v.Calls, c.Call)
 	v.Weight += uint32(c.Kind.Weight)

@@ -18,6 +18,7 @@ import (
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/lastseen"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/replica/peers"
@@ -78,6 +79,15 @@ type Origin struct {
 func (c *Call) Answered() bool { return c.Call == nil }
 func (c *Call) Origin() Origin { return c.from }
 
+// Renews returns the incarnation whose leases the call may extend without the log, or zero.
+func (c *Call) Renews() uint64 {
+	if c.Answered() || c.Kind.Class != pb.Renewals && c.GetAcquire() == nil {
+		return 0
+	}
+	_, incarnation := c.Actor()
+	return incarnation
+}
+
 // mayResend reports whether a relay may send another copy of a call that is in doubt. The caller sent only
 // one, so it is not enough for the call to be idempotent.
 func (c *Call) mayResend() bool { return c.Kind.Repeat == pb.AtMostOnce }
@@ -97,14 +107,15 @@ type Leader interface {
 
 // A Table has every open call.
 type Table struct {
-	env    *effects.Env
-	peers  *peers.Table
-	life   *lifecycle.Life
-	disks  *latency.Gauge
-	state  *applier.Applier // Nil until a state is installed.
-	name   string
-	Policy backpressure.Policy
-	MinTTL time.Duration
+	env      *effects.Env
+	peers    *peers.Table
+	life     *lifecycle.Life
+	disks    *latency.Gauge
+	state    *applier.Applier // Nil until a state is installed.
+	name     string
+	Policy   backpressure.Policy
+	MinTTL   time.Duration
+	LastSeen *lastseen.Record // Nil until a state is installed.
 
 	role  consensus.Role
 	local Leader // Nil unless this server leads.

@@ -51,12 +51,12 @@ type countWorld struct {
 	lastTerm  int8 // Of the last committed entry...
 	unsettled bool // ...which is a term's first, or the change.
 	settled   int8 // The age of the last entry that followed such a one.
-	changed   bool
+	changedIn int8 // The term, if the seats have changed.
 	expired   bool
 }
 
 func (s *witness) seats(w *countWorld) set {
-	if w.changed && !s.stale {
+	if w.changedIn != 0 && s.term >= w.changedIn && !s.stale {
 		return seatsAfter
 	}
 	return seatsBefore
@@ -87,7 +87,7 @@ func (m CountModel) next(w countWorld, out func(countWorld, step)) {
 	for i := range m.size() {
 		m.follow(w, i, out)
 		for j := range m.size() {
-			if pair := set(1<<i | 1<<j); j != i && !(w.changed && pair.has(2)) && pair.majorityOf(w.servers[i].seats(&w)) {
+			if pair := set(1<<i | 1<<j); j != i && (w.changedIn == 0 || !pair.has(2)) && pair.majorityOf(w.servers[i].seats(&w)) {
 				m.lead(w, i, j, out)
 			}
 		}
@@ -214,8 +214,8 @@ func (m CountModel) commit(w countWorld, leader witness, try attempt) {
 		return
 	}
 	entry("commits an entry with", false, func(*countWorld, *witness) {})
-	if m.Change && !w.changed {
-		entry("gives C's seat to D, with", m.Flaw != ChangeIsSettled, func(w *countWorld, s *witness) { w.changed, s.stale, s.inherits = true, true, false })
+	if m.Change && w.changedIn == 0 {
+		entry("gives C's seat to D, with", m.Flaw != ChangeIsSettled, func(w *countWorld, s *witness) { w.changedIn, s.stale, s.inherits = s.term, true, false })
 	}
 	if leader.remaining == 0 {
 		entry("commits the expiry with", false, func(w *countWorld, _ *witness) { w.expired = true })

@@ -134,7 +134,7 @@ func TestAcceptanceStatusPageNamesWhatIsWrong(t *testing.T) {
 	b.shows("#pauses", `kv/\s+10 min`)
 
 	lost.Drop()
-	b.shows("#figures", `2\s+nodes, 1 of them silent`)
+	b.shows("#figures", `2\s+nodes, 1 silent`)
 	b.shows("#silent", `db<b>1</b> east`)
 	b.shows("#unled", `kv/<i>1</i>\s+the prefix "kv/" is paused`)
 	b.shows("#failovers", `db<b>1</b>\s+east\s+expired`)

@@ -109,7 +109,7 @@ func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 	case v.in == &c.gathering:
 	case !c.office.Embargoed() && c.hasOther(now, c.office.Shard(v.shard)):
 		v.waitIn(&c.gathering, now.Add(gatherTime))
-	case v.in == nil:
+	case c.asleep(v):
 		c.sleep(now, v)
 	}
 }
@@ -117,12 +117,11 @@ func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 // sleep is for a vacancy that has nobody to ask. It costs nothing until the shard changes, or a candidate is heard from.
 func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
-	if c.office.PinnedTo(s) != 0 { // Nothing announces the end of a pause.
-		v.waitIn(&c.resting, now.Add(retryAfter))
-		return
+	if c.office.PinnedTo(s) != 0 && v.in != &c.paused.vacancies {
+		v.waitIn(&c.paused.vacancies, now)
 	}
 	for _, candidate := range s.Candidates {
-		if !candidate.Unfit {
+		if !candidate.Unfit && !c.office.PinnedElsewhere(s, candidate.Node) {
 			c.node(candidate.Node).missed = true
 		}
 	}
@@ -130,7 +129,7 @@ func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
 
 // wake takes a shard of a node that some vacancy has missed, and that is back.
 func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
-	if v := c.vacancies.at(id); v != nil && len(v.bids) == 0 && v.in == nil {
+	if v := c.vacancies.at(id); v != nil && len(v.bids) == 0 && c.asleep(v) {
 		c.gather(now, v)
 	}
 }

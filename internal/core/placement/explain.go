@@ -62,7 +62,12 @@ func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
 	return f.GetFrom()
 }
 
-// Unled describes a shard that counts as unled and has the prefix, and returns nil for any other. For one that is led it reads only the shard.
+// HeldAreLed reports whether only vacant shards count as unled.
+func (c *Chooser) HeldAreLed(now mono.Instant) bool {
+	return len(c.troubles.restless) == 0 && c.office.Unusable(now) == 0
+}
+
+// Unled describes a shard that counts as unled and has the prefix, and returns nil for any other.
 func (c *Chooser) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
 	s := c.office.Shard(id)
 	if s.Token == 0 && !s.Vacant() || s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {

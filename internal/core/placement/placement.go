@@ -50,6 +50,7 @@ type Chooser struct {
 	vacancies vacancies
 	// A vacancy that has no bids, and does not sleep, is in one of these: its last canvass has come to nothing, or it is about to ask.
 	resting, gathering queue[wait]
+	paused             paused
 	scratch            scratch
 
 	nodes    []*node // By NodeID.
@@ -89,6 +90,7 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
+	c.paused.note(now, changes.Pauses)
 	for _, id := range changes.Unconfirmed {
 		c.dropBids(now, id)
 	}
@@ -160,6 +162,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 // TakeNotices hands over the notices for which the window has room.
 func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
 	c.survey(now)
+	c.resume(now)
 	c.endWaits(now, &c.resting, c.gather)
 	c.endWaits(now, &c.gathering, c.canvass)
 	c.followReroutes()

@@ -44,7 +44,7 @@ function drawFigures(status) {
   show("#figures",
     figure(status.leader, `leads in term ${status.term}`),
     figure(number(status.tolerates), `more ${status.tolerates === 1 ? "server" : "servers"} may fail`, status.tolerates ? "good" : "bad"),
-    figure(number(status.nodes), status.fleet?.silent ? ["nodes, ", el("span.bad", `${number(status.fleet.silent)} of them silent`)] : "nodes"),
+    figure(number(status.nodes), status.fleet?.silent ? ["nodes, ", el("span.bad", `${number(status.fleet.silent)} silent`)] : "nodes"),
     figure(number(status.leases), "leases"),
     figure(number(status.unled), "unled shards", status.unled ? "bad" : "good"));
 }

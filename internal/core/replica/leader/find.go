@@ -10,7 +10,7 @@ import (
 	"tenure/internal/core/state"
 )
 
-// A page of unled shards looks at this many, which takes about 2 ms. So 2 million take 16 pages.
+// A page of unled shards looks at this many, which takes 1 ms, or 5 while some holders cannot lead. So 2 million take 16 pages.
 const searchedInPage = 128 << 10
 
 // findLeases goes by the shards' ids, since only the store has them in order of name. Ids mean nothing to another leader, so a cursor has the term.
@@ -43,11 +43,15 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 // unledAfter also returns the last shard that it has looked at, or zero if no more are left.
 func (d *desk) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
 	now, size := d.now(), state.PageSize(req.Limit)
+	heldAreLed := d.chooser.HeldAreLed(now)
 	for looked := 0; id < d.office.LastShard(); looked++ {
 		if looked == searchedInPage || len(found) == size {
 			return found, id
 		}
 		id++
+		if heldAreLed && d.office.Shard(id).Token != 0 {
+			continue
+		}
 		if l := d.chooser.Unled(now, id, req.Prefix); l != nil {
 			found = append(found, l)
 		}

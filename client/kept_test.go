@@ -38,7 +38,7 @@ func TestANodeThatRestartsNamesItsShardsOnlyIfTheyHaveChanged(t *testing.T) {
 			t.Fatalf("the node has %d candidacies, and %d shards are listed; want %d", got, len(shards.Leases), candidacies)
 		}
 	}
-	restart := func(candidacies []client.Candidacy) (named bool) {
+	restart := func(candidacies []client.Candidacy, end func(*client.Node)) (named bool) {
 		var written atomic.Int64
 		way := c.way()
 		way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
@@ -46,19 +46,20 @@ func TestANodeThatRestartsNamesItsShardsOnlyIfTheyHaveChanged(t *testing.T) {
 			return countedConn{conn, &written}, err
 		}
 		node := c.join(t, client.Config{Name: "n", Cluster: way, OnLease: func(*client.Lease) {}})
-		defer node.Drop()
+		defer end(node)
 		wantListed(0)
 		check(t, node.Stand(patient(t), candidacies...))
 		wantListed(len(candidacies))
 		return written.Load() > int64(len("shard-")*len(candidacies))
 	}
 
-	restart(many)
-	if slices.Reverse(many); restart(many) {
+	crash, stop := (*client.Node).Drop, func(n *client.Node) { check(t, n.Close(patient(t))); wantListed(0) }
+	restart(many, crash)
+	if slices.Reverse(many); restart(many, stop) || restart(many, crash) {
 		t.Error("the same candidacies, in another order, were sent by name")
 	}
 	many[7].Priority++
-	if !restart(many) {
+	if !restart(many, crash) {
 		t.Error("other terms were not sent")
 	}
 }

@@ -62,6 +62,5 @@ And a process that never stands must not keep shards counted as unled, so the le
 
 ## What is not covered
 
-- A node that closes in good order withdraws by name, so nothing is kept for it. Planned restarts come in waves, which cost what they did.
-- A node that restarts before it is suspected pays both walks.
+- A node that restarts before it is suspected pays both walks. So does one that closes in good order, with `withdraw_all`. What it withdraws by name is not kept.
 - Kept candidacies take room in the table. They are the first to be evicted, and go in any case with the next incarnation that has stood for anything.

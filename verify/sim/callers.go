@@ -244,6 +244,9 @@ func (c *caller) campaign(incarnation uint64) *pb.Call {
 		return pb.CallOf(&pb.AcceptRequest{Node: c.name, Incarnation: incarnation, Shards: shards, Ttl: durationpb.New(c.drawTTL()), RequestId: c.lastID})
 	}
 	candidacy := &pb.Candidacy{Shard: shard, Unfit: c.Chance(0.3)}
+	if c.Chance(0.1) {
+		return pb.CallOf(&pb.StandRequest{Node: c.name, Incarnation: incarnation, WithdrawAll: true, RequestId: c.id()})
+	}
 	if c.Chance(0.3) {
 		return pb.CallOf(&pb.StandRequest{Node: c.name, Incarnation: incarnation, AsBefore: pb.DigestOf([]*pb.Candidacy{candidacy}), RequestId: c.id()})
 	}

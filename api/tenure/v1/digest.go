@@ -40,8 +40,9 @@ func (c *Candidacy) Hash() uint64 {
 }
 
 func (r *StandRequest) validate() *Refusal {
-	if r.GetAsBefore() != nil && len(r.Candidacies)+len(r.Withdrawn) > 0 {
-		return Refuse(Reason_INVALID, "a stand that has as_before can have no candidacies and withdraw none")
+	named, digested := len(r.GetCandidacies())+len(r.GetWithdrawn()) > 0, r.GetAsBefore() != nil
+	if named && digested || r.GetWithdrawAll() && (named || digested) {
+		return Refuse(Reason_INVALID, "a stand has names, or as_before, or withdraw_all, and this has more than one")
 	}
 	return cmp.Or(ValidName("node", r.GetNode()),
 		atMost("candidacies in as_before", int(r.GetAsBefore().GetCount()), MaxDigested),

@@ -34,6 +34,9 @@ func (c *Call) Kind() Kind {
 	case *Call_Deregister: // An incarnation ends only once, and is granted nothing afterwards.
 		return Kind{Grants, candidacies, ByNode, AtMostOnce, Logged}
 	case *Call_Stand:
+		if r.Stand.GetWithdrawAll() {
+			return Kind{Grants, candidacies, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}
+		}
 		shards := len(r.Stand.GetCandidacies()) + len(r.Stand.GetWithdrawn())
 		return Kind{Grants, 1 + shards/8 + int(r.Stand.GetAsBefore().GetCount())/64, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}
 	case *Call_Bid:

@@ -688,7 +688,9 @@ type StandRequest struct {
 	//
 	// It gains a return that costs the log a few bytes. It is off because it takes a hash function. Turn it on in a fleet of
 	// thousands of nodes, as the Go client does. See journal/kept-candidacies.md.
-	AsBefore      *CandidacyDigest `protobuf:"bytes,130,opt,name=as_before,json=asBefore,proto3" json:"as_before,omitempty"`
+	AsBefore *CandidacyDigest `protobuf:"bytes,130,opt,name=as_before,json=asBefore,proto3" json:"as_before,omitempty"`
+	// Alone: withdraw every candidacy, and have the cluster keep them for as_before. It is for a node that is about to stop.
+	WithdrawAll   bool `protobuf:"varint,131,opt,name=withdraw_all,json=withdrawAll,proto3" json:"withdraw_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *StandRequest) GetAsBefore() *CandidacyDigest {
 		return x.AsBefore
 	}
 	return nil
+}
+
+func (x *StandRequest) GetWithdrawAll() bool {
+	if x != nil {
+		return x.WithdrawAll
+	}
+	return false
 }
 
 type CandidacyDigest struct {
@@ -1669,7 +1678,7 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x05unfit\x18\x03 \x01(\bR\x05unfit\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\xf3\x01\n" +
+	"\b_max_lag\"\x97\x02\n" +
 	"\fStandRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x126\n" +
@@ -1677,7 +1686,8 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\twithdrawn\x18\x04 \x03(\tR\twithdrawn\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\x128\n" +
-	"\tas_before\x18\x82\x01 \x01(\v2\x1a.tenure.v1.CandidacyDigestR\basBefore\"9\n" +
+	"\tas_before\x18\x82\x01 \x01(\v2\x1a.tenure.v1.CandidacyDigestR\basBefore\x12\"\n" +
+	"\fwithdraw_all\x18\x83\x01 \x01(\bR\vwithdrawAll\"9\n" +
 	"\x0fCandidacyDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x0f\n" +

@@ -259,6 +259,9 @@ func describe(call *pb.Call) string {
 	case *pb.Call_GetMeta:
 		return "get " + r.GetMeta.Key
 	case *pb.Call_Stand:
+		if r.Stand.WithdrawAll {
+			return fmt.Sprintf("stand for nothing id=%d", r.Stand.RequestId)
+		}
 		if digest := r.Stand.AsBefore; digest != nil {
 			return fmt.Sprintf("stand as before for %d, sum %x id=%d", digest.Count, digest.Sum, r.Stand.RequestId)
 		}

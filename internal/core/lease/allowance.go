@@ -51,7 +51,9 @@ func (o *Office) costOf(c *pb.Call) (*Node, time.Duration) {
 			return o.costOfWalk(r.Heartbeat.Node)
 		}
 	case *pb.Call_Stand:
-		if n := o.NodeNamed(r.Stand.Node); n != nil {
+		if n := o.NodeNamed(r.Stand.Node); n != nil && r.Stand.WithdrawAll {
+			return n, lookCost * time.Duration(len(n.Stands))
+		} else if n != nil {
 			return n, copyCost*time.Duration(o.rewritten(n, r.Stand)) + lookCost*time.Duration(r.Stand.AsBefore.GetCount())
 		}
 	}

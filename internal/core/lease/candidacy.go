@@ -40,6 +40,8 @@ func (t *Table) stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 		return nil
 	case r.RequestId != 0 && r.RequestId < n.LastStand:
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d has been overtaken by request %d", r.RequestId, n.LastStand)
+	case r.WithdrawAll:
+		t.standAllDown(n)
 	case t.confirmAll(n, r.AsBefore, within):
 	case r.AsBefore != nil:
 		t.endUnconfirmed(n)

@@ -4,7 +4,7 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// When an incarnation is superseded or deregistered its candidacies end, but the table keeps them, since the next will
+// When an incarnation is superseded, deregistered or withdraws from everything, its candidacies end, but the table keeps them, since the next will
 // most likely stand for the same. That one can then name them by a digest, and neither step rewrites a page or a shard's record.
 //
 // A kept candidacy counts for nothing. It lies past the length of its node's Stands and of its shard's Candidates, in their spare
@@ -44,6 +44,10 @@ func (t *Table) keepAll(n *Node) {
 		return
 	}
 	t.unmarkAllLeft(n)
+	t.standAllDown(n)
+}
+
+func (t *Table) standAllDown(n *Node) {
 	if len(n.Stands) > 0 {
 		t.dropKept(n)
 	}

@@ -269,6 +269,11 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 	n := st.nodes[p.name]
 	n.lastStand = max(n.lastStand, r.RequestId)
 	st.nodes[p.name] = n
+	for c := range st.unfit {
+		if r.WithdrawAll && c.node == p.name {
+			st.withdraw(c)
+		}
+	}
 	for _, shard := range r.Withdrawn {
 		st.withdraw(candidacy{shard, p.name})
 	}

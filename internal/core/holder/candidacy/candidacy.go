@@ -118,8 +118,11 @@ func (c *Candidate) Stood(op *calls.Op) {
 // WithdrawAll ends every candidacy.
 func (c *Candidate) WithdrawAll(now mono.Instant) {
 	c.retired = true
-	for shards := range slices.Chunk(slices.Sorted(maps.Keys(c.fit)), pb.MaxShards) {
-		c.Stand(now, c.Change(nil, shards))
+	if len(c.fit) > 0 || len(c.changes) > 0 { // A withdrawal that is under way may yet be refused.
+		op := c.Change(nil, nil)
+		op.Call.GetStand().WithdrawAll = true
+		c.Stand(now, op)
+		clear(c.fit)
 	}
 }
 

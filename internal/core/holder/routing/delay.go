@@ -35,7 +35,6 @@ var errSilent = errors.New("it does not answer")
 type estimate struct {
 	average, last, beforeLast time.Duration
 	at                        mono.Instant // Of the last answer.
-	answers                   int
 }
 
 func (e *estimate) add(now mono.Instant, took time.Duration) {
@@ -43,10 +42,10 @@ func (e *estimate) add(now mono.Instant, took time.Duration) {
 	e.average += time.Duration(weight * float64(min(took, maxSample)-e.average))
 	e.last, e.beforeLast = took, e.last
 	e.at = now
-	e.answers++
 }
 
-func (e *estimate) usual() time.Duration { return max(e.average, min(e.last, e.beforeLast)) }
+func (e *estimate) lately() time.Duration { return min(e.last, e.beforeLast) }
+func (e *estimate) usual() time.Duration  { return max(e.average, e.lately()) }
 
 // A way is one lane of one session.
 type way struct {
@@ -148,7 +147,7 @@ func (r *Router) silentAt(s *session) mono.Instant {
 		}
 	}
 	if since, owes := s.stream.OwesPing(calls.Leases); owes && r.renewedAt != 0 && since < r.renewedAt.Add(r.cfg.LeaseLasts) && !r.squeezed() {
-		at = min(at, max(r.renewedAt.Add(r.cfg.LeaseLasts*3/5), max(since, r.thawedAt).Add(r.limit(r.quickest()))))
+		at = min(at, max(r.renewedAt.Add(r.cfg.LeaseLasts*3/5), max(since, r.thawedAt).Add(r.limit(r.renewals.lately()))))
 	}
 	return at
 }
@@ -162,18 +161,6 @@ func (s *session) deadAt() mono.Instant {
 	}
 	usual := max(s.usual(calls.Leases), s.usual(calls.Data))
 	return min(s.stream.QuietSince().Add(deadSilence+deadRoundTrips*usual), s.stream.OwedSince().Add(deadCall))
-}
-
-// quickest is the least that a renewal has lately taken, by any session that has carried two, or zero.
-func (r *Router) quickest() (quickest time.Duration) {
-	known := false
-	for _, s := range r.open {
-		e := &s.ways[calls.Leases].pings
-		if took := min(e.last, e.beforeLast); e.answers >= 2 && (!known || took < quickest) {
-			quickest, known = took, true
-		}
-	}
-	return quickest
 }
 
 // squeezed reports whether any server asks for a gap, in which case calls are late for want of CPU, and handshakes would hurt.
@@ -218,21 +205,27 @@ func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	r.ledAt = now
 
 	w, took := &s.ways[l], now.Sub(c.Sent)
-	if ping && !reason.Transient() { // A follower can refuse without asking the leader.
+	proves := ping && !reason.Transient() // A follower can refuse without asking the leader.
+	renews := proves && l == calls.Leases && !c.Op.Done()
+	if proves {
 		w.proven = max(w.proven, c.Sent)
-		if l == calls.Leases && !c.Op.Done() {
-			r.renewedAt = max(r.renewedAt, c.Sent)
-			r.noticesBy = s
-		}
 	}
-	switch r.noticePause(now); {
-	case c.Sent < r.thawedAt, reason.Transient() && took < s.usual(l):
-	case !ping:
+	if renews {
+		r.renewedAt = max(r.renewedAt, c.Sent)
+		r.noticesBy = s
+	}
+	if r.noticePause(now); c.Sent < r.thawedAt || reason.Transient() && took < s.usual(l) {
+		return
+	}
+	if !ping {
 		w.work.add(now, took)
-	default:
-		w.pings.add(now, took)
-		if leases := &s.ways[calls.Leases].pings; l == calls.Data && took < leases.usual() {
-			leases.add(now, took) // Renewals come first everywhere, so one would have been no slower.
-		}
+		return
+	}
+	w.pings.add(now, took)
+	if renews {
+		r.renewals.add(now, took)
+	}
+	if leases := &s.ways[calls.Leases].pings; l == calls.Data && took < leases.usual() {
+		leases.add(now, took) // Renewals come first everywhere, so one would have been no slower.
 	}
 }

@@ -316,7 +316,7 @@ func (r *Router) dialGap() time.Duration {
 	case needRefuge:
 		return r.between(stagger, maxRefugeDelay)
 	}
-	return r.between(minJitter, maxJitter) + 2*r.quickest()
+	return r.between(minJitter, maxJitter) + 2*r.renewals.usual()
 }
 
 // pickPlace returns the most promising address that is free to be dialed.
@@ -364,7 +364,11 @@ func (r *Router) prefers(p, q *place) bool {
 	case r.standing(p.member) != r.standing(q.member):
 		return r.standing(p.member) > r.standing(q.member)
 	}
-	return r.affinity(p.address) > r.affinity(q.address)
+	lot := r.cfg.Lot
+	if !p.known {
+		lot += uint64(r.lastSession) // Or in a long list of them, some would never have a turn.
+	}
+	return affinity(lot, p.address) > affinity(lot, q.address)
 }
 
 // beyondCut reports whether a server that has lost quorum cannot hear the one at p. If there is a majority, it is there.

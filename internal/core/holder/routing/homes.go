@@ -2,8 +2,8 @@ package routing
 
 import (
 	"cmp"
-	"hash/fnv"
-	"math/rand/v2"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -16,16 +16,17 @@ import (
 // the same share of the fleet, whoever leads, and a reshape moves only the nodes of the servers that come or go.
 const homes = 2
 
-// affinity is how much the node likes an address. It is not by id, so that the first dial, before any configuration, goes home too.
-func (r *Router) affinity(address string) uint64 {
-	h := fnv.New64a()
-	h.Write([]byte(address))
-	return rand.NewPCG(r.cfg.Lot, h.Sum64()).Uint64()
+// affinity is how much the node with a lot likes an address. It is not by id, so that the first dial, before any configuration, goes home too.
+func affinity(lot uint64, address string) uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(address), lot))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (r *Router) chooseHomes() {
 	voters := slices.DeleteFunc(slices.Clone(r.config.GetServers()), func(s *pb.Server) bool { return !settled(s) })
-	slices.SortFunc(voters, func(a, b *pb.Server) int { return cmp.Compare(r.affinity(b.Address), r.affinity(a.Address)) })
+	slices.SortFunc(voters, func(a, b *pb.Server) int {
+		return cmp.Compare(affinity(r.cfg.Lot, b.Address), affinity(r.cfg.Lot, a.Address))
+	})
 	r.homes = [homes]uint64{}
 	for i, server := range voters[:min(homes, len(voters))] {
 		r.homes[i] = server.Id

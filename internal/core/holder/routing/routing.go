@@ -66,7 +66,8 @@ type Router struct {
 
 	leader, term uint64 // From the view with the highest term.
 	homes        [homes]uint64
-	renewedAt    mono.Instant // When the latest answered renewal was sent.
+	renewedAt    mono.Instant // When the latest answered renewal was sent...
+	renewals     estimate     // ...and how long they take, by whichever session is first.
 	termBegan    mono.Instant
 	ledAt        mono.Instant // When an answer last showed that there is a leader.
 	wakeAt       mono.Instant // When the node should next run, at the latest...

@@ -234,7 +234,7 @@ func (h *host) takeIn() (more bool) {
 	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []hosting.Arrival) {
 		waited := now.Sub(arrivals[0].Arrived)
 		h.metrics.TookIn(class, waited)
-		lag = max(lag, waited)
+		lag = max(lag, hosting.Lag(class, waited))
 		for _, a := range arrivals {
 			if a.Relayed == nil {
 				h.replica.Submit(now, a.Request)
@@ -252,12 +252,14 @@ func (h *host) tick(stoppingSince mono.Instant) {
 	now := h.now()
 	h.replica.Downloading(h.download.progress())
 	h.links.TakePulses(h.replica.Pulsed)
+	h.links.TakeEchoes(h.replica.Echoed)
 	h.replica.Late(h.links.Lateness())
 	reading, writing := h.poller.Lag()
 	h.replica.Queued(reading + h.inbox.renewalsWait(now) + writing)
 	h.replica.Tick(now)
 	h.links.ExpectPauses(h.replica.OwnPause())
 	h.sessions.credit.Store(h.replica.Credit())
+	h.sessions.lagging.Store(h.replica.Lags())
 	if now.Sub(h.publishedAt) >= publishEvery {
 		h.publish()
 	}

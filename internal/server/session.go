@@ -34,11 +34,12 @@ const (
 
 // A sessionTable has the callers who wait for replies. A unary call is a session of one answer.
 type sessionTable struct {
-	mu     sync.RWMutex
-	byID   map[uint64]*session
-	lastID uint64
-	view   atomic.Pointer[pb.View]
-	credit atomic.Pointer[pb.Credit]
+	mu      sync.RWMutex
+	byID    map[uint64]*session
+	lastID  uint64
+	view    atomic.Pointer[pb.View]
+	credit  atomic.Pointer[pb.Credit]
+	lagging atomic.Bool // See requests.Load.
 }
 
 type session struct {

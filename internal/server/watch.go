@@ -26,7 +26,7 @@ const DefaultWatchRate = 500 << 20
 func (s *server) newBudget() *budget.Budget {
 	return budget.New(budget.Limits{
 		Cores: runtime.GOMAXPROCS(0), BytesPerSecond: cmp.Or(s.WatchRate, DefaultWatchRate),
-		Behind: func() bool { return s.sessions.credit.Load().GetGapMs() > 0 },
+		Behind: s.sessions.lagging.Load,
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // drains, and some call soon afterwards is quick again. Only a queue that stands says that more comes in than goes out.
 // It has two answers to that, and the cheaper comes first:
 //
-//   - A server that is behind with its sockets or its inbox asks for a gap between messages. A message costs it more than the call
+//   - A server that is behind with its sockets, its inbox or its link asks for a gap between messages. A message costs it more than the call
 //     inside, so this saves most of its work and refuses nothing.
 //   - If calls are slow all the same, it narrows the window of reads and writes that each node may have open. The window
 //     is the same for all, so it holds back the busiest nodes first, and never the only write of a quiet one.
@@ -21,10 +21,11 @@ type Governor struct {
 	gap    time.Duration
 	window float64 // Zero means no limit.
 	credit *pb.Credit
-	path   path
+	path   Path
 
 	began  mono.Instant // The interval.
 	lag    leastDelay
+	inLink leastDelay
 	delays [waits]leastDelay
 }
 
@@ -73,29 +74,43 @@ func (l *leastDelay) add(d time.Duration) {
 	}
 }
 
-// A path follows the round trip to a majority that the network alone explains. As in BBR, that is the least of some seconds'.
-type path struct {
+// A Path follows the round trip that the network alone explains. As in BBR, that is the least of some seconds'.
+type Path struct {
 	began        mono.Instant
 	recent, last leastDelay // Since then, and in the stretch before.
 }
 
 const pathStretch = 5 * time.Second
 
-func (p *path) add(now mono.Instant, roundTrip time.Duration) {
+func (p *Path) add(now mono.Instant, roundTrip time.Duration) {
 	if now.Sub(p.began) >= pathStretch {
-		*p = path{began: now, last: p.recent}
+		*p = Path{began: now, last: p.recent}
 	}
 	p.recent.add(roundTrip)
 }
 
 // roundTrip is zero until a whole stretch has shown it, since the first few may all have waited in queues.
-func (p *path) roundTrip() time.Duration { return min(p.recent.Duration, p.last.Duration) }
+func (p *Path) roundTrip() time.Duration { return min(p.recent.Duration, p.last.Duration) }
+
+// Queued takes a round trip, and returns how much longer it was than the least.
+func (p *Path) Queued(now mono.Instant, roundTrip time.Duration) time.Duration {
+	p.add(now, roundTrip)
+	if !p.last.seen {
+		return roundTrip - p.recent.Duration
+	}
+	return roundTrip - p.roundTrip()
+}
 
 // Confirmed takes how long a majority took to confirm a leader.
 func (g *Governor) Confirmed(now mono.Instant, roundTrip time.Duration) { g.path.add(now, roundTrip) }
 
 // RoundTrip is what the network alone explains of that.
 func (g *Governor) RoundTrip() time.Duration { return g.path.roundTrip() }
+
+// Echoed takes how long an echo from another server has spent in the network's queues. One that stands on the way to every server is in our
+// own link, which is then full. That is a lag like any other, and fewer messages are its cure. After a loss, later echoes come at
+// once, so a link that only loses packets is not taken for full.
+func (g *Governor) Echoed(queued time.Duration) { g.inLink.add(queued) }
 
 // Inherit takes the window that the last leader gave. Its successor has the same fleet, and its backlog besides.
 func (g *Governor) Inherit(window uint32) { g.window = float64(window) }
@@ -126,7 +141,7 @@ func (g *Governor) Tick(now mono.Instant, usualCommit time.Duration) {
 }
 
 func (g *Governor) adjustGap() {
-	if excess := g.lag.Duration - lagTarget; excess > 0 {
+	if excess := g.lag.Duration + g.inLink.Duration - lagTarget; excess > 0 {
 		g.gap = min(max(scale(g.gap, gapRises), minGap, gapPerLag*excess), maxGap)
 	} else if g.gap = scale(g.gap, gapFalls); g.gap < minGap/2 {
 		g.gap = 0
@@ -158,3 +173,11 @@ func scale(d time.Duration, by float64) time.Duration { return time.Duration(flo
 
 // Credit is nil while there is no limit. It is never changed afterwards.
 func (g *Governor) Credit() *pb.Credit { return g.credit }
+
+// Tighter returns a credit that keeps to both. Either may be nil.
+func Tighter(a, b *pb.Credit) *pb.Credit {
+	if b == nil {
+		return a
+	}
+	return pb.NewCredit(int(a.Within(b.Window).GetWindow()), max(a.Gap(), b.Gap()))
+}

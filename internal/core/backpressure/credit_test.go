@@ -89,3 +89,34 @@ func TestANewLeaderOpensItsPredecessorsWindowByDegrees(t *testing.T) {
 		t.Errorf("in the end the credit is {%v}", credit)
 	}
 }
+
+func TestOnlyAQueueOnTheWayToEveryServerIsAFullLink(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		near, far []time.Duration // The round trips of each interval, after a calm in which they took 1 and 70 ms.
+		full      bool
+	}{
+		"calm":                 {[]time.Duration{ms}, []time.Duration{70 * ms}, false},
+		"our link":             {[]time.Duration{31 * ms}, []time.Duration{100 * ms}, true},
+		"another's link":       {[]time.Duration{ms}, []time.Duration{200 * ms}, false},
+		"losses, and no queue": {[]time.Duration{200 * ms, 100 * ms, 2 * ms}, []time.Duration{300 * ms}, false},
+	} {
+		var paths [2]Path
+		var g Governor
+		for now := mono.Instant(0); now < mono.Instant(2*time.Second); now = now.Add(interval) {
+			near, far := c.near, c.far
+			if now < mono.Instant(time.Second) {
+				near, far = []time.Duration{ms}, []time.Duration{70 * ms}
+			}
+			for server, roundTrips := range [][]time.Duration{near, far} {
+				for _, roundTrip := range roundTrips {
+					g.Echoed(paths[server].Queued(now, roundTrip))
+				}
+			}
+			g.Tick(now, 0)
+		}
+		if gap := g.Credit().Gap(); gap > 0 != c.full {
+			t.Errorf("%s: the gap is %v", name, gap)
+		}
+	}
+}

@@ -120,3 +120,11 @@ func (in *Inbox) All(yield func(Arrival) bool) {
 		}
 	}
 }
+
+// Lag is how much of a call's wait in the inbox should cost sessions their credit. Grants wait by design in a storm, while others pass.
+func Lag(class pb.Class, waited time.Duration) time.Duration {
+	if class == pb.Grants {
+		return 0
+	}
+	return waited
+}

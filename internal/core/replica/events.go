@@ -28,6 +28,9 @@ func (r *Replica) Queued(inHost time.Duration) { r.requests.Queued(inHost) }
 // Credit is what the host should put in each delivery.
 func (r *Replica) Credit() *pb.Credit { return r.requests.Load().Credit }
 
+// Lags reports whether this server is itself behind, so that work which can wait should.
+func (r *Replica) Lags() bool { return r.requests.Load().Lagging }
+
 // Receive takes an envelope from another server.
 func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	r.env.Now = now
@@ -132,6 +135,9 @@ func (r *Replica) Disconnected(now mono.Instant, id uint64) {
 
 // Pulsed notes that a server's links have given a sign of life. The host tells of it before each Tick.
 func (r *Replica) Pulsed(id uint64) { r.peers.Pulsed(id) }
+
+// Echoed takes how long an echo from another server has spent in the network's queues. The host tells of it before each Tick.
+func (r *Replica) Echoed(queued time.Duration) { r.requests.Echoed(queued) }
 
 // Late takes how late the host's pulses have lately been, though its process was running.
 func (r *Replica) Late(by time.Duration) { r.peers.SetLateness(by) }

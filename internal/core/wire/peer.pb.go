@@ -109,6 +109,7 @@ type Envelope struct {
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
 	Window uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
+	GapMs  uint32 `protobuf:"varint,120,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	// The last entry that the sender has applied. A follower tells no reader of one that its leader has yet to.
 	Applied uint64 `protobuf:"varint,150,opt,name=applied,proto3" json:"applied,omitempty"`
 	// With a leader's heartbeats: the incarnations whose renewals this round is to confirm, and how many its replica has named before.
@@ -267,6 +268,13 @@ func (x *Envelope) GetClock() int64 {
 func (x *Envelope) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
+	}
+	return 0
+}
+
+func (x *Envelope) GetGapMs() uint32 {
+	if x != nil {
+		return x.GapMs
 	}
 	return 0
 }
@@ -1671,7 +1679,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xe5\x05\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xfc\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1691,7 +1699,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\x12\x19\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\x12\x15\n" +
+	"\x06gap_ms\x18x \x01(\rR\x05gapMs\x12\x19\n" +
 	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05named\x18\x0f \x03(\x04R\x05named\x12!\n" +
 	"\fnamed_before\x18\x10 \x01(\x04R\vnamedBefore\x122\n" +

@@ -58,6 +58,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.GapMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Bans != nil {
 		size, err := m.Bans.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1784,6 +1791,9 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Bans.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.GapMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapMs))
+	}
 	if m.Applied != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	}
@@ -2972,6 +2982,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapMs", wireType)
+			}
+			m.GapMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)

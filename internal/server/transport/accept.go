@@ -152,7 +152,7 @@ func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
 		l.controls[g.From] = conn
 		l.mu.Unlock()
 	}
-	err = l.deliver(frames)
+	err = l.deliver(frames, conn)
 
 	l.mu.Lock()
 	newest := l.controls[g.From] == conn
@@ -170,7 +170,7 @@ func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
 }
 
 // deliver returns nil after a goodbye.
-func (l *Links) deliver(frames *decoder) error {
+func (l *Links) deliver(frames *decoder, back io.Writer) error {
 	for {
 		k, message, err := frames.next()
 		if err != nil {
@@ -178,6 +178,8 @@ func (l *Links) deliver(frames *decoder) error {
 		}
 		switch k {
 		case pulseFrame:
+		case echoFrame:
+			echo(back, message)
 		case goodbyeFrame:
 			return nil
 		case envelopeFrame:

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -26,13 +27,14 @@ const (
 	bufferBytes = 64 << 10
 )
 
-// A link is the sending end of one lane to one server. Apart from the queue and pulsed, its goroutine owns it.
+// A link is the sending end of one lane to one server. Apart from the queue, pulsed and echoes, its goroutine owns it.
 type link struct {
 	route
 	links *Links
 	queue *queue
 	// A pulse has come since TakePulses last looked.
 	pulsed atomic.Bool
+	echoes echoes // Only on the Control lane.
 
 	dialledAt    time.Time
 	lostReported int
@@ -120,15 +122,23 @@ func (k *link) carry(c *connection) error {
 	buffer := bufio.NewWriterSize(c, bufferBytes)
 	tick := time.NewTicker(maxSilence)
 	defer tick.Stop()
+	var echoes <-chan time.Time
+	if k.lane == wire.Control {
+		echoes = time.Tick(timing.Pulse)
+	}
 	err := writeOne(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
 	for err == nil {
 		if err := k.flush(buffer); err != nil {
 			return err
 		}
+		flushedAt := time.Now()
 		select {
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case <-k.queue.Ready():
+			time.Sleep(k.gather() - time.Since(flushedAt))
+		case <-echoes:
+			err = askForEcho(buffer)
 		case <-tick.C:
 			if k.links.isIdle(k) || identityOf(k.links.opts.Describe()) != c.as {
 				return writeOne(c, goodbyeFrame, nil)
@@ -141,12 +151,14 @@ func (k *link) carry(c *connection) error {
 
 // awaitSilence returns when the receiver's pulses stop.
 func (k *link) awaitSilence(c *connection) error {
-	pulses := decoder{from: idleReader{k.links, c, maxSilence}, limit: 1}
+	pulses := decoder{from: idleReader{k.links, c, maxSilence}, limit: 1 + echoBytes}
 	for {
-		if _, _, err := pulses.next(); err != nil {
+		switch kind, message, err := pulses.next(); {
+		case err != nil:
 			return err
-		}
-		if k.lane == wire.Control {
+		case kind == echoFrame:
+			k.echoes.take(message)
+		case k.lane == wire.Control:
 			k.pulsed.Store(true)
 		}
 	}

@@ -22,6 +22,7 @@ const (
 	pulseFrame                        // No message: the sender is still there.
 	goodbyeFrame                      // No message: the dialer is alive, and has no more use for the connection.
 	introductionFrame                 // A pb.Description, of a dialer that has been turned away by a server of its own cluster.
+	echoFrame                         // Eight bytes of the dialer's, which the receiver sends back.
 )
 
 const (

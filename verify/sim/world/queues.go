@@ -29,7 +29,7 @@ func (h *host) take(turn, shardsChanged int) []hosting.Arrival {
 func (h *host) hand(arrivals []hosting.Arrival) {
 	lag := h.lag()
 	for _, a := range arrivals {
-		lag = max(lag, h.Clock().Sub(a.Arrived))
+		lag = max(lag, hosting.Lag(classOf(a), h.Clock().Sub(a.Arrived)))
 		if a.Relayed == nil {
 			h.replica.Submit(h.Clock(), a.Request)
 		} else {
@@ -39,6 +39,14 @@ func (h *host) hand(arrivals []hosting.Arrival) {
 	if len(arrivals) > 0 {
 		h.replica.Lagging(lag)
 	}
+}
+
+func classOf(a hosting.Arrival) pb.Class {
+	if a.Relayed == nil {
+		return a.Call.Kind().Class
+	}
+	class, _ := a.Relayed.Relays()
+	return class
 }
 
 // read takes a frame of calls off the session's socket.

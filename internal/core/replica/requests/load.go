@@ -12,6 +12,8 @@ import (
 // Load is what a server has seen of overload since it started, for the metrics.
 type Load struct {
 	Credit *pb.Credit
+	// Lagging says that the gap in it is for this server's own sake, and not only its leader's.
+	Lagging bool
 	// Expired counts the calls that waited out their time, and TooLate the answers that were ready only after that.
 	Expired, TooLate uint64
 	// Relayed counts the calls that other servers have passed on, and RelayWait is their total time on the way.
@@ -25,12 +27,16 @@ type load struct {
 	governor backpressure.Governor
 	servedAt mono.Instant // When a call last succeeded.
 
-	leadersWindow uint32
-	windowAt      mono.Instant // When the leader last told us of it.
+	// What our sessions send goes on to the leader, so they are held to its credit too.
+	leaders   *pb.Credit
+	leadersAt mono.Instant // When the leader last told us of it.
 }
 
 // Lagging takes how long calls are waiting in the host.
 func (t *Table) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
+
+// Echoed takes how long an echo from another server has spent in the network's queues.
+func (t *Table) Echoed(queued time.Duration) { t.load.governor.Echoed(queued) }
 
 // Confirmed takes how long a majority took to confirm that we lead.
 func (t *Table) Confirmed(roundTrip time.Duration) {
@@ -50,10 +56,11 @@ func (t *Table) took(c *Call) {
 func (t *Table) tickLoad() {
 	l := &t.load
 	l.governor.Tick(t.env.Now, t.disks.UsualCommit())
-	if t.env.Since(l.windowAt) > timing.CallTimeout {
-		l.leadersWindow = 0
+	if t.env.Since(l.leadersAt) > timing.CallTimeout {
+		l.leaders = nil
 	}
-	l.Credit = l.governor.Credit().Within(l.leadersWindow)
+	l.Credit = backpressure.Tighter(l.governor.Credit(), l.leaders)
+	l.Lagging = l.governor.Credit().Gap() > 0
 }
 
 // UnqueuedCommit is how long a commit takes that waits for nothing but disks and distance.

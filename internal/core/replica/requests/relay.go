@@ -100,8 +100,8 @@ func (t *Table) Hear(e *wire.Envelope) {
 		t.relay.ahead = mono.Instant(e.Clock).Sub(t.env.Now)
 		t.relay.aheadIn = t.role.Term
 	case len(e.Replies)+len(e.Renewed) > 0:
-		t.load.leadersWindow = e.Window
-		t.load.windowAt = t.env.Now
+		t.load.leaders = pb.NewCredit(int(e.Window), time.Duration(e.GapMs)*time.Millisecond)
+		t.load.leadersAt = t.env.Now
 	}
 }
 
@@ -173,6 +173,6 @@ func (t *Table) relayBack(c *Call, a *pb.Answer) {
 
 func (t *Table) replyEnvelope(to uint64, lane wire.Lane, bytes int) *wire.Envelope {
 	e := t.peers.Envelope(to, lane, bytes)
-	e.Window = t.load.Credit.GetWindow()
+	e.Window, e.GapMs = t.load.Credit.GetWindow(), t.load.Credit.GetGapMs()
 	return e
 }

@@ -238,7 +238,7 @@ func (t *Table) Follow(role consensus.Role, unserved []*Call) {
 func (t *Table) Lead(local Leader) {
 	t.local = local
 	t.load.governor.Inherit(t.load.Credit.GetWindow())
-	t.load.leadersWindow = 0
+	t.load.leaders = nil
 	t.relay.ledTerm = t.role.Term
 	clear(t.relay.served)
 }

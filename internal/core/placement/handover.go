@@ -28,7 +28,7 @@ const (
 // handovers paces the requests to yield that come by the thousand.
 type handovers struct {
 	open  []handover
-	limit int // Of those. Zero until it has been measured.
+	limit int // Of those, by the last measurement. The present one counts as soon as it is higher.
 	// When the present measurement began, and how many vacancies had been filled by then.
 	measuredAt   mono.Instant
 	filledBefore uint64
@@ -97,7 +97,8 @@ func (c *Chooser) beginPass(n *lease.Node) {
 
 // MayHandOver reports whether a shard that was yielded now would be granted at once. Failovers go first.
 func (c *Chooser) MayHandOver(now mono.Instant) bool {
-	return len(c.handovers.open) < max(c.handovers.limit, leastOpen) && c.Progress(now).Saturated < handoverTime/4
+	h := &c.handovers
+	return len(h.open) < max(leastOpen, h.limit, int(c.meter.filled-h.filledBefore)) && c.Progress(now).Saturated < handoverTime/4
 }
 
 // shed gives the nodes that are in the line their turns.

@@ -107,7 +107,14 @@ func (n *node) Lost(l system.Lease) {
 }
 
 // Yield releases at once. The successor is the system's choice, so the node does not shun the shard.
-func (n *node) Yield(l system.Lease) { n.release(l, n.Now(), 0) }
+// A node that is stopping leaves that to its driver's Close.
+func (n *node) Yield(l system.Lease) {
+	if n.crew.leaving.Load() {
+		n.drop(l, 0)
+	} else {
+		n.release(l, n.Now(), 0)
+	}
+}
 
 // drop stops the node from acting on a lease, and reports whether it had it.
 func (n *node) drop(l system.Lease, shunUntil history.Time) bool {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// To list 20,000 nodes takes 20 calls, so a zone is looked at less often than a node.
+	// Each look is a command that goes through all the nodes, so a zone is looked at less often than a node.
 	zonePoll = 250 * time.Millisecond
 	// So many of a zone's nodes are asked about at once.
 	nodesAtOnce = 32
@@ -25,7 +25,8 @@ const (
 
 // drainZone drains all of a zone's nodes in one step, so that none is given another's shards.
 func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Operator, began uint64) error {
-	left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Zone: c.Zone, Undo: c.Undo, IfNoneSince: &began})
+	request := &pb.DrainRequest{Zone: c.Zone, Undo: c.Undo, IfNoneSince: &began} // Dated, so that to repeat it changes nothing.
+	left, err := o.Nodes.Drain(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -37,71 +38,67 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 		return p.print(left, fmt.Sprintf("%s is draining: it holds %s", zone, count(left.Leases, "shard")))
 	}
 	progress := narrator{program: p}
-	for movedAt := time.Now(); ; {
-		nodes, leases, err := c.nodesOfZone(ctx, o)
-		if err != nil {
-			return err
-		}
-		if leases < left.Leases {
-			movedAt = time.Now()
-		}
-		left.Leases = leases
-		progress.update("draining "+zone, ": "+count(leases, "shard")+" left")
-		// Only a node's own drain counts its stranded and vacant shards. That is logged, so it is asked for only once nothing is moving.
-		if leases == 0 || time.Since(movedAt) > time.Second {
-			keepers, err := account(ctx, o, nodes, began, left)
-			switch {
-			case err != nil:
-				return err
-			case left.Leases == 0 && left.Vacant == 0:
-				return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
-			case left.Leases == 0 && time.Since(movedAt) > p.Timeout:
-				return fmt.Errorf("%s holds no shard, but no other node has taken some that it left or stands for; the drain goes on without this command", zone)
-			case left.Leases > 0 && left.Leases == left.Stranded:
-				return fmt.Errorf("%s keeps %s that no live candidate outside it can take, on %s, such as %s\n"+
-					"Each moves as soon as another node stands for it. `tenure node drain NODE` names a node's",
-					zone, count(left.Stranded, "stranded shard"), count(len(keepers), "node"), strings.Join(keepers[:min(len(keepers), nodesNamed)], " "))
-			}
-		}
+	for movedAt, countedAt := time.Now(), time.Now(); left.Leases > 0 || left.Vacant > 0; {
+		progress.update("draining "+zone, ": "+count(left.Leases, "shard")+" left")
 		if err := operator.Pause(ctx, zonePoll); err != nil {
 			return fmt.Errorf("the drain goes on without this command: %w", err)
 		}
-	}
-}
-
-func (c *nodeDrain) nodesOfZone(ctx context.Context, o *operator.Operator) (names []string, leases uint32, err error) {
-	nodes, err := allPages((*pb.ListNodesResponse).GetNodes, func(after string) (*pb.ListNodesResponse, error) {
-		return o.Nodes.List(ctx, &pb.ListNodesRequest{After: after})
-	})
-	for _, n := range nodes {
-		switch {
-		case n.Zone != c.Zone:
-		case !n.Drained:
-			return nil, 0, fmt.Errorf("%s is in zone %s, and is not drained: it is new there, or somebody undid its drain; run this again", n.Name, c.Zone)
-		default:
-			names = append(names, n.Name)
-			leases += n.Leases
+		before := left.Leases
+		if left, err = o.Nodes.Drain(ctx, request); pb.RefusalOf(err).GetReason() == pb.Reason_TOO_OLD {
+			return fmt.Errorf("a node of zone %s is not drained: it is new there, or somebody undid its drain; run this again", c.Zone)
+		} else if err != nil {
+			return err
+		}
+		if left.Leases < before {
+			movedAt = time.Now()
+		}
+		// Only a node's own drain gives exact counts. That is a call for each, so it is made only while nothing is moving, and ever more rarely.
+		if time.Since(countedAt) < max(time.Second, countedAt.Sub(movedAt)) || time.Since(movedAt) < time.Second {
+			continue
+		}
+		emptied := left.Leases == 0
+		keepers, err := c.account(ctx, o, began, left)
+		switch countedAt = time.Now(); {
+		case err != nil:
+			return err
+		case emptied && left.Vacant > 0 && time.Since(movedAt) > p.Timeout:
+			return fmt.Errorf("%s holds no shard, but no other node has taken some that it left or stands for; the drain goes on without this command", zone)
+		case left.Leases > 0 && left.Leases == left.Stranded:
+			return fmt.Errorf("%s keeps %s that no live candidate outside it can take, on %s, such as %s\n"+
+				"Each moves as soon as another node stands for it. `tenure node drain NODE` names a node's",
+				zone, count(left.Stranded, "stranded shard"), count(len(keepers), "node"), strings.Join(keepers[:min(len(keepers), nodesNamed)], " "))
 		}
 	}
-	return names, leases, err
+	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
 }
 
 // account sums what each node's drain says, and returns the nodes that have stranded shards. The calls are dated before the zone's, so they change nothing.
-func account(ctx context.Context, o *operator.Operator, nodes []string, began uint64, sum *pb.DrainResponse) (keepers []string, err error) {
-	sum.Leases, sum.Stranded, sum.Vacant = 0, 0, 0
+func (c *nodeDrain) account(ctx context.Context, o *operator.Operator, began uint64, sum *pb.DrainResponse) (keepers []string, err error) {
+	nodes, err := allPages((*pb.ListNodesResponse).GetNodes, func(after string) (*pb.ListNodesResponse, error) {
+		return o.Nodes.List(ctx, &pb.ListNodesRequest{After: after})
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Vacant shards matter only once the zone holds nothing.
+	nodes = slices.DeleteFunc(nodes, func(n *pb.ListNodesResponse_Node) bool {
+		return n.Zone != c.Zone || !n.Drained || sum.Leases > 0 && n.Leases == 0
+	})
+	vacant := min(sum.Leases, 1) // So if the last lease goes meanwhile, the zone is looked at again.
+	sum.Leases, sum.Stranded, sum.Vacant = 0, 0, vacant
 	var mu sync.Mutex
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(nodesAtOnce)
 	for _, node := range nodes {
 		asking.Go(func() error {
-			left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Node: node, IfNoneSince: &began})
+			left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Node: node.Name, IfNoneSince: &began})
 			mu.Lock()
 			defer mu.Unlock()
 			sum.Leases += left.GetLeases()
 			sum.Stranded += left.GetStranded()
 			sum.Vacant += left.GetVacant()
 			if left.GetStranded() > 0 {
-				keepers = append(keepers, node)
+				keepers = append(keepers, node.Name)
 			}
 			return err
 		})

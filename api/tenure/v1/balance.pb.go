@@ -93,7 +93,7 @@ type RebalanceRequest struct {
 	// Optional, as in a MoveRequest: nobody has started or stopped rebalancing since.
 	IfNoneSince *uint64 `protobuf:"varint,4,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	// For a dry run, which may take longer than a call can. Unless one began within this time, the call has one begun, and is
-	// answered with no balance. Ask again, with the time since you first asked.
+	// answered with no balance. Ask again, with the time since you first asked. The default is a minute.
 	MaxAge        *durationpb.Duration `protobuf:"bytes,5,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

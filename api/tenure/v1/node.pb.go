@@ -1225,7 +1225,8 @@ func (x *DrainRequest) GetZone() string {
 
 type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only for a zone: how many nodes it has. The leases are those of all of them, and the other counts are left out.
+	// Only for a zone: how many nodes it has. The leases are then those of all of them, stranded is left out, and vacant
+	// may be too high, since it counts every unled shard.
 	Nodes uint32 `protobuf:"varint,160,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// How many leases the node still holds, and how many of them no other live candidate can take, or
 	// would when they were last yielded.

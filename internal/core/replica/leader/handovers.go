@@ -1,7 +1,10 @@
 package leader
 
 import (
+	"cmp"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica/requests"
@@ -9,6 +12,8 @@ import (
 
 // A move is three trips through the servers' queues while its shard is unled.
 const tooBusyToRebalance = 100 * time.Millisecond
+
+var usualPlanAge = durationpb.New(time.Minute)
 
 func (d *desk) rebalance(c *requests.Call, req *pb.RebalanceRequest) {
 	if c.Kind.Is(pb.Logged) {
@@ -20,7 +25,7 @@ func (d *desk) rebalance(c *requests.Call, req *pb.RebalanceRequest) {
 		d.Requests.Refuse(c, refusal)
 		return
 	}
-	plan := d.balancer.DryRun(d.now(), policy.PreferZone, req.MaxAge.AsDuration())
+	plan := d.balancer.DryRun(d.now(), policy.PreferZone, cmp.Or(req.MaxAge, usualPlanAge).AsDuration())
 	d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Rebalance{Rebalance: plan}})
 }
 
@@ -33,11 +38,12 @@ func (d *desk) leave(req *pb.LeaveRequest) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Leave{Leave: &pb.LeaveResponse{Done: d.chooser.Leave(n)}}}
 }
 
-// drainedZone leaves out the counts that cost a step for each shard. The Chooser finds the drained nodes by itself.
+// drainedZone gives no count that costs a step for each shard. The Chooser finds the drained nodes by itself.
 func (d *desk) drainedZone(req *pb.DrainRequest) *pb.Answer {
-	drain := &pb.DrainResponse{}
+	drain := &pb.DrainResponse{Vacant: uint32(d.chooser.Progress(d.now()).Unled)}
 	for _, n := range d.office.NodesIn(req.Zone) {
 		drain.Nodes++
+		drain.Vacant += uint32(n.Left())
 		drain.Leases += uint32(len(n.Held))
 	}
 	if req.Undo {

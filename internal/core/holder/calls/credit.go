@@ -60,9 +60,10 @@ func (g *gate) finished(op *Op) {
 }
 
 // admit lets through as many reads and writes as there is credit for. They leave together, and so share a message.
-func (t *Table) admit(now mono.Instant) {
+// They wait out no gap if a message is leaving in any case.
+func (t *Table) admit(now mono.Instant, leaving bool) {
 	waiting := t.gateOf(reading).waiting + t.gateOf(writing).waiting
-	if waiting == 0 || waiting < fullBatch && !t.alarm.Due(now, t.admittedAt.Add(t.credit.Gap())) {
+	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admittedAt.Add(t.credit.Gap())) {
 		return
 	}
 	t.writes.slide()

@@ -147,7 +147,7 @@ func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 		t.credit = s.credit
 	}
 	t.refuseBacklog(now)
-	t.admit(now)
+	t.admit(now, false)
 	t.refuseHeld(now)
 	var p parcel
 	for c := range classes {
@@ -158,6 +158,7 @@ func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 			t.sendReady(now, c, streamFor, &p)
 		} else if s := streamFor(c); s != nil {
 			t.sendRenewals(now, s, &p)
+			t.admit(now, t.renewedAt == now && s == streamFor(writing))
 		} else {
 			dropFinished(&t.ready[c])
 		}

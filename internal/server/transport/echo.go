@@ -76,7 +76,7 @@ func (k *link) gather() time.Duration {
 	k.links.mu.Lock()
 	control := k.links.outgoing[route{k.to, k.address, wire.Control}]
 	k.links.mu.Unlock()
-	if control == nil {
+	if control == nil || k.links.pause.Load() > 0 { // A process that runs in slices is its own queue, and would sleep through one.
 		return 0
 	}
 	control.echoes.mu.Lock()

@@ -145,7 +145,7 @@ func TestLargeReadsAreFewAndArePaidForEvenIfNeverSent(t *testing.T) {
 	}
 }
 
-func TestTooManyCandidaciesAreRefusedAndHoldUpNoHeartbeat(t *testing.T) {
+func TestVeryManyCandidaciesHoldUpNoHeartbeat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := streamOf(newConn(), certs.Node)
 		stand := frameOf(pb.CallOf(&pb.StandRequest{Node: "n", Withdrawn: slices.Repeat([]string{"s"}, pb.MaxShards)}))
@@ -153,15 +153,45 @@ func TestTooManyCandidaciesAreRefusedAndHoldUpNoHeartbeat(t *testing.T) {
 			_ = c.Receive(stand)
 			time.Sleep(2 * time.Millisecond)
 		}
-		refused := delivered(t, c)
-		if len(refused) == 0 || len(refused) > 8 || c.session.tab.Conn().InDebt() {
+		if refused := delivered(t, c); len(refused) > 0 || c.session.tab.Conn().InDebt() {
 			t.Fatalf("%d of 24 were refused, or the session would be left unread", len(refused))
 		}
-		time.Sleep(refused[0].GetRefusal().GetRetryAfter().AsDuration())
-		if _ = c.Receive(stand); len(delivered(t, c)) > 0 {
-			t.Error("one that heeded the hint was refused again")
-		}
 	})
+}
+
+func TestLargeAnswersAreBoundedOverAllSessions(t *testing.T) {
+	ledger := callers.NewLedger(callers.Limits{Cores: 1, Connections: 1000, Bytes: 1 << 40})
+	kind := pb.CallOf(&pb.GetMetaRequest{}).Kind()
+	answer := func(c *stream, value []byte) {
+		c.session.push(replica.Reply{Kind: kind, Answer: &pb.Answer{Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value}}}})
+	}
+	large, prompt := make([]byte, pb.MaxValueBytes), streamOf(enter(ledger), certs.Reader)
+	served := func(value []byte) bool {
+		answer(prompt, value)
+		return delivered(t, prompt)[0].GetRefusal() == nil
+	}
+	var stuck []*stream
+	stall := func(sessions int) {
+		for range sessions {
+			c := streamOf(enter(ledger), certs.Reader)
+			stuck = append(stuck, c)
+			for range 10 {
+				answer(c, large)
+			}
+		}
+	}
+	if stall(20); !served(large) {
+		t.Error("twenty sessions that do not read have shut out one that does")
+	}
+	if stall(200); ledger.Totals().HeldBytes > 140<<20 || !served(nil) {
+		t.Errorf("they hold %d MB, or a small read was refused", ledger.Totals().HeldBytes>>20)
+	}
+	for _, c := range stuck {
+		c.Close()
+	}
+	if left := prompt.session.tab.Conn().AllUnsent(); left != 0 {
+		t.Errorf("%d bytes outlast their sessions", left)
+	}
 }
 
 func TestARefusalIsSmallAndIsWeighedWhole(t *testing.T) {

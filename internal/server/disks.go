@@ -215,7 +215,8 @@ func (h *host) noRoomFor(q replica.Query, unary *session) *pb.Refusal {
 	case q.Call.GetGetMeta() == nil:
 		return nil
 	case unary != nil:
-		return policy.AtUnaryRead(q.Call.Kind(), unary.tab.Conn().Unsent())
+		conn := unary.tab.Conn()
+		return policy.AtUnaryRead(q.Call.Kind(), conn.Unsent()+policy.Crowding(conn.AllUnsent()))
 	case q.Via == 0:
 		return nil
 	}

@@ -96,11 +96,6 @@ func (s *server) submit(from *session, r replica.Request) *pb.Refusal {
 			return refusal
 		}
 	}
-	if r.Call.GetStand() != nil {
-		if refusal := policy.AtStand(conn.PayForStand(backpressure.CostOfStand(kind))); refusal != nil {
-			return refusal
-		}
-	}
 	r.Session = from.id
 	if refusal := s.inbox.put(conn.Caller(), r); refusal != nil {
 		return refusal
@@ -168,6 +163,13 @@ func (s *session) push(reply replica.Reply) {
 	}
 	reply.Answer = policy.AtOutbox(reply.Kind, reply.Answer, unsent)
 	size := reply.Size()
+	if size > largeAnswer && reply.Kind.Is(pb.LargeAnswer) {
+		reply.Answer = policy.AtOutbox(reply.Kind, reply.Answer, unsent+policy.Crowding(s.tab.Conn().AllUnsent()))
+		size = reply.Size()
+	}
+	if size > largeAnswer {
+		s.tab.Large(size)
+	}
 	s.tab.Add(reply.Kind, -1, size+replyOverhead) // A notice, or a refusal of what never was open, has a kind that weighs nothing.
 	s.unsent.Add(reply, size)
 }
@@ -199,7 +201,11 @@ func (s *session) take(d *pb.Delivery) *pb.Refusal {
 	replies, more := s.unsent.Take(few[:0], maxDeliveryBytes)
 	size := 0
 	for _, reply := range replies {
-		size += reply.Size() + replyOverhead
+		bytes := reply.Size()
+		size += bytes + replyOverhead
+		if bytes > largeAnswer {
+			s.tab.Large(-bytes)
+		}
 		if reply.Answer != nil {
 			d.Answers = append(d.Answers, reply.Answer)
 		} else {

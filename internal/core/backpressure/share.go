@@ -20,13 +20,9 @@ func Pace(cores, callers int) float64 {
 	return min(max(float64(cores)/float64(max(callers, 1)), least), 1)
 }
 
-const (
-	// Burst is how far a caller may get ahead of its pace: 30,000 small calls, or 150 MB of values. That is about what a class's
-	// bound holds, so one that sends too much all at once is refused promptly, and only one that goes on is left unread.
-	Burst = 300 * time.Millisecond
-	// StandBurst is the same for its candidacies, and is 65,000 of them. Harrowgate's nodes have 90.
-	StandBurst = time.Second
-)
+// Burst is how far a caller may get ahead of its pace: 30,000 small calls, 200,000 candidacies or 150 MB of values. That is about what a class's
+// bound holds, so one that sends too much all at once is refused promptly, and only one that goes on is left unread.
+const Burst = 300 * time.Millisecond
 
 // What a caller is charged for each thing that it makes a server do. These are rough figures for a core of today. They are
 // fixed, and not timed, or a server that had been frozen would bill that to whoever it was serving.
@@ -51,9 +47,6 @@ func CostOf(kind pb.Kind) time.Duration {
 	}
 	return served + size
 }
-
-// CostOfStand is on top of that. Every server applies and stores each candidacy, and a vacant shard's sets off a canvass.
-func CostOfStand(kind pb.Kind) time.Duration { return 120 * time.Duration(kind.Weight) * WeightCost }
 
 // ShareWeight is what a call counts for in its caller's share. What a read will cost is known, and charged, only once it is
 // done. So a caller may have just 256 open, which are a quarter of a second's work if each fetches a megabyte.
@@ -84,12 +77,10 @@ func (p *Policy) AtUnaryRead(kind pb.Kind, unsentBytes int) *pb.Refusal {
 	return nil
 }
 
-// AtStand judges a stand whose caller will have paid for its earlier ones after so long.
-func (p *Policy) AtStand(wait time.Duration) *pb.Refusal {
-	if wait > 0 {
-		return p.refuse("this caller is changing its candidacies faster than its share allows").After(wait + p.RetryHint())
-	}
-	return nil
+// Crowding is what to add to a caller's unsent bytes, when all callers together have so many in large answers. Beyond eight callers'
+// worth each is allowed less, as in a switch's shared buffer. So the sum is bounded, at 128 MB, and the last to be refused are those that keep up.
+func (p *Policy) Crowding(allUnsentBytes int) int {
+	return max(0, allUnsentBytes/shares-p.UnsentBytes/2)
 }
 
 // ShareWindow is the credit with which a caller keeps such reads or writes just within its share. A session that has been refused

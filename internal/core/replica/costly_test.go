@@ -103,3 +103,21 @@ func TestANodeInDebtKeepsItsLeases(t *testing.T) {
 		t.Errorf("its heartbeat was answered %v", a)
 	}
 }
+
+func TestAFloodOfStandsHoldsUpNoOtherNodesStand(t *testing.T) {
+	s := played(t)
+	rogue := s.askLeader(&pb.RegisterRequest{Node: "rogue"}).GetRegister().GetIncarnation()
+	honest := s.askLeader(&pb.RegisterRequest{Node: "honest"}).GetRegister().GetIncarnation()
+	flood := &pb.StandRequest{Node: "rogue", Incarnation: rogue}
+	for i := range pb.MaxShards {
+		flood.Withdrawn = append(flood.Withdrawn, fmt.Sprint(i))
+	}
+	ahead := 0
+	for range 30 {
+		s.server("s1").Call(pb.CallOf(flood), func(*pb.Answer) { ahead++ })
+	}
+	a := s.askLeader(&pb.StandRequest{Node: "honest", Incarnation: honest, Candidacies: []*pb.Candidacy{{Shard: "a"}}})
+	if a.GetRefusal() != nil || ahead > 10 {
+		t.Errorf("it was answered %v, after %d of the flood's", a, ahead)
+	}
+}

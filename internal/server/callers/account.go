@@ -41,8 +41,7 @@ type account struct {
 	forgetting *time.Timer
 
 	time   bucket
-	turn   turns // See Conn.InTurn.
-	stands bucket
+	turn   turns        // See Conn.InTurn.
 	unsent atomic.Int64 // See Conn.Sending.
 
 	refusalLines rate.Sometimes
@@ -63,7 +62,6 @@ var accountsOpened atomic.Uint64
 func newAccount(k key) *account {
 	a := &account{key: k, number: accountsOpened.Add(1), turn: make(turns, 1), refusalLines: rate.Sometimes{Interval: refusalLineEvery}}
 	a.time.fill(backpressure.Burst)
-	a.stands.fill(backpressure.StandBurst)
 	for class := range a.shares {
 		a.shares[class].freed = mailbox.NewBell()
 		a.shares[class].next = make(turns, 1)

@@ -174,16 +174,6 @@ func (c *Conn) InTurn(work func() error) error {
 	return work()
 }
 
-// PayForStand charges for candidacies, or else returns how long the caller must wait. They have a bucket of their own,
-// because a large node's cost so much that its heartbeats must not be left unread until they are paid for.
-func (c *Conn) PayForStand(cost time.Duration) (wait time.Duration) {
-	stands := &c.account.Load().stands
-	if wait = stands.overdrawnFor(c.ledger); wait == 0 {
-		stands.spend(cost)
-	}
-	return wait
-}
-
 // Prepay says that a message of so many bytes has been paid for from the server's budget, so that to write it is not charged
 // to the caller as well. A thousand routers may share one certificate.
 func (c *Conn) Prepay(bytes int) {
@@ -216,8 +206,12 @@ func (c *Conn) Encode(ctx context.Context, work func()) (done bool) {
 // may share its certificate with others.
 func (c *Conn) Sending(bytes int) (sent func()) {
 	unsent := &c.account.Load().unsent
-	forget := sync.OnceFunc(func() { unsent.Add(-int64(bytes)) })
-	unsent.Add(int64(bytes))
+	count := func(bytes int) {
+		unsent.Add(int64(bytes))
+		c.ledger.large.Add(int64(bytes))
+	}
+	forget := sync.OnceFunc(func() { count(-bytes) })
+	count(bytes)
 	timer := time.AfterFunc(timing.Promise, forget)
 	return func() {
 		timer.Stop()
@@ -226,6 +220,9 @@ func (c *Conn) Sending(bytes int) (sent func()) {
 }
 
 func (c *Conn) Unsent() int { return int(c.account.Load().unsent.Load()) }
+
+// AllUnsent is the large answers that wait for any of the server's callers.
+func (c *Conn) AllUnsent() int { return int(c.ledger.large.Load()) }
 
 // Hold says that the server holds so many more bytes for the connection, or fewer. It never waits. If there is no room
 // for them, some connection is soon closed.

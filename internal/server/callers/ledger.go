@@ -53,6 +53,7 @@ type Ledger struct {
 	encoders turns // See Conn.Encode.
 
 	held     atomic.Int64 // Bytes, by all connections.
+	large    atomic.Int64 // Bytes of large answers that have been read, and not sent.
 	callers  atomic.Int64 // Those that have a name and a connection.
 	shedding atomic.Bool
 	count    atomic.Int64 // The length of conns.

@@ -14,6 +14,7 @@ type Tab struct {
 	conn   *Conn
 	open   [pb.Classes]int // By backpressure.ShareWeight.
 	held   int
+	large  int    // Of held.
 	sent   func() // See Fetched.
 	closed bool
 }
@@ -36,6 +37,16 @@ func (t *Tab) Add(kind pb.Kind, calls, bytes int) {
 	t.conn.hold(bytes)
 }
 
+// Large counts bytes of large answers among AllUnsent, or with a negative number no longer.
+func (t *Tab) Large(bytes int) {
+	t.conn.mu.Lock()
+	defer t.conn.mu.Unlock()
+	if !t.closed {
+		t.large += bytes
+		t.conn.ledger.large.Add(int64(bytes))
+	}
+}
+
 // Fetched counts the answer to a unary call among its caller's Unsent, from when it is read until the session closes.
 func (t *Tab) Fetched(bytes int) {
 	t.conn.mu.Lock()
@@ -53,6 +64,7 @@ func (t *Tab) Close() {
 	defer c.mu.Unlock()
 	t.closed = true
 	c.hold(-t.held)
+	c.ledger.large.Add(int64(-t.large))
 	if t.sent != nil {
 		t.sent()
 	}

@@ -98,22 +98,24 @@ func (h *History) Advance(unixMilli int64) {
 	}
 }
 
-// Ended notes the end of a lease, and returns what the shard should keep while it is vacant.
-func (h *History) Ended(e End) Ref {
-	h.totals.Ended[e.Cause]++
-	for int(e.Node) >= len(h.latest) {
-		h.latest = append(h.latest, 0)
+// EndedToo notes the end of a lease as part of its node's latest loss, and returns what the shard should keep while it is vacant.
+// It returns zero if that loss was another. Nearly every lease in a storm goes this way, and is spared the making of an End.
+func (h *History) EndedToo(node int32, cause pb.Failover_Cause) Ref {
+	if int(node) >= len(h.latest) {
+		return 0
 	}
-	l := h.loss(h.latest[e.Node])
-	if l == nil || l.Cause != e.Cause || h.now-l.at > oneLoss {
-		l = h.begin(e)
-		h.latest[e.Node] = l.ref
+	l := h.loss(h.latest[node])
+	if l == nil || l.Cause != cause || h.now-l.at > oneLoss {
+		return 0
 	}
+	h.totals.Ended[cause]++
 	l.shards++
 	return l.ref
 }
 
-func (h *History) begin(e End) *loss {
+// Ended is like EndedToo, for the first lease of a loss.
+func (h *History) Ended(e End) Ref {
+	h.totals.Ended[e.Cause]++
 	j := &h.journals[failed]
 	if e.Cause == pb.Failover_HANDED_OVER {
 		j = &h.journals[planned]
@@ -122,9 +124,12 @@ func (h *History) begin(e End) *loss {
 	if j.last.place() < 0 { // The count has wrapped.
 		j.last += 2
 	}
-	l := j.losses.at(j.last.place())
-	*l = loss{End: e, ref: j.last, at: h.now}
-	return l
+	*j.losses.at(j.last.place()) = loss{End: e, ref: j.last, at: h.now, shards: 1}
+	for int(e.Node) >= len(h.latest) {
+		h.latest = append(h.latest, 0)
+	}
+	h.latest[e.Node] = j.last
+	return j.last
 }
 
 // loss returns nil for one that has been overwritten.

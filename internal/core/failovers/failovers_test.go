@@ -28,8 +28,14 @@ func expect(t *testing.T, got []*pb.Failover, want string) {
 func TestWhatANodeLosesAtOnceIsOneLoss(t *testing.T) {
 	h := New()
 	h.Advance(1000)
-	a, _, b := h.Ended(expired("a", 1)), h.Ended(expired("other", 2)), h.Ended(expired("b", 1))
+	a, _, b := h.Ended(expired("a", 1)), h.Ended(expired("other", 2)), h.EndedToo(1, pb.Failover_EXPIRED)
+	if h.EndedToo(1, pb.Failover_RELEASED) != 0 || h.EndedToo(9, pb.Failover_EXPIRED) != 0 {
+		t.Error("a loss takes in a lease of another cause, or of another node")
+	}
 	h.Advance(1100)
+	if h.EndedToo(1, pb.Failover_EXPIRED) != 0 {
+		t.Error("a loss takes in a lease that has ended much later")
+	}
 	h.Ended(expired("c", 1))
 	h.Granted("a", a, 2)
 	h.Advance(1300)
@@ -95,7 +101,9 @@ func TestOnlySoManyDepartedShardsAreRemembered(t *testing.T) {
 func loseZone(h *History, ends []End, refs []Ref) {
 	h.Advance(h.now + 1000)
 	for i := range ends {
-		refs[i] = h.Ended(ends[i])
+		if refs[i] = h.EndedToo(ends[i].Node, ends[i].Cause); refs[i] == 0 {
+			refs[i] = h.Ended(ends[i])
+		}
 	}
 	for i := range ends {
 		h.Granted(ends[i].Shard, refs[i*7919%len(refs)], 1)

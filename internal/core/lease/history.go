@@ -22,14 +22,18 @@ func (t *Table) History() *failovers.History { return t.history.History }
 
 // noteEnd takes a lease of the node's that is about to be dropped.
 func (t *Table) noteEnd(n *Node, s *Shard, how Ending) failovers.Ref {
-	end := failovers.End{Shard: s.Name, Node: int32(n.ID), Name: n.Name, Zone: n.Zone, Cause: causes[how]}
+	cause := causes[how]
 	switch {
 	case how == Lost && t.history.deregistering:
-		end.Cause = pb.Failover_DEREGISTERED
+		cause = pb.Failover_DEREGISTERED
 	case how == Lost && s.incarnation != n.newest():
-		end.Cause = pb.Failover_RESTARTED
-		end.Waited = s.ttl
-	case how == Lost, s.revoked:
+		cause = pb.Failover_RESTARTED
+	}
+	if ref := t.history.EndedToo(int32(n.ID), cause); ref != 0 {
+		return ref
+	}
+	end := failovers.End{Shard: s.Name, Node: int32(n.ID), Name: n.Name, Zone: n.Zone, Cause: cause}
+	if (how == Lost || s.revoked) && !t.history.deregistering {
 		end.Waited = s.ttl
 	}
 	return t.history.Ended(end)

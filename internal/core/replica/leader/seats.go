@@ -58,6 +58,7 @@ func (r *reshaper) lacksSuccessor() bool {
 // tolerates one failure fewer.
 func (r *reshaper) wantedRun(s *pb.Server) uint64 {
 	switch g := r.Peers.Get(s.Id).Gossip; {
+	case r.Peers.InTouch(s.Id) && r.Peers.Outdated(s.Id): // A census may have given it another run since, whose seat this would take.
 	case s.Id != r.Env.ID && r.Peers.InTouch(s.Id) && g.HeardBoot == r.Env.Boot && r.hasLasted(s.Id):
 		return g.Run
 	case s.Role == pb.Voter && r.Peers.SpareInPlaceOf(s.Id) != nil:

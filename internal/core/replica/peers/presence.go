@@ -106,6 +106,11 @@ func (t *Table) HearsUs(id uint64) bool {
 // InTouch reports whether a server is a member that we could count on at this moment.
 func (t *Table) InTouch(id uint64) bool { return t.Silence(id) <= t.Timeout(id) && t.HearsUs(id) }
 
+// Outdated reports whether another server's last gossip is older than its silence may be. Any envelope puts it in touch again after a cut.
+func (t *Table) Outdated(id uint64) bool {
+	return id != t.env.ID && t.ran-t.Get(id).gossipedAt > t.Timeout(id)
+}
+
 // Live reports whether a server is probably running.
 func (t *Table) Live(id uint64) bool {
 	p := t.Get(id)

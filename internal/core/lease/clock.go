@@ -42,10 +42,10 @@ func (o *Office) heardThrough(now mono.Instant, n *Node) mono.Instant {
 	return now.Add(-o.behind)
 }
 
-// onceHeard is when heardThrough will reach an instant, if we fall no further behind.
-func (o *Office) onceHeard(n *Node, at mono.Instant) mono.Instant {
-	if !n.expected() || at == mono.Never {
+// onceHeard is when to see whether heardThrough has reached an instant. We may catch up at any moment, so that is not put off for long.
+func (o *Office) onceHeard(now mono.Instant, n *Node, at mono.Instant) mono.Instant {
+	if !n.expected() || at > now {
 		return at
 	}
-	return at.Add(o.behind)
+	return min(at.Add(o.behind), now.Add(maxCredit))
 }

@@ -111,7 +111,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 			o.proposeSuspect(now, n)
 			swept += len(n.Held)
 		}
-		o.agenda.move(n, max(now, o.onceHeard(n, n.nextVisit())))
+		o.agenda.move(n, max(now, o.onceHeard(now, n, n.nextVisit())))
 	}
 }
 

@@ -63,6 +63,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
 | [routers](routers.md) | any server serves the map, in shared pages and from one budget | stands | a list and a feed for each watcher, `6f57596e` |
+| [follower-reads](follower-reads.md) | followers look up reads, on one question for all that they have gathered | stands | a follower that lags refuses, "Try having a follower that lags refuse its reads" |
+| [routers-in-a-storm](routers-in-a-storm.md) | a cheaper feed, batches that grow, and why routers seemed to lag | stands |  |
 | [callers](callers.md) | each caller has an account, with a pace and a share | stands |  |
 | [teams](teams.md) | a certificate names the prefixes of its shards | stands |  |
 | [bans](bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |

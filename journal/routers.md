@@ -1,6 +1,6 @@
 # Routers: any server serves the map, in shared pages and from one budget
 
-[The design page](../docs/design/routers.md) says what was built. This one says why.
+[The design page](../docs/design/routers.md) says what was built. This one says why. [A later entry](routers-in-a-storm.md) changes the feed and the confirmation, and explains the lag that is measured here.
 
 ## The problem
 

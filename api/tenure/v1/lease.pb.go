@@ -91,7 +91,8 @@ type Lease struct {
 	Successor string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The lease has been revoked, and is being waited out. A watch tells only of its end.
 	Revoked bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	// The rest is the leader's opinion, and is not linearizable. Only Get gives it, for a shard that counts as unled or when asked to explain.
+	// The rest is the leader's opinion, and is not linearizable. Only Get gives it: always when asked to explain, and otherwise for a shard
+	// that counts as unled, unless a follower has looked that up.
 	Candidates []*Lease_Candidate `protobuf:"bytes,8,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// Why nobody leads the shard, in words that may change. Empty if it is led.
 	WhyUnled string `protobuf:"bytes,9,opt,name=why_unled,json=whyUnled,proto3" json:"why_unled,omitempty"`

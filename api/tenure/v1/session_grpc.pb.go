@@ -28,7 +28,7 @@ const (
 //
 // SessionService carries a node's calls on one stream, and the leader's notices back.
 //
-// A session may be opened to any member. One that is not the leader relays the calls, holds them
+// A session may be opened to any member. One that is not the leader looks up most reads itself, and relays the other calls, holds them
 // through an election, and passes them on to the winner, so a change of leader needs no new
 // connection. Every call is answered within 2 s, in any order. One whose commit takes longer is
 // OUTCOME_UNKNOWN, and a copy that is sent to the same server gets its outcome. While 8 MiB of answers wait to be sent,
@@ -74,7 +74,7 @@ type SessionService_OpenClient = grpc.BidiStreamingClient[Calls, Delivery]
 //
 // SessionService carries a node's calls on one stream, and the leader's notices back.
 //
-// A session may be opened to any member. One that is not the leader relays the calls, holds them
+// A session may be opened to any member. One that is not the leader looks up most reads itself, and relays the other calls, holds them
 // through an election, and passes them on to the winner, so a change of leader needs no new
 // connection. Every call is answered within 2 s, in any order. One whose commit takes longer is
 // OUTCOME_UNKNOWN, and a copy that is sent to the same server gets its outcome. While 8 MiB of answers wait to be sent,

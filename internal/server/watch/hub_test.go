@@ -164,6 +164,31 @@ func TestAServerThatIsCutOffOrLagsVouchesForNothingAndEndsItsWatches(t *testing.
 	}
 }
 
+// A message to each of these takes more of the budget than the least time between batches.
+func TestAStormMakesLargerBatchesAndLeavesHalfOfTheBudget(t *testing.T) {
+	atAFollower(t, func(t *testing.T, c *watchtest.Cluster, s *watchtest.Server) {
+		request := &pb.WatchRequest{AfterRevision: c.Grant("a", "s"), Packed: true}
+		crowd := make([]*watchtest.Watcher, 4000)
+		for i := range crowd {
+			crowd[i] = s.Watch(request)
+		}
+		time.Sleep(time.Second)
+		const storm = 2 * time.Second
+		used, last := s.Hub().Budget.Used(budget.News), uint64(0)
+		for range storm / (10 * time.Millisecond) {
+			last = c.Grant("a", "s")
+			time.Sleep(10 * time.Millisecond)
+		}
+		if used = s.Hub().Budget.Used(budget.News) - used; used > storm*6/10 {
+			t.Errorf("news has had %v of the budget in %v", used, storm)
+		}
+		time.Sleep(400 * time.Millisecond)
+		if slices.ContainsFunc(crowd, func(w *watchtest.Watcher) bool { return slices.Max(w.Revisions()) < last }) {
+			t.Error("some have yet to hear the last of it")
+		}
+	})
+}
+
 func TestAWatchOutlastsAnElection(t *testing.T) {
 	atAFollower(t, func(t *testing.T, c *watchtest.Cluster, s *watchtest.Server) {
 		w := s.Watch(&pb.WatchRequest{})

@@ -21,6 +21,8 @@ type Storer struct {
 	large    largeValues
 	key      []byte
 	value    []byte
+
+	prefetched int // Never read.
 }
 
 func NewStorer() *Storer { return &Storer{receipts: map[string]*receipts{}, large: largeValues{}} }
@@ -109,7 +111,10 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 		w.Set([]byte(nodePrefix+n.Name), wire.Encode(n))
 	}
 	var room wire.Shard
-	for _, shard := range c.Shards {
+	for i, shard := range c.Shards {
+		if i%lease.Batch == 0 {
+			s.prefetchNames(c.Shards[i:min(i+lease.Batch, len(c.Shards))])
+		}
 		s.key = append(append(s.key[:0], shardPrefix...), shard.Name...)
 		s.value = wire.Append(s.value[:0], shard.Expand(&room))
 		w.Set(s.key, s.value)
@@ -125,6 +130,17 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 			w.Set(key, wire.Encode(page))
 		}
 	}
+}
+
+// prefetchNames lets the misses of the cache overlap, as lease/prefetch.go explains. The names are the table's own, and far apart.
+func (s *Storer) prefetchNames(shards []lease.ShardRecord) {
+	sum := 0
+	for i := range shards {
+		if name := shards[i].Name; name != "" {
+			sum += int(name[0]) + int(name[len(name)-1])
+		}
+	}
+	s.prefetched = sum
 }
 
 // A writeRequest is a PutRequest or a DeleteRequest.

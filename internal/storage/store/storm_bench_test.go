@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/hugepages"
@@ -26,30 +29,45 @@ const (
 // BenchmarkStorm stores the loss of a third of the largest fleet: its expiries in one second and its grants in the next, beside 20,000
 // writes a second. The cost is the whole process's, until Pebble has flushed and compacted what it was given.
 func BenchmarkStorm(b *testing.B) {
+	b.Run("alone", func(b *testing.B) { storm(b, false) })
+	b.Run("while new holders list their metadata", func(b *testing.B) { storm(b, true) })
+}
+
+func storm(b *testing.B, lists bool) {
 	const lost, steps = fleetShards / 3, 1000
 	f := newBenchFleet(b)
-	vacant, held := make([][]byte, lost), make([][]byte, lost)
-	keys := make([][]byte, lost)
-	for i, shard := range rand.Perm(fleetShards)[:lost] {
-		keys[i] = []byte("s" + shardName(shard))
-		vacant[i] = wire.Encode(&wire.Shard{Name: shardName(shard), MovedAt: 1 << 22})
-		held[i] = heldRecord(shard)
+	names := make([]string, fleetShards) // As far apart as a table's.
+	for shard := range names {
+		names[shard] = shardName(shard)
 	}
-	writes := f.puts(2*steps, 20)
+	updates, shards := f.puts(2*steps, 20), rand.Perm(fleetShards)[:lost]
+	for i, shard := range shards {
+		vacant, held := updates[i*steps/lost], updates[steps+i*steps/lost]
+		record := heldRecord(shard)
+		record.Name = names[shard]
+		held.Shards = append(held.Shards, lease.RecordOf(record))
+		vacant.Shards = append(vacant.Shards, lease.RecordOf(&wire.Shard{Name: names[shard], MovedAt: record.MovedAt}))
+	}
 	var waits disktest.Waits
+	var lister sync.WaitGroup
 	report := f.measure()
 	start := time.Now()
-	for step := range 2 * steps {
+	lister.Go(func() {
+		for i := 0; lists && time.Since(start) < 2*steps*time.Millisecond; i++ {
+			_, err := state.Query(f.Paged(time.Second), pb.CallOf(&pb.ListMetaRequest{Shard: names[shards[i]]}))
+			if err != nil && !errors.Is(err, ErrBusy) {
+				b.Error(err)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+	for step, u := range updates {
 		due := start.Add(time.Duration(step) * time.Millisecond)
 		time.Sleep(time.Until(due))
-		records, part := [][][]byte{vacant, held}[step/steps], step%steps
-		f.store(writes[step], func(w state.Writer) {
-			for i := part * lost / steps; i < (part+1)*lost/steps; i++ {
-				w.Set(keys[i], records[i])
-			}
-		})
+		f.store(u)
 		waits = append(waits, time.Since(due))
 	}
+	lister.Wait()
 	report(2 * lost)
 	waits.Report(b, "late-")
 }
@@ -62,7 +80,7 @@ func BenchmarkWrites(b *testing.B) {
 	report := f.measure()
 	start := time.Now()
 	for _, u := range writes {
-		f.store(u, func(state.Writer) {})
+		f.store(u)
 	}
 	b.ReportMetric(updates*each/time.Since(start).Seconds(), "writes/s")
 	report(updates * each)
@@ -77,11 +95,11 @@ type benchFleet struct {
 func shardName(n int) string { return fmt.Sprintf("shard-%07d", n) }
 func nodeName(n int) string  { return fmt.Sprintf("node-%05d", n%fleetNodes) }
 
-func heldRecord(shard int) []byte {
-	return wire.Encode(&wire.Shard{
+func heldRecord(shard int) *wire.Shard {
+	return &wire.Shard{
 		Name: shardName(shard), Token: uint64(1<<22 + shard), Holder: nodeName(rand.Int()), Incarnation: 10_000, TtlNs: 3e9,
 		Address: "10.100.100.100:5432", RequestId: rand.Uint64(), MovedAt: 1 << 22,
-	})
+	}
 }
 
 func newBenchFleet(b *testing.B) benchFleet {
@@ -91,14 +109,14 @@ func newBenchFleet(b *testing.B) benchFleet {
 	b.Cleanup(func() { s.Close() })
 	f := benchFleet{b, s, state.NewStorer()}
 	for first := 0; first < fleetShards; first += 1000 {
-		f.store(&state.Update{Head: &wire.Head{}}, func(w state.Writer) {
-			for shard := first; shard < first+1000; shard++ {
-				w.Set([]byte("s"+shardName(shard)), heldRecord(shard))
-			}
-		})
+		u := &state.Update{Head: &wire.Head{}}
+		for shard := first; shard < first+1000; shard++ {
+			u.Shards = append(u.Shards, lease.RecordOf(heldRecord(shard)))
+		}
+		f.store(u)
 	}
 	for _, u := range f.puts(fleetNodes/100, 1000) { // So that the Storer has met the nodes.
-		f.store(u, func(state.Writer) {})
+		f.store(u)
 	}
 	f.settle()
 	return f
@@ -125,9 +143,8 @@ func (f benchFleet) puts(updates, each int) (all []*state.Update) {
 	return all
 }
 
-func (f benchFleet) store(u *state.Update, more func(state.Writer)) {
+func (f benchFleet) store(u *state.Update) {
 	disktest.Must(f, f.Update(func(w state.Writer) error {
-		more(w)
 		_, err := f.storer.Store(w, u)
 		return err
 	}))

@@ -18,10 +18,18 @@ func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
 }
 
 func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	if err := s.use(s.buffer.drain); err != nil {
+	if err := s.drainFor(from, to); err != nil {
 		return err
 	}
 	return reader{s, s.db}.Scan(from, to, visit)
+}
+
+// drainFor returns once Pebble has every update so far to the keys in [from, to).
+func (s *Store) drainFor(from, to []byte) error {
+	if s.buffer.ahead(from, to) == 0 {
+		return nil
+	}
+	return s.use(s.buffer.drain)
 }
 
 // A reader is a state.Reader of what Pebble has: now, in a snapshot, or under a batch.
@@ -148,7 +156,7 @@ func (w *writer) Get(key []byte) ([]byte, bool, error) {
 }
 
 func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) (err error) {
-	if err := w.store.buffer.drain(); err != nil {
+	if err := w.store.drainFor(from, to); err != nil {
 		return err
 	}
 	batch := w.store.db.NewIndexedBatch()

@@ -36,7 +36,8 @@ type buffer struct {
 	open   changes
 	weight int     // Of all that was added to open, overwritten or not.
 	sealed changes // Older than open, and newer than Pebble's.
-	err    error   // A commit has failed, and so none may follow it.
+	stems  struct{ open, sealed *stems }
+	err    error // A commit has failed, and so none may follow it.
 }
 
 // add makes an update visible, all at once. It waits only if Pebble is a whole buffer behind.
@@ -45,6 +46,7 @@ func (b *buffer) add(update *changes) error {
 	update.each(0, func(_ place, c change) {
 		copy(b.open.extend(len(c)), c)
 		b.weight += c.weight()
+		b.stems.open = b.stems.open.with(c.key())
 	})
 	b.open.index()
 	full, err := b.weight >= b.size, b.err
@@ -83,9 +85,13 @@ func (b *buffer) peek(key []byte, see func(change)) (changed bool) {
 	return c != nil
 }
 
-func (b *buffer) keys() int {
+// ahead returns how many keys must go to Pebble before it is current in [from, to). That is all of them, or none.
+func (b *buffer) ahead(from, to []byte) int {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
+	if !b.stems.open.mayMeet(from, to) && !b.stems.sealed.mayMeet(from, to) {
+		return 0
+	}
 	return b.open.keys + b.sealed.keys
 }
 
@@ -110,6 +116,7 @@ func (b *buffer) seal() bool {
 	}
 	b.sealed = b.open
 	b.open = changes{}
+	b.stems.sealed, b.stems.open = b.stems.open, nil
 	b.weight = 0
 	return true
 }
@@ -124,6 +131,7 @@ func (b *buffer) commit() {
 		return
 	}
 	b.sealed.clear()
+	b.stems.sealed = nil
 }
 
 func commitInOrder(db *pebble.DB, cs *changes) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tenure/internal/core/state"
 )
@@ -121,5 +122,33 @@ func TestTheLastChangeToEachKeyComesOutInOrder(t *testing.T) {
 	}
 	if !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
 		t.Fatalf("%d keys of %d came out, or in the wrong order", len(keys), len(want))
+	}
+}
+
+func TestAScanOfOneShardSeesItsChangesAndLeavesThoseOfOthersInTheBuffer(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	count := func(from, to string) (keys int) {
+		must(t, s.Scan([]byte(from), []byte(to), func(_, _ []byte) bool { keys++; return true }))
+		return keys
+	}
+	set(t, s, "ma\x00k1", nil)
+	if count("mb\x00", "mb\x00\xff"); s.buffer.ahead(nil, nil) == 0 {
+		t.Error("a scan of another shard emptied the buffer")
+	}
+	if got := count("ma\x00", "ma\x00\xff"); got != 1 {
+		t.Errorf("a scan finds %d keys of the shard's 1", got)
+	}
+
+	set(t, s, "ma\x00k2", nil)
+	s.buffer.seal()
+	time.AfterFunc(10*time.Millisecond, s.buffer.commit)
+	if got := count("ma\x00", "ma\x00\xff"); got != 2 {
+		t.Errorf("while the second is on its way to Pebble, a scan finds %d", got)
+	}
+
+	set(t, s, "mb\x00k", nil)
+	if got := count("ma\x00", "mc"); got != 3 {
+		t.Errorf("a scan of both shards finds %d keys of 3", got)
 	}
 }

@@ -25,7 +25,7 @@ func (s *Store) Bulk() state.Reader { return bulkStore{s} }
 type bulkStore struct{ *Store }
 
 func (s bulkStore) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	if err := s.use(s.buffer.drain); err != nil {
+	if err := s.drainFor(from, to); err != nil {
 		return err
 	}
 	return reader{s.Store, s.db}.scanInBulk(from, to, visit)

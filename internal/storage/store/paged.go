@@ -32,11 +32,11 @@ type pagedStore struct {
 }
 
 func (s pagedStore) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	if s.buffer.keys() > manyKeys {
+	if s.buffer.ahead(from, to) > manyKeys {
 		go s.use(s.buffer.drain) // The next update reports a failure.
 		return ErrBusy
 	}
-	if err := s.use(s.buffer.drain); err != nil {
+	if err := s.drainFor(from, to); err != nil {
 		return err
 	}
 	return reader{s.Store, s.db}.scanWithin(s.within, from, to, visit)

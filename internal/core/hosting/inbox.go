@@ -15,6 +15,9 @@ import (
 // come again, and cost leases. Nothing is shut out, and what one class leaves goes to the others.
 var shares = [pb.Classes]float64{pb.Renewals: 16, pb.Grants: 2, pb.Metadata: 1}
 
+// atIntake is the part of a call's weight that taking it in costs. A grant's is mostly spent on applying it, which the log's window paces.
+var atIntake = [pb.Classes]float64{pb.Renewals: 1, pb.Grants: 0.25, pb.Metadata: 1}
+
 // An Inbox holds calls until the loop takes them in, whether they come from this server's callers or are relayed by another.
 // It serves the classes by their shares, and within a class the callers in turn.
 type Inbox struct {
@@ -73,12 +76,13 @@ type Intake [pb.Classes][]Arrival
 // applying is a queue too, and would otherwise have nearly all of the loop.
 func (in *Inbox) Take(now mono.Instant, turn, shardsChanged int, taken *Intake) {
 	wanted := wantedAt(now)
-	for room := turn + shardsChanged; room > 0 && !in.Empty(); {
+	for room := float64(turn + shardsChanged); room > 0 && !in.Empty(); {
 		class := in.nextClass()
 		if a, cost, ok := in.classes[class].Next(wanted); ok {
 			taken[class] = append(taken[class], a)
-			in.served[class] += float64(cost) / shares[class]
-			room -= cost
+			work := float64(cost) * atIntake[class]
+			in.served[class] += work / shares[class]
+			room -= work
 		}
 	}
 }

@@ -77,6 +77,9 @@ in the words of the time. The last column names a commit that has the losing des
 | [raft-log](raft-log.md) | the log is in Pebble | stands | an append-only library, `5f71c46` |
 | [store](store.md) | tuning the store | stands |  |
 | [snapshots](snapshots.md) | a newcomer pulls a checkpoint from a follower | stands |  |
+| [store-in-a-storm](store-in-a-storm.md) | the store's buffer holds a whole mass failover | stands |  |
+| [one-snapshot](one-snapshot.md) | the voters keep what is written during a download | stands |  |
+| [bulk-reads](bulk-reads.md) | a start and a backup scan in windows; a follower gives the backup | stands |  |
 | [damaged-disks](damaged-disks.md) | telling a crash from rot or a copy | stands |  |
 | [set-aside](set-aside.md) | when data that was set aside may be deleted | stands |  |
 | [restores](restores.md) | what a restored cluster may count from | stands |  |

@@ -235,7 +235,9 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 
 	op.turnedAway = refusal.GetReason() == pb.Reason_OVERLOADED
 	op.Unaccounted = op.Unaccounted || refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN
-	if op.turnedAway {
+	if op.turnedAway && op.class == Renewing { // One that was kept for longer than its hint has stayed away already.
+		t.hold(c.Sent, op.class, refusal)
+	} else if op.turnedAway {
 		t.hold(now, op.class, refusal)
 	}
 	if op.turnedAway && op.class == reading {

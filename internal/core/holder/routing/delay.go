@@ -92,7 +92,7 @@ func (r *Router) checkAt(s *session, l calls.Lane) mono.Instant {
 	if _, owes := s.asked(l); !waits || owes || w.beaten {
 		return mono.Never
 	}
-	return max(s.retryAt, since.Add(r.limit(max(w.work.usual(), s.usual(calls.Leases), 2*w.checkedAt.Sub(s.stream.OwedSince())))))
+	return max(s.retryAt, since.Add(r.limit(max(w.work.usual(), s.delay(since, calls.Leases), 2*w.checkedAt.Sub(s.stream.OwedSince())))))
 }
 
 // hedgeAt is when a late ping is sent by another session too. One that was slow may have recovered, but one that owes a ping has been asked already.
@@ -104,7 +104,13 @@ func (r *Router) hedgeAt(s, other *session, l calls.Lane) mono.Instant {
 	if since == s.ways[l].hedgedAt && s != r.carrier[l] { // Or the two would take turns for as long as both were slow.
 		return mono.Never
 	}
-	return max(other.retryAt, since.Add(r.limit(min(s.ways[l].pings.usual(), other.ways[l].pings.usual()))))
+	expected := min(s.ways[l].pings.usual(), other.ways[l].pings.usual())
+	for _, w := range &other.ways {
+		if w.pings.at >= since { // That is news of how it does now.
+			expected = max(expected, w.pings.last)
+		}
+	}
+	return max(other.retryAt, since.Add(r.limit(expected)))
 }
 
 // beatenAt is when a session is late by the measure of another. A ping's age counts only if the other has answered a later one:

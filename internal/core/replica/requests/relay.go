@@ -30,15 +30,15 @@ type relay struct {
 	ahead   time.Duration
 	aheadIn uint64 // The term in which that was found.
 
-	ledTerm uint64                  // The last term that this replica has led.
-	served  map[ticketSource]uint64 // The last ticket taken in that term.
+	ledTerm uint64                          // The last term that this replica has led.
+	served  map[ticketSource]*servedTickets // In that term.
 
 	// The renewal of a Vector that is being decided.
 	renewal Call
 	room    codec.Room
 }
 
-// Tickets arrive in order from one boot of a relay, in one class.
+// Tickets are sent in order from one boot of a relay, in one class.
 type ticketSource struct {
 	boot  uint64
 	class pb.Class
@@ -120,11 +120,13 @@ func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall, seconded b
 // firstToTake reports whether a range of tickets is ours to answer. The relay would take a second answer to a ticket for the only
 // one, even if that were NOT_LEADER. So only the replica that has led the term may answer, and only once.
 func (t *Table) firstToTake(source ticketSource, term, first, last uint64) bool {
-	if term != t.relay.ledTerm || first <= t.relay.served[source] {
+	if term != t.relay.ledTerm {
 		return false
 	}
-	t.relay.served[source] = last
-	return true
+	if t.relay.served[source] == nil {
+		t.relay.served[source] = &servedTickets{}
+	}
+	return t.relay.served[source].take(first, last)
 }
 
 func (t *Table) serveRelayed(c *Call, arrived mono.Instant) {

@@ -140,7 +140,7 @@ func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *lat
 		env: env, peers: others, life: life, disks: disks, state: state, name: name,
 		Policy:  backpressure.Policy{Bounds: bounds, Rand: env.Rand},
 		queries: map[uint64]*Call{},
-		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]uint64{}},
+		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]*servedTickets{}},
 
 		overtime: overtime{latest: map[subject]*Call{}, unattended: map[fingerprint]*Call{}, unclaimed: map[fingerprint]*pb.Answer{}},
 	}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica"
 )
 
 // These are the calls with which an operator runs a fleet. Only the store can tell a mistyped prefix or name, and the log cannot wait
@@ -36,15 +37,59 @@ func (s leaseService) Resume(ctx context.Context, r *pb.ResumeRequest) (*pb.Resu
 	return unary(ctx, s.server, pb.CallOf(r), empty[pb.ResumeResponse])
 }
 
+// Retire lists the keys to delete only once the shards are retired and vacant, since nobody can then write more.
 func (s leaseService) Retire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
-	if !r.DryRun && !r.Undo && r.After == "" {
-		trial := proto.CloneOf(r)
-		trial.DryRun = true
-		if _, err := s.Retire(ctx, trial); err != nil {
+	r.Erase = nil
+	if r.DryRun {
+		return s.tryRetire(ctx, r)
+	}
+	deletes := !r.Undo && !r.KeepMetadata
+	if r.After == "" || !deletes {
+		if err := s.beginRetire(ctx, r); err != nil {
 			return nil, err
 		}
 	}
-	return unary(ctx, s.server, pb.CallOf(r), (*pb.Answer).GetRetire)
+	if !deletes {
+		return &pb.RetireResponse{Done: uint32(len(r.Shards))}, nil
+	}
+	return s.erase(ctx, r)
+}
+
+func (s leaseService) tryRetire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
+	trial := proto.CloneOf(r)
+	trial.DryRun = true
+	return unary(ctx, s.server, pb.CallOf(trial), (*pb.Answer).GetRetire)
+}
+
+// beginRetire gives a request that has no date that of its own effect, so that an undo is not overridden by the rest.
+func (s leaseService) beginRetire(ctx context.Context, r *pb.RetireRequest) error {
+	if !r.Undo { // The log knows whether a name is retired, and whether an undo is a copy.
+		if _, err := s.tryRetire(ctx, r); err != nil {
+			return err
+		}
+	}
+	answer, err := s.ask(ctx, replica.Request{Call: pb.CallOf(proto.CloneOf(r))})
+	if err == nil && r.IfNoneSince == nil {
+		r.IfNoneSince = &answer.Revision
+	}
+	return err
+}
+
+func (s leaseService) erase(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
+	page, err := s.tryRetire(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Erase) == 0 {
+		return nil, s.refused(pb.Refuse(pb.Reason_TOO_OLD, "shard %s is not retired, or no longer; start again with no cursor", r.Shards[0]))
+	}
+	r.Shards, r.Erase = r.Shards[:len(page.Erase)], page.Erase
+	if r.Erased() > 0 {
+		if _, err := s.ask(ctx, replica.Request{Call: pb.CallOf(r)}); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.RetireResponse{Done: page.Done, Next: page.Next, Deleted: uint32(r.Erased())}, nil
 }
 
 func (s leaseService) Find(ctx context.Context, r *pb.FindLeasesRequest) (*pb.FindLeasesResponse, error) {

@@ -10,6 +10,8 @@ const (
 	MaxPause = 7 * 24 * time.Hour
 	// MaxRetired is how many shards one call may retire. The store seeks for the metadata of each.
 	MaxRetired = 256
+	// MaxErased is how many of their keys it may delete.
+	MaxErased = 4096
 )
 
 // validPrefix refuses one that no shard's name could begin with.
@@ -20,14 +22,31 @@ func validPrefix(prefix string) *Refusal {
 	return ValidName("prefix", prefix)
 }
 
+// Erased counts the keys that the request names.
+func (r *RetireRequest) Erased() (keys int) {
+	for _, of := range r.GetErase() {
+		keys += len(of.GetKeys())
+	}
+	return keys
+}
+
 func (r *RetireRequest) validate() *Refusal {
 	switch {
 	case len(r.GetShards()) == 0:
 		return Refuse(Reason_INVALID, "the call names no shard")
 	case r.Undo && r.KeepMetadata:
 		return Refuse(Reason_INVALID, "an undo deletes nothing, so it takes no keep_metadata")
+	case len(r.Erase) > len(r.Shards), len(r.Erase) > 0 && (r.Undo || r.KeepMetadata):
+		return Refuse(Reason_INVALID, "the call names keys that it may not delete")
 	}
-	return cmp.Or(validShards(r.Shards, itself, MaxRetired), validText("cursor", r.After, MaxKeyBytes))
+	for _, of := range r.Erase {
+		for _, key := range of.GetKeys() {
+			if refusal := validKey(key); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	return cmp.Or(atMost("keys", r.Erased(), MaxErased), validShards(r.Shards, itself, MaxRetired), validText("cursor", r.After, MaxKeyBytes))
 }
 
 func (r *FindLeasesRequest) validate() *Refusal {

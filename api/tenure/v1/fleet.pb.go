@@ -97,7 +97,7 @@ func (x Failover_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failover_Cause.Descriptor instead.
 func (Failover_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{11, 0}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type PauseRequest struct {
@@ -445,7 +445,10 @@ type RetireRequest struct {
 	// Let the names be used again. Metadata that was deleted does not come back.
 	Undo bool `protobuf:"varint,5,opt,name=undo,proto3" json:"undo,omitempty"`
 	// Optional, as in a MoveRequest: no retirement has been undone since, or for an undo, none of these shards has been retired since.
-	IfNoneSince   *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	IfNoneSince *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	// The keys to delete, of the first shards in order. LeaseService.Retire finds them, and discards whatever the caller has put here.
+	// In a session a Retire deletes only these, and is not checked for mistyped names.
+	Erase         []*Keys `protobuf:"bytes,7,rep,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +525,57 @@ func (x *RetireRequest) GetIfNoneSince() uint64 {
 	return 0
 }
 
+func (x *RetireRequest) GetErase() []*Keys {
+	if x != nil {
+		return x.Erase
+	}
+	return nil
+}
+
+type Keys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keys) Reset() {
+	*x = Keys{}
+	mi := &file_tenure_v1_fleet_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keys) ProtoMessage() {}
+
+func (x *Keys) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_fleet_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keys.ProtoReflect.Descriptor instead.
+func (*Keys) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Keys) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type RetireResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// So many of the shards, from the first, need no further call.
@@ -529,14 +583,16 @@ type RetireResponse struct {
 	// The last key that was deleted of the shard after those, if any.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How many keys this call has deleted.
-	Deleted       uint32 `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted uint32 `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Only from a dry run, and only of shards that are retired already: the keys that the call would delete. Its done and next go with them.
+	Erase         []*Keys `protobuf:"bytes,4,rep,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetireResponse) Reset() {
 	*x = RetireResponse{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[8]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +604,7 @@ func (x *RetireResponse) String() string {
 func (*RetireResponse) ProtoMessage() {}
 
 func (x *RetireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[8]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +617,7 @@ func (x *RetireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireResponse.ProtoReflect.Descriptor instead.
 func (*RetireResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetireResponse) GetDone() uint32 {
@@ -585,6 +641,13 @@ func (x *RetireResponse) GetDeleted() uint32 {
 	return 0
 }
 
+func (x *RetireResponse) GetErase() []*Keys {
+	if x != nil {
+		return x.Erase
+	}
+	return nil
+}
+
 type FailoversRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give this shard's failovers and handovers. Without it, which needs a certificate for all shards, there is one for each node's loss.
@@ -599,7 +662,7 @@ type FailoversRequest struct {
 
 func (x *FailoversRequest) Reset() {
 	*x = FailoversRequest{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[9]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +674,7 @@ func (x *FailoversRequest) String() string {
 func (*FailoversRequest) ProtoMessage() {}
 
 func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[9]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +687,7 @@ func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
 func (*FailoversRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FailoversRequest) GetShard() string {
@@ -660,7 +723,7 @@ type FailoversResponse struct {
 
 func (x *FailoversResponse) Reset() {
 	*x = FailoversResponse{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[10]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +735,7 @@ func (x *FailoversResponse) String() string {
 func (*FailoversResponse) ProtoMessage() {}
 
 func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[10]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +748,7 @@ func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
 func (*FailoversResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FailoversResponse) GetFailovers() []*Failover {
@@ -728,7 +791,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[11]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +803,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[11]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +816,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Failover) GetAt() *timestamppb.Timestamp {
@@ -840,7 +903,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[12]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +915,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[12]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +928,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fleet) GetZones() []*Fleet_Zone {
@@ -902,7 +965,7 @@ type Fleet_Zone struct {
 
 func (x *Fleet_Zone) Reset() {
 	*x = Fleet_Zone{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[13]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +977,7 @@ func (x *Fleet_Zone) String() string {
 func (*Fleet_Zone) ProtoMessage() {}
 
 func (x *Fleet_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[13]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +990,7 @@ func (x *Fleet_Zone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Zone.ProtoReflect.Descriptor instead.
 func (*Fleet_Zone) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{12, 0}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Fleet_Zone) GetName() string {
@@ -979,7 +1042,7 @@ type Fleet_Silent struct {
 
 func (x *Fleet_Silent) Reset() {
 	*x = Fleet_Silent{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1054,7 @@ func (x *Fleet_Silent) String() string {
 func (*Fleet_Silent) ProtoMessage() {}
 
 func (x *Fleet_Silent) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1067,7 @@ func (x *Fleet_Silent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Silent.ProtoReflect.Descriptor instead.
 func (*Fleet_Silent) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{12, 1}
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *Fleet_Silent) GetName() string {
@@ -1065,19 +1128,23 @@ const file_tenure_v1_fleet_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\rif_none_since\x18\x02 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
 	"\x0e_if_none_since\"\x10\n" +
-	"\x0eForgetResponse\"\xca\x01\n" +
+	"\x0eForgetResponse\"\xf1\x01\n" +
 	"\rRetireRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12#\n" +
 	"\rkeep_metadata\x18\x04 \x01(\bR\fkeepMetadata\x12\x12\n" +
 	"\x04undo\x18\x05 \x01(\bR\x04undo\x12'\n" +
-	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
-	"\x0e_if_none_since\"R\n" +
+	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01\x12%\n" +
+	"\x05erase\x18\a \x03(\v2\x0f.tenure.v1.KeysR\x05eraseB\x10\n" +
+	"\x0e_if_none_since\"\x1a\n" +
+	"\x04Keys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"y\n" +
 	"\x0eRetireResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\rR\x04done\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\rR\adeleted\"X\n" +
+	"\adeleted\x18\x03 \x01(\rR\adeleted\x12%\n" +
+	"\x05erase\x18\x04 \x03(\v2\x0f.tenure.v1.KeysR\x05erase\"X\n" +
 	"\x10FailoversRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\aplanned\x18\x02 \x01(\bR\aplanned\x12\x14\n" +
@@ -1139,7 +1206,7 @@ func file_tenure_v1_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tenure_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tenure_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tenure_v1_fleet_proto_goTypes = []any{
 	(Failover_Cause)(0),           // 0: tenure.v1.Failover.Cause
 	(*PauseRequest)(nil),          // 1: tenure.v1.PauseRequest
@@ -1150,33 +1217,36 @@ var file_tenure_v1_fleet_proto_goTypes = []any{
 	(*ForgetRequest)(nil),         // 6: tenure.v1.ForgetRequest
 	(*ForgetResponse)(nil),        // 7: tenure.v1.ForgetResponse
 	(*RetireRequest)(nil),         // 8: tenure.v1.RetireRequest
-	(*RetireResponse)(nil),        // 9: tenure.v1.RetireResponse
-	(*FailoversRequest)(nil),      // 10: tenure.v1.FailoversRequest
-	(*FailoversResponse)(nil),     // 11: tenure.v1.FailoversResponse
-	(*Failover)(nil),              // 12: tenure.v1.Failover
-	(*Fleet)(nil),                 // 13: tenure.v1.Fleet
-	(*Fleet_Zone)(nil),            // 14: tenure.v1.Fleet.Zone
-	(*Fleet_Silent)(nil),          // 15: tenure.v1.Fleet.Silent
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Keys)(nil),                  // 9: tenure.v1.Keys
+	(*RetireResponse)(nil),        // 10: tenure.v1.RetireResponse
+	(*FailoversRequest)(nil),      // 11: tenure.v1.FailoversRequest
+	(*FailoversResponse)(nil),     // 12: tenure.v1.FailoversResponse
+	(*Failover)(nil),              // 13: tenure.v1.Failover
+	(*Fleet)(nil),                 // 14: tenure.v1.Fleet
+	(*Fleet_Zone)(nil),            // 15: tenure.v1.Fleet.Zone
+	(*Fleet_Silent)(nil),          // 16: tenure.v1.Fleet.Silent
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 }
 var file_tenure_v1_fleet_proto_depIdxs = []int32{
-	16, // 0: tenure.v1.PauseRequest.duration:type_name -> google.protobuf.Duration
-	16, // 1: tenure.v1.Pause.left:type_name -> google.protobuf.Duration
-	12, // 2: tenure.v1.FailoversResponse.failovers:type_name -> tenure.v1.Failover
-	17, // 3: tenure.v1.FailoversResponse.since:type_name -> google.protobuf.Timestamp
-	17, // 4: tenure.v1.Failover.at:type_name -> google.protobuf.Timestamp
-	0,  // 5: tenure.v1.Failover.cause:type_name -> tenure.v1.Failover.Cause
-	16, // 6: tenure.v1.Failover.waited:type_name -> google.protobuf.Duration
-	16, // 7: tenure.v1.Failover.vacant:type_name -> google.protobuf.Duration
-	14, // 8: tenure.v1.Fleet.zones:type_name -> tenure.v1.Fleet.Zone
-	15, // 9: tenure.v1.Fleet.some_silent:type_name -> tenure.v1.Fleet.Silent
-	16, // 10: tenure.v1.Fleet.Silent.silence:type_name -> google.protobuf.Duration
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	17, // 0: tenure.v1.PauseRequest.duration:type_name -> google.protobuf.Duration
+	17, // 1: tenure.v1.Pause.left:type_name -> google.protobuf.Duration
+	9,  // 2: tenure.v1.RetireRequest.erase:type_name -> tenure.v1.Keys
+	9,  // 3: tenure.v1.RetireResponse.erase:type_name -> tenure.v1.Keys
+	13, // 4: tenure.v1.FailoversResponse.failovers:type_name -> tenure.v1.Failover
+	18, // 5: tenure.v1.FailoversResponse.since:type_name -> google.protobuf.Timestamp
+	18, // 6: tenure.v1.Failover.at:type_name -> google.protobuf.Timestamp
+	0,  // 7: tenure.v1.Failover.cause:type_name -> tenure.v1.Failover.Cause
+	17, // 8: tenure.v1.Failover.waited:type_name -> google.protobuf.Duration
+	17, // 9: tenure.v1.Failover.vacant:type_name -> google.protobuf.Duration
+	15, // 10: tenure.v1.Fleet.zones:type_name -> tenure.v1.Fleet.Zone
+	16, // 11: tenure.v1.Fleet.some_silent:type_name -> tenure.v1.Fleet.Silent
+	17, // 12: tenure.v1.Fleet.Silent.silence:type_name -> google.protobuf.Duration
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_fleet_proto_init() }
@@ -1194,7 +1264,7 @@ func file_tenure_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_fleet_proto_rawDesc), len(file_tenure_v1_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,11 +70,11 @@ func (c *Call) Kind() Kind {
 		return Kind{Metadata, 1 + size/1024, ByNode, withID(r.Put, Unrepeatable), Write}
 	case *Call_Delete:
 		return Kind{Metadata, 1, ByNode, withID(r.Delete, Unrepeatable), Write}
-	case *Call_Retire: // It is small, but the store may delete megabytes for it.
+	case *Call_Retire:
 		if r.Retire.GetDryRun() {
-			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | NeedsStore}
+			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
 		}
-		return Kind{Metadata, page, ByOperator, Idempotent, Write}
+		return Kind{Metadata, 1 + (len(r.Retire.GetShards())+r.Retire.Erased())/8 + r.Retire.SizeVT()/1024, ByOperator, Idempotent, Write}
 	case *Call_FindLeases, *Call_Failovers:
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_GetLease:

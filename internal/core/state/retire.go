@@ -9,9 +9,11 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A retired shard's metadata is deleted key by key, a little with each call, and the caller repeats the call. So the store is never
-// busy with it for long, and has no range tombstones, which cost Pebble quadratic time until they are flushed.
-const maxErasedKeys, maxErasedBytes = 4096, 4 << 20
+// A retired shard's metadata is deleted key by key, a page with each call. The leader lists the page as it would for any reader, and
+// the log names the keys. So no update waits for a scan, and the store has no range tombstones, which cost Pebble quadratic time until they are flushed.
+//
+// A page ends when so much has been read. Its keys count for more, since they go in the log: at most 256 KiB of them.
+const maxErasedBytes, keyWeight = 4 << 20, 16
 
 // retiredPrefix makes the retired names the metadata of a shard that has no name, so that backups carry them.
 const retiredPrefix = metaPrefix + "\x00"
@@ -40,63 +42,73 @@ func loadRetirements(r Reader, into *lease.Table) error {
 }
 
 // erase finishes a Retire that has been through the table.
-func (s *Storer) erase(w Writer, write Write) (*pb.Answer, error) {
+func (s *Storer) erase(w Writer, write Write) *pb.Answer {
 	if write.Refusal != nil {
-		return write.Refusal.Answer(), nil
+		return write.Refusal.Answer()
 	}
 	r := write.Call.GetRetire()
-	response := &pb.RetireResponse{Done: uint32(len(r.Shards))}
-	var keys []string
-	var err error
-	if !r.Undo && !r.KeepMetadata {
-		keys, response, err = toErase(w, r)
-	}
-	for _, key := range keys {
-		w.Delete([]byte(key))
-		s.large.forget([]byte(key))
-	}
-	return &pb.Answer{Response: &pb.Answer_Retire{Retire: response}}, err
-}
-
-// toErase returns the first keys of the shards. The cursor spares it the tombstones that earlier calls have left.
-func toErase(from Reader, r *pb.RetireRequest) (keys []string, response *pb.RetireResponse, err error) {
-	response = &pb.RetireResponse{Next: r.After}
-	bytes, more := 0, false
-	for _, name := range r.Shards {
-		shard := string(appendMetaKey(nil, name, ""))
-		err = scanKeys(from, shard, shard+response.Next, func(key, record []byte) bool {
-			more = len(keys) >= maxErasedKeys || bytes >= maxErasedBytes
-			if !more {
-				keys = append(keys, string(key))
-				bytes += len(record)
-				response.Next = string(key[len(shard):])
-			}
-			return !more
-		})
-		if more || err != nil {
-			break
+	for i, of := range r.Erase {
+		for _, key := range of.GetKeys() {
+			s.key = appendMetaKey(s.key[:0], r.Shards[i], key)
+			w.Delete(s.key)
+			s.large.forget(s.key)
 		}
-		response.Done++
-		response.Next = ""
 	}
-	response.Deleted = uint32(len(keys))
-	return keys, response, err
+	return &pb.Answer{}
 }
 
 // tryRetire answers a dry run. Only the store can tell a mistyped name from that of a shard which has nothing left but its metadata.
 func tryRetire(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
-	for _, name := range r.Shards {
-		if refusal, err := refuseRetire(from, r, name); refusal != nil || err != nil {
+	retired := 0 // So many of the first shards are.
+	for i, name := range r.Shards {
+		_, found, err := from.Get([]byte(retiredPrefix + name))
+		if err != nil {
+			return nil, err
+		}
+		if refusal, err := refuseRetire(from, r, name, found); refusal != nil || err != nil {
 			return refusal.Answer(), err
 		}
+		if found && retired == i && !r.Undo && !r.KeepMetadata {
+			retired++
+		}
 	}
-	return &pb.Answer{Response: &pb.Answer_Retire{Retire: &pb.RetireResponse{}}}, nil
+	page, err := toErase(from, r.Shards[:retired], r.After)
+	return &pb.Answer{Response: &pb.Answer_Retire{Retire: page}}, err
 }
 
-func refuseRetire(from Reader, r *pb.RetireRequest, name string) (*pb.Refusal, error) {
+// toErase returns the first keys of the shards. The cursor spares it the tombstones that earlier calls have left.
+func toErase(from Reader, shards []string, after string) (*pb.RetireResponse, error) {
+	page := &pb.RetireResponse{Next: after}
+	keys, bytes, more := 0, 0, false
+	for _, name := range shards {
+		shard, found := string(appendMetaKey(nil, name, "")), &pb.Keys{}
+		page.Erase = append(page.Erase, found)
+		err := scanKeys(from, shard, shard+page.Next, func(key, record []byte) bool {
+			if more = keys >= pb.MaxErased || bytes >= maxErasedBytes; more {
+				return false
+			}
+			page.Next = string(key[len(shard):])
+			found.Keys = append(found.Keys, page.Next)
+			keys++
+			bytes += keyWeight*len(page.Next) + len(record)
+			return true
+		})
+		if cut, ok := errors.AsType[Unfinished](err); ok {
+			page.Next = string(cut.Last[len(shard):])
+			return page, nil
+		}
+		if more || err != nil {
+			return page, err
+		}
+		page.Done++
+		page.Next = ""
+	}
+	return page, nil
+}
+
+func refuseRetire(from Reader, r *pb.RetireRequest, name string, retired bool) (*pb.Refusal, error) {
 	record := &wire.Shard{}
-	_, retired, err := from.Get([]byte(retiredPrefix + name))
-	switch err = errors.Join(err, get(from, []byte(shardPrefix+name), record)); {
+	switch err := get(from, []byte(shardPrefix+name), record); {
 	case err != nil:
 		return nil, err
 	case r.Undo && !retired:
@@ -107,7 +119,7 @@ func refuseRetire(from Reader, r *pb.RetireRequest, name string) (*pb.Refusal, e
 		return nil, nil
 	}
 	found := false
-	err = scanKeys(from, string(appendMetaKey(nil, name, "")), "", func(_, _ []byte) bool {
+	err := scanKeys(from, string(appendMetaKey(nil, name, "")), "", func(_, _ []byte) bool {
 		found = true
 		return false
 	})

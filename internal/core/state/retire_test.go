@@ -17,6 +17,19 @@ func (s *server) keysOf(shard string) (count int) {
 	return count
 }
 
+// retire does as a server's handler and its caller would, and returns how many keys each page had.
+func (s *server) retire(shards ...string) (pages []int) {
+	s.do(pb.CallOf(&pb.RetireRequest{Shards: shards}))
+	for after := ""; len(shards) > 0; {
+		page := s.query(pb.CallOf(&pb.RetireRequest{Shards: shards, After: after, DryRun: true})).GetRetire()
+		erase := &pb.RetireRequest{Shards: shards, Erase: page.Erase}
+		s.do(pb.CallOf(erase))
+		pages = append(pages, erase.Erased())
+		shards, after = shards[page.Done:], page.Next
+	}
+	return pages
+}
+
 func TestMetadataIsErasedAPageAtATime(t *testing.T) {
 	s := newServer(t)
 	s.release()
@@ -25,16 +38,11 @@ func TestMetadataIsErasedAPageAtATime(t *testing.T) {
 			s.disk.Set(appendMetaKey(nil, shard, fmt.Sprint(i)), make([]byte, 8+size))
 		}
 	}
-	fill("a", maxErasedKeys+10, 0)
+	fill("a", pb.MaxErased+10, 0)
 	fill("aa", 3, 0)
-	fill("b", maxErasedKeys-10, 0)
+	fill("b", pb.MaxErased-10, 0)
 	fill("c", 6, pb.MaxValueBytes)
-	var pages []string
-	for request := (&pb.RetireRequest{Shards: []string{"a", "b", "c"}}); len(request.Shards) > 0; {
-		page := s.do(pb.CallOf(request))[0].GetRetire()
-		pages = append(pages, fmt.Sprint(page.Deleted))
-		request = &pb.RetireRequest{Shards: request.Shards[page.Done:], After: page.Next}
-	}
+	pages := s.retire("a", "b", "c")
 	if got := fmt.Sprint(pages, s.keysOf("a"), s.keysOf("aa"), s.keysOf("b"), s.keysOf("c")); got != "[4096 4096 4 2] 0 3 0 0" {
 		t.Errorf("the pages, and the keys that are left of each shard: %s", got)
 	}
@@ -44,7 +52,8 @@ func TestAnErasedLargeValueIsAbsentToACondition(t *testing.T) {
 	s := newServer(t)
 	s.do(s.put("k", strings.Repeat("x", largeValue), &pb.PutRequest{}))
 	s.release()
-	s.do(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}}), pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Undo: true}))
+	s.retire("a")
+	s.do(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Undo: true}))
 	s.token = s.acquire("a")
 	if refusal := s.do(s.put("k", "", &pb.PutRequest{IfRevision: new(uint64(0))}))[0].GetRefusal(); refusal != nil {
 		t.Error(refusal)
@@ -54,7 +63,7 @@ func TestAnErasedLargeValueIsAbsentToACondition(t *testing.T) {
 func TestALateRetireSparesANameThatHasReturned(t *testing.T) {
 	s := newServer(t)
 	s.release()
-	retire := pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, IfNoneSince: new(s.Leases.Revision())})
+	retire := pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Erase: []*pb.Keys{{Keys: []string{"k"}}}, IfNoneSince: new(s.Leases.Revision())})
 	s.do(retire)
 	s.restart()
 	if !s.Leases.Retired("a") {

@@ -34,10 +34,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		// Servers cut the log into updates at different places, so this must keep the log's order.
 		forgotten = s.forgetBefore(w, write.Revision, forgotten)
 		if write.Call.GetRetire() != nil {
-			answer, err := s.erase(w, write)
-			if err != nil {
-				return nil, err
-			} else if write.Awaited {
+			if answer := s.erase(w, write); write.Awaited {
 				answers = append(answers, answer)
 			}
 			continue

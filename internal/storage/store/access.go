@@ -161,11 +161,7 @@ func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) (err 
 	}
 	batch := w.store.db.NewIndexedBatch()
 	defer batch.Close()
-	w.changes.each(0, func(_ place, c change) { // A retire scans for each of its shards, so the rest must cost little.
-		if key := c.key(); bytes.Compare(from, key) <= 0 && (to == nil || bytes.Compare(key, to) < 0) {
-			err = errors.Join(err, c.addTo(batch))
-		}
-	})
+	w.changes.each(0, func(_ place, c change) { err = errors.Join(err, c.addTo(batch)) })
 	if err != nil {
 		return err
 	}

@@ -166,7 +166,6 @@ func (s *Spec) forget(r *pb.ForgetRequest) outcome {
 	}}
 }
 
-// retire deletes all at once. No run has more keys than one call deletes.
 func (s *Spec) retire(r *pb.RetireRequest) outcome {
 	st := s.latest()
 	switch {
@@ -177,7 +176,6 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 	case !r.KeepMetadata && slices.ContainsFunc(r.Shards, func(shard string) bool { return st.leases[shard].token != 0 }):
 		return refusedAs(pb.Reason_HELD)
 	}
-	before := len(st.values)
 	for _, shard := range r.Shards {
 		if st.retired[shard] == 0 {
 			st.retired = with(st.retired, shard, st.revision)
@@ -185,10 +183,30 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		delete(st.successors, shard)
 		delete(st.leftBy, shard)
 		delete(st.pinned, shard)
-		maps.DeleteFunc(st.values, func(k key, _ value) bool { return k.shard == shard && !r.KeepMetadata })
 	}
-	want := &pb.RetireResponse{Done: uint32(len(r.Shards)), Deleted: uint32(before - len(st.values))}
-	return outcome{true, func(a *pb.Answer) bool { return proto.Equal(a.GetRetire(), want) }}
+	for i, of := range r.Erase {
+		for _, name := range of.Keys {
+			delete(st.values, key{r.Shards[i], name})
+		}
+	}
+	return outcome{true, succeeded}
+}
+
+// wouldErase is the answer to a dry run that is not refused. No run has more keys than one call deletes.
+func (s *state) wouldErase(r *pb.RetireRequest) *pb.RetireResponse {
+	page := &pb.RetireResponse{}
+	for _, shard := range r.Shards {
+		if s.retired[shard] == 0 || r.Undo || r.KeepMetadata {
+			break
+		}
+		of := &pb.Keys{}
+		for _, item := range s.listMeta(&pb.ListMetaRequest{Shard: shard}).Items {
+			of.Keys = append(of.Keys, item.Key)
+		}
+		page.Erase = append(page.Erase, of)
+		page.Done++
+	}
+	return page
 }
 
 func (s *Spec) unretire(r *pb.RetireRequest) outcome {

@@ -51,6 +51,15 @@ A fifth of `large-restart.yaml` has 4,000 nodes and 400,000 shards under TLS, wi
 
 The last row also has other work on the choice of holders, such as vacancies that sleep. Applying registrations and stands fell from 0.59 s of the loop to 0.14.
 
+On 16 cores, with all of this, two runs under TLS were valid and passed:
+
+| | unled, s | rejoin, s | longest wait, ms |
+|---|---|---|---|
+| `large-restart.yaml` at three fifths (12,000 nodes, 1.2 million shards), with three servers of three cores, 7 s dark and 24 s in all | 6.9 | 4.0 | 477 |
+| `storm-cold-start.yaml`, cut to 20 s | 1.4 | 1.2 | 103 |
+
+In the first the leader's loop took 4.5 µs for each shard, of which confirming was 5%. Nearly all the rest is the canvass and the grant. At that rate 2 million shards need 9 s of the loop.
+
 ## Wrong guesses
 
 We took the first design for enough, since its walks cost 0.2 µs a candidacy and a zone's return touches no shard. But when a whole fleet returns, registrations go ahead of stands, so every shard

@@ -39,4 +39,6 @@ In the client, a shard's canvass took about eleven operations on maps, and now t
 
 - Writing to the socket from the flush would spare a goroutine's wake for each request, about a sixth of the cost in calm. But a busy node would lose its batching, and a worker that is busy does not pay for waking.
 - The maps of `holder/leases` and `holder/grants` cost about 3% of a restart. That is the code on which safety rests, so it was left alone.
-- `storm-cold-start.yaml` is void on two cores, where its steady load alone takes 1.35.
+- `storm-cold-start.yaml` is void on two cores, where its steady load alone takes 1.35. It is valid on ten.
+- Stands could go ahead of starts. The leader would begin granting about 2 s sooner, but the first nodes back would take every shard, and the last would rejoin later. That was not measured with the gate.
+- Loading the state was left as it is. At 100,000 keys a second the leader used two of its three cores, and the lab three of its seven.

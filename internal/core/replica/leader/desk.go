@@ -184,7 +184,17 @@ func (d *desk) propose(c *requests.Call) {
 	d.proposals.add(d.office, c, commandOf(logged))
 }
 
-func commandOf(c *pb.Call) *wire.Command { return &wire.Command{Kind: &wire.Command_Call{Call: c}} }
+// commandOf leaves out what only carried the call here. It makes one object.
+func commandOf(c *pb.Call) *wire.Command {
+	whole := new(struct {
+		command wire.Command
+		kind    wire.Command_Call
+		call    pb.Call
+	})
+	whole.command.Kind, whole.kind.Call = &whole.kind, &whole.call
+	whole.call.Request, whole.call.Certificate = c.Request, c.Certificate
+	return &whole.command
+}
 
 // proposePut leaves even the refusal for want of room to the log. The put may be a copy of one that has taken effect, and its
 // caller would be told that it had not. Or an earlier copy may be on its way, and find room.

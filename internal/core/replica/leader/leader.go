@@ -95,7 +95,7 @@ func (p *Post) Begin(term uint64) *Term {
 	}
 	t := &Term{Post: p, number: term, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
 	t.readIndex = readIndex{Post: p}
-	t.proposals = proposals{Post: p, term: term, waiting: map[*wire.Command]*requests.Call{}}
+	t.proposals = proposals{Post: p, term: term}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}, deafSince: map[uint64]mono.Instant{}, uselessAt: map[link]mono.Instant{}, reseated: map[uint64]int{}}
 	t.transfer = transferrer{Post: p, followers: &t.followers, proposals: &t.proposals}
 	t.reshape = reshaper{Post: p, followers: &t.followers, proposals: &t.proposals, transfer: &t.transfer}

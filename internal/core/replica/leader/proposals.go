@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,10 +27,17 @@ const (
 type proposals struct {
 	*Post
 	term         uint64
-	waiting      map[*wire.Command]*requests.Call // Until the command is in an entry.
-	entries      []entry                          // Until they are applied.
-	backlogBytes int                              // Of all those.
+	waiting      []proposal // Until they are in an entry. They are in the office's queue too, in this order, among its own.
+	writes, kib  int        // How many of those are writes, and what they weigh.
+	entries      []entry    // Until they are applied.
+	backlogBytes int        // Of all those.
 	gatherUntil  mono.Instant
+}
+
+// A proposal is a call, and the form in which it goes into the log.
+type proposal struct {
+	call    *requests.Call
+	command *wire.Command
 }
 
 type entry struct {
@@ -61,23 +69,46 @@ func (p *proposals) uncommittedFor() time.Duration {
 
 // add queues a call for the log, in the form given.
 func (p *proposals) add(office *lease.Office, c *requests.Call, cmd *wire.Command) {
-	p.waiting[cmd] = c
+	p.waiting = append(p.waiting, proposal{c, cmd})
+	p.count(c, +1)
 	office.Propose(cmd)
 }
 
+func (p *proposals) count(c *requests.Call, by int) {
+	if c.Kind.Is(pb.Write) {
+		p.writes += by
+		p.kib += by * c.Kind.Weight
+	}
+}
+
+// behind takes the office's commands in order, and returns the call behind each, or nil for one of its own.
+func (p *proposals) behind(cmd *wire.Command) *requests.Call {
+	if len(p.waiting) == 0 || p.waiting[0].command != cmd {
+		return nil
+	}
+	c := queue.Shift(&p.waiting).call
+	p.count(c, -1)
+	return c
+}
+
 func (p *proposals) withdrawRefused(office *lease.Office) {
-	office.Withdraw(func(cmd *wire.Command) bool {
-		refused := p.waiting[cmd] != nil && p.waiting[cmd].Answered()
-		if refused {
-			delete(p.waiting, cmd)
+	if !slices.ContainsFunc(p.waiting, func(w proposal) bool { return w.call.Answered() }) {
+		return
+	}
+	refused := map[*wire.Command]bool{}
+	p.waiting = slices.DeleteFunc(p.waiting, func(w proposal) bool {
+		if w.call.Answered() {
+			refused[w.command] = true
+			p.count(w.call, -1)
 		}
-		return refused
+		return w.call.Answered()
 	})
+	office.Withdraw(func(cmd *wire.Command) bool { return refused[cmd] })
 }
 
 // flush proposes all that the office has queued, unless that is only a few writes, and more are expected.
 func (p *proposals) flush(office *lease.Office) {
-	if p.Env.Now < p.gatherUntil && fewWrites(office.Queued()) {
+	if p.Env.Now < p.gatherUntil && p.writes == len(office.Queued()) && p.kib < maxEntryKiB {
 		return
 	}
 	for commands := office.TakeProposals(); len(commands) > 0; {
@@ -91,19 +122,6 @@ func (p *proposals) flush(office *lease.Office) {
 			p.gatherUntil = p.Env.Now.Add(gatherWrites)
 		}
 	}
-}
-
-// fewWrites reports whether the commands are all writes, and would not fill an entry.
-func fewWrites(commands []*wire.Command) bool {
-	kib := 0
-	for _, cmd := range commands {
-		kind := cmd.GetCall().Kind()
-		kib += kind.Weight
-		if !kind.Is(pb.Write) || kib >= maxEntryKiB {
-			return false
-		}
-	}
-	return true
 }
 
 // fromCrowd tells a fleet from a few callers with many calls each. Those may be waiting for their answers before
@@ -122,15 +140,15 @@ func fromCrowd(calls []*requests.Call) bool {
 
 // fill takes as many commands as make an entry, and returns the call behind each.
 func (p *proposals) fill(commands []*wire.Command) (calls []*requests.Call) {
+	calls = make([]*requests.Call, 0, min(len(commands), maxEntryKiB))
 	for kib := 0; len(calls) < len(commands) && kib < maxEntryKiB; {
 		cmd := commands[len(calls)]
-		c := p.waiting[cmd]
+		c := p.behind(cmd)
 		calls = append(calls, c)
 		if c == nil {
 			kib += lease.Weight(cmd)
 			continue
 		}
-		delete(p.waiting, cmd)
 		c.InDoubt = true // From here on it may take effect without our hearing of it.
 		kib += c.Kind.Weight
 	}
@@ -178,7 +196,7 @@ func (p *proposals) calls(office *lease.Office) (calls []*requests.Call) {
 		calls = append(calls, e.calls...)
 	}
 	for _, cmd := range office.TakeProposals() {
-		calls = append(calls, p.waiting[cmd])
+		calls = append(calls, p.behind(cmd))
 	}
 	return calls
 }

@@ -78,10 +78,8 @@ func (r *run) overhear(from, to *process, e *wire.Envelope) {
 		r.seen[[2]uint64{e.From, e.To}] = g.Yours.GetIndex()
 		r.wiretap.mu.Unlock()
 	}
-	for _, encoded := range e.Raft {
-		if m := new(raftpb.Message); proto.Unmarshal(encoded, m) == nil {
-			r.overhearRaft(from, m)
-		}
+	for _, sent := range e.Raft {
+		r.overhearRaft(from, sent.Message())
 	}
 }
 

@@ -272,7 +272,7 @@ func TestACandidateTakesNoVoteFromALongerLog(t *testing.T) {
 
 // deliverInstead puts another Raft message in the place of one that was held.
 func (s *script) deliverInstead(held part, m *raftpb.Message) {
-	held.envelope.Raft = [][]byte{wire.Encode(m)}
+	held.envelope.Raft = []*wire.Raft{wire.RaftOf(m)}
 	held.to.Do(func(r *replica.Replica, now mono.Instant) { r.Receive(now, held.envelope) })
 	s.Run(10 * time.Millisecond)
 }

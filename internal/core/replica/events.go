@@ -92,11 +92,11 @@ func (r *Replica) hearGossip(p *peers.Peer, e *wire.Envelope) {
 }
 
 // step hands Raft a message from another server, if every part allows it. To lose one is always safe.
-func (r *Replica) step(p *peers.Peer, e *wire.Envelope, encoded []byte) {
+func (r *Replica) step(p *peers.Peer, e *wire.Envelope, sent *wire.Raft) {
 	if !r.life.Member() {
 		return
 	}
-	m := r.raft.Decode(p.ID, encoded)
+	m := r.raft.Decode(p.ID, sent)
 	if m == nil || !r.raft.OfTheRightRun(m) {
 		return
 	}

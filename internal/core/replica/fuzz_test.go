@@ -84,7 +84,7 @@ func FuzzReceive(f *testing.F) {
 			e := proto.CloneOf(e)
 			e.From, e.To = s.Server("s3").ID(), s.Server(name).ID()
 			m.From, m.To = &e.From, &e.To
-			e.Raft = [][]byte{wire.Encode(m)}
+			e.Raft = []*wire.Raft{wire.RaftOf(m)}
 			r, now := takeOut(s, name)
 			r.Receive(now, e)
 			for range 3 {

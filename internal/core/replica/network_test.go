@@ -106,7 +106,7 @@ func (s *script) takeApart(m *world.Message) (parts []part) {
 	}
 	for i, raft := range m.Raft() {
 		s.noteSteps(raft.Entries)
-		add(raft.GetType().String(), raft).Raft = [][]byte{m.Envelope.Raft[i]}
+		add(raft.GetType().String(), raft).Raft = []*wire.Raft{m.Envelope.Raft[i]}
 	}
 	if m.Envelope.Gossip != nil {
 		add("gossip", nil).Gossip = m.Envelope.Gossip
@@ -155,7 +155,7 @@ func (s *script) passes(p part) bool {
 			s.kept = append(s.kept, p)
 		case r.verb == "garble":
 			p.raft.Context = []byte{1}
-			p.envelope.Raft[0] = wire.Encode(p.raft)
+			p.envelope.Raft[0] = wire.RaftOf(p.raft)
 		case r.options["news"] != "" && p.kind == "gossip": // The rest of it is no news.
 			p.envelope.Gossip = proto.CloneOf(p.envelope.Gossip)
 			p.envelope.Gossip.CommitHint = nil

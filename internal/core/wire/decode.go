@@ -9,7 +9,7 @@ func DecodeEnvelope(encoded []byte) (*Envelope, error) {
 	for f.Next() {
 		switch f.Tag {
 		case 6<<3 | codec.Sized:
-			e.Raft = append(e.Raft, f.Bytes())
+			codec.Element(&f, &e.Raft).parse(f.Inner())
 		case 8<<3 | codec.Sized:
 			codec.Element(&f, &e.Calls).parse(f.Inner())
 		case 9<<3 | codec.Sized:
@@ -19,6 +19,26 @@ func DecodeEnvelope(encoded []byte) (*Envelope, error) {
 		}
 	}
 	return e, f.Err()
+}
+
+func (r *Raft) parse(f codec.Fields) {
+	for f.Next() {
+		if f.Tag == 7<<3|codec.Sized {
+			codec.Element(&f, &r.Entries).parse(f.Inner())
+		} else {
+			f.Merge(r)
+		}
+	}
+}
+
+func (e *RaftEntry) parse(f codec.Fields) {
+	for f.Next() {
+		if f.Tag == 4<<3|codec.Sized {
+			e.Data = f.Bytes()
+		} else {
+			f.Merge(e)
+		}
+	}
 }
 
 func (c *RelayedCall) parse(f codec.Fields) {

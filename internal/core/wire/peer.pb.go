@@ -77,7 +77,7 @@ func (x Gossip_Claim) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gossip_Claim.Descriptor instead.
 func (Gossip_Claim) EnumDescriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{1, 0}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // An Envelope is everything that one replica has to say to another on one lane at one moment. Any
@@ -90,9 +90,8 @@ type Envelope struct {
 	// The number of the newest configuration that the sender knows.
 	Config uint64 `protobuf:"varint,4,opt,name=config,proto3" json:"config,omitempty"`
 	// Drawn anew each time that the sender's replica starts.
-	Boot uint64 `protobuf:"fixed64,5,opt,name=boot,proto3" json:"boot,omitempty"`
-	// Encoded raftpb.Message values.
-	Raft     [][]byte        `protobuf:"bytes,6,rep,name=raft,proto3" json:"raft,omitempty"`
+	Boot     uint64          `protobuf:"fixed64,5,opt,name=boot,proto3" json:"boot,omitempty"`
+	Raft     []*Raft         `protobuf:"bytes,6,rep,name=raft,proto3" json:"raft,omitempty"`
 	Gossip   *Gossip         `protobuf:"bytes,7,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	Calls    []*RelayedCall  `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies  []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -100,8 +99,8 @@ type Envelope struct {
 	Renewed  []*Renewed      `protobuf:"bytes,13,rep,name=renewed,proto3" json:"renewed,omitempty"`
 	// With calls or renewals: the sender's run, if it takes part in Raft. It followed their term's leader after they had come to it.
 	Run *uint64 `protobuf:"fixed64,14,opt,name=run,proto3,oneof" json:"run,omitempty"`
-	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that has restarted.
-	Tail []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
+	// The next entries of the sender's log, for a receiver that has restarted.
+	Tail *Raft `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
 	// All that a probe has.
 	Padding []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
 	Lane    uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -188,7 +187,7 @@ func (x *Envelope) GetBoot() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetRaft() [][]byte {
+func (x *Envelope) GetRaft() []*Raft {
 	if x != nil {
 		return x.Raft
 	}
@@ -237,7 +236,7 @@ func (x *Envelope) GetRun() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetTail() []byte {
+func (x *Envelope) GetTail() *Raft {
 	if x != nil {
 		return x.Tail
 	}
@@ -317,6 +316,207 @@ func (x *Envelope) GetBansRevision() uint64 {
 func (x *Envelope) GetBans() *Bans {
 	if x != nil {
 		return x.Bans
+	}
+	return nil
+}
+
+// A Raft is all of a raftpb.Message that servers send each other. The library's own has no generated code to encode it.
+type Raft struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	From          uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm       uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index         uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Entries       []*RaftEntry           `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	Vote          uint64                 `protobuf:"fixed64,9,opt,name=vote,proto3" json:"vote,omitempty"`
+	Reject        bool                   `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint    uint64                 `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context       []byte                 `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Raft) Reset() {
+	*x = Raft{}
+	mi := &file_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Raft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Raft) ProtoMessage() {}
+
+func (x *Raft) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Raft.ProtoReflect.Descriptor instead.
+func (*Raft) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Raft) GetType() int32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *Raft) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Raft) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Raft) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Raft) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *Raft) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Raft) GetEntries() []*RaftEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Raft) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Raft) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *Raft) GetReject() bool {
+	if x != nil {
+		return x.Reject
+	}
+	return false
+}
+
+func (x *Raft) GetRejectHint() uint64 {
+	if x != nil {
+		return x.RejectHint
+	}
+	return 0
+}
+
+func (x *Raft) GetContext() []byte {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
+type RaftEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Type          int32                  `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftEntry) Reset() {
+	*x = RaftEntry{}
+	mi := &file_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftEntry) ProtoMessage() {}
+
+func (x *RaftEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
+func (*RaftEntry) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RaftEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftEntry) GetType() int32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *RaftEntry) GetData() []byte {
+	if x != nil {
+		return x.Data
 	}
 	return nil
 }
@@ -410,7 +610,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +622,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +635,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Gossip) GetRaftAddress() string {
@@ -766,7 +966,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +978,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +991,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Census) GetAsked() map[uint64]uint64 {
@@ -829,7 +1029,7 @@ type CensusBasis struct {
 
 func (x *CensusBasis) Reset() {
 	*x = CensusBasis{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1041,7 @@ func (x *CensusBasis) String() string {
 func (*CensusBasis) ProtoMessage() {}
 
 func (x *CensusBasis) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1054,7 @@ func (x *CensusBasis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusBasis.ProtoReflect.Descriptor instead.
 func (*CensusBasis) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CensusBasis) GetApplied() *EntryID {
@@ -897,7 +1097,7 @@ type CensusAnswer struct {
 
 func (x *CensusAnswer) Reset() {
 	*x = CensusAnswer{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1109,7 @@ func (x *CensusAnswer) String() string {
 func (*CensusAnswer) ProtoMessage() {}
 
 func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1122,7 @@ func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusAnswer.ProtoReflect.Descriptor instead.
 func (*CensusAnswer) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CensusAnswer) GetRun() uint64 {
@@ -971,7 +1171,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1183,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1196,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Silence) GetIncarnation() uint64 {
@@ -1026,7 +1226,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1238,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1251,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unheard) GetNodes() uint64 {
@@ -1086,7 +1286,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1298,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1311,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Abandoned) GetTerm() uint64 {
@@ -1144,7 +1344,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1356,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1369,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -1225,7 +1425,7 @@ type Renewals struct {
 
 func (x *Renewals) Reset() {
 	*x = Renewals{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1437,7 @@ func (x *Renewals) String() string {
 func (*Renewals) ProtoMessage() {}
 
 func (x *Renewals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1450,7 @@ func (x *Renewals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewals.ProtoReflect.Descriptor instead.
 func (*Renewals) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Renewals) GetTerm() uint64 {
@@ -1317,7 +1517,7 @@ type LastSeen struct {
 
 func (x *LastSeen) Reset() {
 	*x = LastSeen{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1529,7 @@ func (x *LastSeen) String() string {
 func (*LastSeen) ProtoMessage() {}
 
 func (x *LastSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1542,7 @@ func (x *LastSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSeen.ProtoReflect.Descriptor instead.
 func (*LastSeen) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LastSeen) GetTerm() uint64 {
@@ -1395,7 +1595,7 @@ type Renewed struct {
 
 func (x *Renewed) Reset() {
 	*x = Renewed{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1607,7 @@ func (x *Renewed) String() string {
 func (*Renewed) ProtoMessage() {}
 
 func (x *Renewed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1620,7 @@ func (x *Renewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewed.ProtoReflect.Descriptor instead.
 func (*Renewed) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Renewed) GetBoot() uint64 {
@@ -1472,7 +1672,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1684,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1697,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1551,7 +1751,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1763,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1776,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1633,7 +1833,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1845,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1858,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1679,23 +1879,23 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xfc\x05\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xa2\x06\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x16\n" +
 	"\x06config\x18\x04 \x01(\x04R\x06config\x12\x12\n" +
-	"\x04boot\x18\x05 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04raft\x18\x06 \x03(\fR\x04raft\x12+\n" +
+	"\x04boot\x18\x05 \x01(\x06R\x04boot\x12%\n" +
+	"\x04raft\x18\x06 \x03(\v2\x11.tenure.wire.RaftR\x04raft\x12+\n" +
 	"\x06gossip\x18\a \x01(\v2\x13.tenure.wire.GossipR\x06gossip\x12.\n" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
 	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x121\n" +
 	"\brenewals\x18\f \x03(\v2\x15.tenure.wire.RenewalsR\brenewals\x12.\n" +
 	"\arenewed\x18\r \x03(\v2\x14.tenure.wire.RenewedR\arenewed\x12\x15\n" +
-	"\x03run\x18\x0e \x01(\x06H\x00R\x03run\x88\x01\x01\x12\x12\n" +
+	"\x03run\x18\x0e \x01(\x06H\x00R\x03run\x88\x01\x01\x12%\n" +
 	"\x04tail\x18\n" +
-	" \x01(\fR\x04tail\x12\x18\n" +
+	" \x01(\v2\x11.tenure.wire.RaftR\x04tail\x12\x18\n" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
@@ -1707,7 +1907,27 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\tlast_seen\x18\x11 \x01(\v2\x15.tenure.wire.LastSeenR\blastSeen\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
 	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bansB\x06\n" +
-	"\x04_run\"\xeb\x0e\n" +
+	"\x04_run\"\xb4\x02\n" +
+	"\x04Raft\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x120\n" +
+	"\aentries\x18\a \x03(\v2\x16.tenure.wire.RaftEntryR\aentries\x12\x16\n" +
+	"\x06commit\x18\b \x01(\x04R\x06commit\x12\x12\n" +
+	"\x04vote\x18\t \x01(\x06R\x04vote\x12\x16\n" +
+	"\x06reject\x18\n" +
+	" \x01(\bR\x06reject\x12\x1f\n" +
+	"\vreject_hint\x18\v \x01(\x04R\n" +
+	"rejectHint\x12\x18\n" +
+	"\acontext\x18\f \x01(\fR\acontext\"]\n" +
+	"\tRaftEntry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xeb\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1867,78 +2087,83 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
-	(*Gossip)(nil),            // 2: tenure.wire.Gossip
-	(*Census)(nil),            // 3: tenure.wire.Census
-	(*CensusBasis)(nil),       // 4: tenure.wire.CensusBasis
-	(*CensusAnswer)(nil),      // 5: tenure.wire.CensusAnswer
-	(*Silence)(nil),           // 6: tenure.wire.Silence
-	(*Unheard)(nil),           // 7: tenure.wire.Unheard
-	(*Abandoned)(nil),         // 8: tenure.wire.Abandoned
-	(*RelayedCall)(nil),       // 9: tenure.wire.RelayedCall
-	(*Renewals)(nil),          // 10: tenure.wire.Renewals
-	(*LastSeen)(nil),          // 11: tenure.wire.LastSeen
-	(*Renewed)(nil),           // 12: tenure.wire.Renewed
-	(*RelayedReply)(nil),      // 13: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 14: tenure.wire.Greeting
-	(*Welcome)(nil),           // 15: tenure.wire.Welcome
-	nil,                       // 16: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 17: tenure.wire.Census.AskedEntry
-	nil,                       // 18: tenure.wire.Census.AnswersEntry
-	(*Bans)(nil),              // 19: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 20: tenure.v1.Configuration
-	(*EntryID)(nil),           // 21: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 22: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 23: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 24: tenure.v1.Download
-	(*v1.Call)(nil),           // 25: tenure.v1.Call
-	(*v1.Answer)(nil),         // 26: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 27: tenure.v1.Notice
-	(*v1.Description)(nil),    // 28: tenure.v1.Description
+	(*Raft)(nil),              // 2: tenure.wire.Raft
+	(*RaftEntry)(nil),         // 3: tenure.wire.RaftEntry
+	(*Gossip)(nil),            // 4: tenure.wire.Gossip
+	(*Census)(nil),            // 5: tenure.wire.Census
+	(*CensusBasis)(nil),       // 6: tenure.wire.CensusBasis
+	(*CensusAnswer)(nil),      // 7: tenure.wire.CensusAnswer
+	(*Silence)(nil),           // 8: tenure.wire.Silence
+	(*Unheard)(nil),           // 9: tenure.wire.Unheard
+	(*Abandoned)(nil),         // 10: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 11: tenure.wire.RelayedCall
+	(*Renewals)(nil),          // 12: tenure.wire.Renewals
+	(*LastSeen)(nil),          // 13: tenure.wire.LastSeen
+	(*Renewed)(nil),           // 14: tenure.wire.Renewed
+	(*RelayedReply)(nil),      // 15: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 16: tenure.wire.Greeting
+	(*Welcome)(nil),           // 17: tenure.wire.Welcome
+	nil,                       // 18: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 19: tenure.wire.Census.AskedEntry
+	nil,                       // 20: tenure.wire.Census.AnswersEntry
+	(*Bans)(nil),              // 21: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 22: tenure.v1.Configuration
+	(*EntryID)(nil),           // 23: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 24: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 25: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 26: tenure.v1.Download
+	(*v1.Call)(nil),           // 27: tenure.v1.Call
+	(*v1.Answer)(nil),         // 28: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 29: tenure.v1.Notice
+	(*v1.Description)(nil),    // 30: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	9,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	13, // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	10, // 3: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
-	12, // 4: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
-	11, // 5: tenure.wire.Envelope.last_seen:type_name -> tenure.wire.LastSeen
-	19, // 6: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
-	20, // 7: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	21, // 8: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	22, // 9: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	23, // 10: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	21, // 11: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	24, // 12: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	23, // 13: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	3,  // 14: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	21, // 15: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 16: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	16, // 17: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	21, // 18: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	6,  // 19: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	7,  // 20: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	17, // 21: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	4,  // 22: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	18, // 23: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	21, // 24: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	21, // 25: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	21, // 26: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	8,  // 27: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	21, // 28: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	25, // 29: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	26, // 30: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	27, // 31: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	28, // 32: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	5,  // 33: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	2,  // 0: tenure.wire.Envelope.raft:type_name -> tenure.wire.Raft
+	4,  // 1: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
+	11, // 2: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	15, // 3: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	12, // 4: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
+	14, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
+	2,  // 6: tenure.wire.Envelope.tail:type_name -> tenure.wire.Raft
+	13, // 7: tenure.wire.Envelope.last_seen:type_name -> tenure.wire.LastSeen
+	21, // 8: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	3,  // 9: tenure.wire.Raft.entries:type_name -> tenure.wire.RaftEntry
+	22, // 10: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	23, // 11: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	24, // 12: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	25, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	23, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	26, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	25, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	5,  // 17: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	23, // 18: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 19: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	18, // 20: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	23, // 21: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	8,  // 22: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	9,  // 23: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	19, // 24: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	6,  // 25: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	20, // 26: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	23, // 27: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	23, // 28: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	23, // 29: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	10, // 30: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	23, // 31: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	27, // 32: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	28, // 33: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	29, // 34: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	30, // 35: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	7,  // 36: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1948,14 +2173,14 @@ func file_wire_peer_proto_init() {
 	}
 	file_wire_disk_proto_init()
 	file_wire_peer_proto_msgTypes[0].OneofWrappers = []any{}
-	file_wire_peer_proto_msgTypes[1].OneofWrappers = []any{}
+	file_wire_peer_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

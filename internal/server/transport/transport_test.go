@@ -142,11 +142,11 @@ func TestEnvelopesArriveInOrderFromTheFirst(t *testing.T) {
 	for _, store := range []*certs.Store{nil, issuer(t)(certs.Server)} {
 		a, b := startEnd(t, 1, "c", store), startEnd(t, 2, "c", store)
 		for i := range 1000 {
-			a.Send(2, b.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: [][]byte{make([]byte, i*10)}})
+			a.Send(2, b.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: raftOf(i*10)})
 		}
 		for i := range 1000 {
-			if got := await(t, b.delivered, "an envelope"); got.Config != uint64(i) || len(got.Raft[0]) != i*10 {
-				t.Fatalf("envelope %d arrived in place %d, with %d bytes", got.Config, i, len(got.Raft[0]))
+			if got := await(t, b.delivered, "an envelope"); got.Config != uint64(i) || len(got.Raft[0].Context) != i*10 {
+				t.Fatalf("envelope %d arrived in place %d, with %d bytes", got.Config, i, len(got.Raft[0].Context))
 			}
 		}
 	}
@@ -228,7 +228,7 @@ func TestWhatCannotBeSentIsReported(t *testing.T) {
 	await(t, a.dropped, "word of a drop for want of a connection")
 
 	b := startEnd(t, 3, "c", nil)
-	a.Send(3, b.address, wire.Entries, &wire.Envelope{Raft: [][]byte{make([]byte, MaxEnvelopeBytes)}})
+	a.Send(3, b.address, wire.Entries, &wire.Envelope{Raft: raftOf(MaxEnvelopeBytes)})
 	a.Send(3, b.address, wire.Entries, &wire.Envelope{Config: 7})
 	await(t, a.dropped, "word of a drop for size")
 	if got := await(t, b.delivered, "the envelope behind it"); got.Config != 7 {
@@ -243,7 +243,7 @@ func TestAReceiverThatFallsBehindKeepsItsLinkAndBoundsTheQueue(t *testing.T) {
 	a.Send(2, cable.address, wire.Entries, &wire.Envelope{})
 	await(t, b.delivered, "an envelope")
 
-	megabyte := [][]byte{make([]byte, 1<<20)}
+	megabyte := raftOf(1<<20)
 	for i := range 1000 {
 		a.Send(2, cable.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: megabyte})
 	}
@@ -287,7 +287,7 @@ func TestANewControlConnectionBeginsWithNoBacklog(t *testing.T) {
 	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
 	cable := layCable(t, b.address, timing.Gossip) // The greeting takes two of these.
 	for range 100 {
-		a.Send(2, cable.address, wire.Control, &wire.Envelope{Raft: [][]byte{make([]byte, 100)}})
+		a.Send(2, cable.address, wire.Control, &wire.Envelope{Raft: raftOf(100)})
 	}
 	a.keepSending(t, 2, cable.address)
 	if first := await(t, b.delivered, "an envelope"); first.Raft != nil {
@@ -416,7 +416,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for name, store := range map[string]*certs.Store{"plain": nil, "tls": issuer(b)(certs.Server)} {
 		b.Run(name, func(b *testing.B) {
 			leader, follower := startEnd(b, 1, "c", store), startEnd(b, 2, "c", store)
-			heartbeat := &wire.Envelope{ClusterId: "c", From: 1, To: 2, Raft: [][]byte{make([]byte, 40)}}
+			heartbeat := &wire.Envelope{ClusterId: "c", From: 1, To: 2, Raft: raftOf(40)}
 			b.ReportAllocs()
 			for b.Loop() {
 				leader.Send(2, follower.address, wire.Control, heartbeat)
@@ -451,3 +451,5 @@ func TestPulsesWaitForNoLoopAndEndWithTheServer(t *testing.T) {
 		}
 	}
 }
+
+func raftOf(bytes int) []*wire.Raft { return []*wire.Raft{{Context: make([]byte, bytes)}} }

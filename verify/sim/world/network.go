@@ -209,14 +209,10 @@ func (w *World) Disconnect(from, at *Server) {
 	}
 }
 
-// Raft decodes the Raft messages in the envelope.
+// Raft returns the Raft messages in the envelope.
 func (m *Message) Raft() (messages []*raftpb.Message) {
-	for _, encoded := range m.Envelope.Raft {
-		decoded := &raftpb.Message{}
-		if err := proto.Unmarshal(encoded, decoded); err != nil {
-			panic(fmt.Sprintf("%s sent a Raft message that does not decode: %v", m.From, err))
-		}
-		messages = append(messages, decoded)
+	for _, sent := range m.Envelope.Raft {
+		messages = append(messages, sent.Message())
 	}
 	return messages
 }

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
@@ -23,9 +22,9 @@ const (
 )
 
 // Decode returns nil for what no replica sends, some of which would panic the library.
-func (n *Node) Decode(from uint64, encoded []byte) *raftpb.Message {
-	m := &raftpb.Message{}
-	if proto.Unmarshal(encoded, m) != nil || m.GetFrom() != from || m.GetTo() != n.env.ID || !n.wellFormed(m) {
+func (n *Node) Decode(from uint64, sent *wire.Raft) *raftpb.Message {
+	m := sent.Message()
+	if m.GetFrom() != from || m.GetTo() != n.env.ID || !n.wellFormed(m) {
 		return nil
 	}
 	return m
@@ -133,7 +132,7 @@ func (n *Node) send(m *raftpb.Message) {
 		return
 	}
 	e := n.peers.Envelope(m.GetTo(), lane, SizeOf(m.Entries...))
-	e.Raft = append(e.Raft, wire.Encode(m))
+	e.Raft = append(e.Raft, wire.RaftOf(m))
 }
 
 // A stream is what has lately been appended to one follower.

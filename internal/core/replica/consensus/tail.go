@@ -29,7 +29,7 @@ func (n *Node) SendTail(to uint64, end *wire.EntryID) {
 	if err != nil || n.repeatsTail(to, end, SizeOf(entries...)) {
 		return
 	}
-	n.peers.Envelope(to, wire.Entries, SizeOf(entries...)).Tail = wire.Encode(&raftpb.Message{
+	n.peers.Envelope(to, wire.Entries, SizeOf(entries...)).Tail = wire.RaftOf(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(n.env.ID), To: &to, Term: new(entries[len(entries)-1].GetTerm()),
 		Index: &end.Index, LogTerm: &end.Term, Entries: entries,
 	})
@@ -48,8 +48,8 @@ func (n *Node) repeatsTail(to uint64, end *wire.EntryID, bytes int) bool {
 }
 
 // TakeTail adds entries to the very end of our log, while there is no leader to say what belongs there.
-func (n *Node) TakeTail(from uint64, encoded []byte) {
-	m, status := n.Decode(from, encoded), n.Status()
+func (n *Node) TakeTail(from uint64, sent *wire.Raft) {
+	m, status := n.Decode(from, sent), n.Status()
 	if m.GetType() != raftpb.MsgApp || status.Lead != raft.None || n.raft.HasReady() {
 		return
 	}

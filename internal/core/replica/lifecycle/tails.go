@@ -36,8 +36,8 @@ func (l *Life) takesTail() bool {
 }
 
 // TakeTail takes entries from a server with a longer log.
-func (l *Life) TakeTail(from uint64, encoded []byte) {
+func (l *Life) TakeTail(from uint64, sent *wire.Raft) {
 	if l.Member() && l.takesTail() {
-		l.raft.TakeTail(from, encoded)
+		l.raft.TakeTail(from, sent)
 	}
 }

@@ -180,9 +180,12 @@ func (t *Table) admit(c *Call, arrived mono.Instant) {
 
 // refuseEntry gives the reasons for which a call is turned away whoever leads.
 func (t *Table) refuseEntry(c *Call) *pb.Refusal {
-	switch refusal := c.ValidateDownTo(t.MinTTL); {
-	case refusal != nil:
-		return refusal
+	if c.from.via == 0 || c.Request == nil { // A relay has validated what it passes on, and a failover has millions of names.
+		if refusal := c.ValidateDownTo(t.MinTTL); refusal != nil {
+			return refusal
+		}
+	}
+	switch {
 	case !c.Unary && c.Kind.Is(pb.AboutCluster):
 		return pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions")
 	case t.tooOld(c):

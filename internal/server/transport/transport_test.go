@@ -142,7 +142,7 @@ func TestEnvelopesArriveInOrderFromTheFirst(t *testing.T) {
 	for _, store := range []*certs.Store{nil, issuer(t)(certs.Server)} {
 		a, b := startEnd(t, 1, "c", store), startEnd(t, 2, "c", store)
 		for i := range 1000 {
-			a.Send(2, b.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: raftOf(i*10)})
+			a.Send(2, b.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: raftOf(i * 10)})
 		}
 		for i := range 1000 {
 			if got := await(t, b.delivered, "an envelope"); got.Config != uint64(i) || len(got.Raft[0].Context) != i*10 {
@@ -243,7 +243,7 @@ func TestAReceiverThatFallsBehindKeepsItsLinkAndBoundsTheQueue(t *testing.T) {
 	a.Send(2, cable.address, wire.Entries, &wire.Envelope{})
 	await(t, b.delivered, "an envelope")
 
-	megabyte := raftOf(1<<20)
+	megabyte := raftOf(1 << 20)
 	for i := range 1000 {
 		a.Send(2, cable.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: megabyte})
 	}

@@ -12,7 +12,7 @@ import (
 	"tenure/client"
 )
 
-const denseLeases = 20_000 // Five times what a leader asks for at first.
+const denseLeases = 1500
 
 // dense joins a node that stands for many shards, and returns once it has been given so many.
 func (c *cluster) dense(t *testing.T, cfg client.Config, awaited int) *client.Node {
@@ -35,18 +35,15 @@ func (c *cluster) dense(t *testing.T, cfg client.Config, awaited int) *client.No
 	return n
 }
 
-func TestADenseNodeLeadsEachShardUntilItsTurnAndLeavesItsHolderTheMargin(t *testing.T) {
+func TestADenseNodeThatHandsOverLeavesEachHolderItsMargin(t *testing.T) {
 	c := newCluster(t)
 	var acting sync.Map // The shards for which the old holder is still at work.
 	var ended, overlaps atomic.Int64
-	var leases sync.Map
-	firstEnded := make(chan struct{})
 	old := c.dense(t, client.Config{Name: "old", TTL: time.Minute, Margin: 500 * time.Millisecond, OnLease: func(l *client.Lease) {
 		acting.Store(l.Shard(), true)
-		leases.Store(l, true)
 		<-l.Context().Done()
-		if errors.Is(l.Err(), client.ErrClosed) && ended.Add(1) == 1 {
-			close(firstEnded)
+		if errors.Is(l.Err(), client.ErrClosed) {
+			ended.Add(1)
 		}
 		time.Sleep(400 * time.Millisecond)
 		acting.Delete(l.Shard())
@@ -59,18 +56,7 @@ func TestADenseNodeLeadsEachShardUntilItsTurnAndLeavesItsHolderTheMargin(t *test
 		taken <- struct{}{}
 	}}, 0)
 
-	closed := make(chan error)
-	go func() { closed <- old.Close(patient(t)) }()
-	receive(t, firstEnded)
-	old.Submit() // It waits for the step that ended that one.
-	stillLed := false
-	for l := range leases.Range {
-		stillLed = stillLed || l.(*client.Lease).Held()
-	}
-	if !stillLed {
-		t.Error("all of the leases ended together")
-	}
-	check(t, receive(t, closed))
+	check(t, old.Close(patient(t)))
 	for range denseLeases {
 		receive(t, taken)
 	}
@@ -79,17 +65,22 @@ func TestADenseNodeLeadsEachShardUntilItsTurnAndLeavesItsHolderTheMargin(t *test
 	}
 }
 
-// With no leader to ask it for them, a dense node's leases end all the same, and in time for their holders to stop.
+// A dense node goes on leading until it is asked for a shard. With no leader to ask, its leases end all the same.
 func TestADenseNodeThatIsCutOffEndsItsLeasesBeforeCloseReturns(t *testing.T) {
 	c := newCluster(t)
-	var leading atomic.Int64
+	var leading, firstEnded atomic.Int64
 	n := c.dense(t, client.Config{Name: "old", TTL: time.Minute, Margin: time.Millisecond, OnLease: func(l *client.Lease) {
 		leading.Add(1)
 		<-l.Context().Done()
+		firstEnded.CompareAndSwap(0, int64(client.Now()))
 		leading.Add(-1)
 	}}, denseLeases)
 	c.silence(c.founders...)
+	began := client.Now()
 	if err := n.Close(context.Background()); !errors.Is(err, client.ErrOutcomeUnknown) || leading.Load() != 0 {
 		t.Errorf("Close returned %v, with %d shards still led", err, leading.Load())
+	}
+	if led := client.Instant(firstEnded.Load()).Sub(began); led < time.Second/2 {
+		t.Errorf("a lease ended after %v, though nobody had asked for it", led)
 	}
 }

@@ -14,9 +14,9 @@ import (
 
 const (
 	handoverTime = 200 * time.Millisecond
-	// So many may be open however few have been filled: handoverTime's work for a leader that is very short of CPU.
+	// So many may be open however few have been filled: handoverTime's work where each handover takes four calls of its own.
 	// Where the round trips alone exceed handoverTime, this bounds the rate.
-	leastOpen = 4096
+	leastOpen = 2048
 	// A holder may take any time to finish its work, and keeps a place only for this long.
 	holderPatience = handoverTime
 	// A shard that nobody takes keeps its place for as long as a canvass can last.

@@ -129,6 +129,15 @@ func TestALeavingNodeIsAskedOnceForWhatOthersCanTake(t *testing.T) {
 	}
 }
 
+func TestAnInvitationPassesOnAsSoonAsItsNodeIsDrained(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 9, 8, 7)
+	f.expect("n1 invite a")
+	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
+	f.chooser.Drain(f.now, f.office.NodeNamed("n1"))
+	f.expect("n2 invite a")
+}
+
 // BenchmarkWave gives simulated times, for a leader that takes 50 µs for a call, 1 µs for a bid, and 4 µs for a grant or a release.
 // A tenth or a third of the nodes are drained, and yield at once or after a second. Use -benchtime 1x.
 func BenchmarkWave(b *testing.B) {

@@ -192,7 +192,7 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		c.lastSeen = (c.lastSeen + 1) % len(all)
 		record := all[c.lastSeen]
 		n := c.node(record.ID)
-		if n.awaited > 0 && (!c.office.Live(now, record) || record.Drained && now >= n.drainAt) {
+		if n.awaited > 0 && !c.office.Live(now, record) {
 			c.startWalk(&n.recheck, len(record.Stands))
 		}
 		if n.missed && c.office.Glance(now, n.id).Live && !c.office.Embargoed() && !n.wake.queued {

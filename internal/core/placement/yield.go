@@ -66,7 +66,11 @@ func (c *Chooser) Unsettled(n *lease.Node) (vacant int) {
 }
 
 func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
-	c.node(record.ID).drainAt = now.Add(repeatEvery)
+	n := c.node(record.ID)
+	n.drainAt = now.Add(repeatEvery)
+	if n.awaited > 0 { // It may have been invited just before it was drained.
+		c.startWalk(&n.recheck, len(record.Stands))
+	}
 	c.beginPass(record)
 }
 

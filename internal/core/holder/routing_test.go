@@ -255,3 +255,59 @@ func TestAFollowerThatReturnsGetsItsShareBack(t *testing.T) {
 		t.Errorf("it relays for %d nodes of %d", share, fleet)
 	}
 }
+
+// A heartbeat out of turn may leave just after another. Two that are unanswered are then no better than one.
+func TestASteadyDelayOfOverHalfTheTTLCostsNoLease(t *testing.T) {
+	const step = 5 * time.Millisecond
+	for seed := range uint64(30) {
+		w := warmedUp(t, seed, Config{TTL: 2 * time.Second})
+		w.states["s1"], w.states["s2"], w.states["s3"] = holding, holding, holding
+		renewed := w.now
+		w.tap = func(out *Effects) {
+			for _, op := range out.Finished {
+				if op.Err == nil && op.Call.GetHeartbeat() != nil {
+					renewed = max(renewed, op.Sent)
+				}
+			}
+		}
+		arrived := map[*pb.Call]mono.Instant{}
+		for i := range 20 * time.Second / step {
+			w.advance(step)
+			for _, server := range []string{"s1", "s2", "s3"} {
+				w.answerLate(server, min(i*step/5, 1300*time.Millisecond), arrived)
+			}
+			if w.now.Sub(renewed) > mono.AtMost(2*time.Second) {
+				t.Fatalf("seed %d: the lease has lapsed after %v", seed, i*step)
+			}
+		}
+	}
+}
+
+func TestAFollowersDeathHoldsUpNoCallForLong(t *testing.T) {
+	for seed := range uint64(50) {
+		w := warmedUp(t, seed, Config{})
+		follower := w.follower()
+		w.states[follower] = silent
+		var longest time.Duration
+		w.tap = func(out *Effects) {
+			for _, op := range out.Finished {
+				longest = max(longest, op.Ended.Sub(op.Due))
+			}
+		}
+		w.advance(time.Duration(seed) * 10 * time.Millisecond)
+		longest = max(w.writeThrough(2*time.Second, func(server string) bool { return server != follower }), longest)
+		if longest > 110*time.Millisecond {
+			t.Errorf("seed %d: a call waited %v", seed, longest)
+		}
+	}
+}
+
+// Every node would, and the leader has no room for them.
+func TestSlowDisksAreNoReasonToDialTheLeader(t *testing.T) {
+	for seed := range uint64(30) {
+		w := warmedUp(t, seed, Config{})
+		if w.writeThrough(5*time.Second, func(string) bool { return false }); len(w.dials) > 0 {
+			t.Errorf("seed %d: the node has dialed %v", seed, w.dials)
+		}
+	}
+}

@@ -57,12 +57,12 @@ func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 	return heartbeatWaits || t.alarm.Due(now, t.renewedAt.Add(s.credit.Gap()))
 }
 
-// Renew puts every unfinished renewal on a stream at once, in one call, unless it is there already, and reports whether there was any.
-// Those that wait for another stream go on waiting, since this one may be dead.
+// Renew puts on a stream at once, in one call, the unfinished renewals that others owe, and those that are new. It reports
+// whether there was any. Those that are waiting for a stream go on waiting: only a renewal's first answer counts, so a later copy would be wasted.
 func (t *Table) Renew(now mono.Instant, s *Stream) (sent bool) {
 	var ops []*Op
 	for _, op := range t.mortal.all() {
-		if op.class == Renewing && !op.done && op.on&s.bit == 0 {
+		if op.class == Renewing && !op.done && op.on&s.bit == 0 && (op.on != 0 || op.Started == now) {
 			ops = append(ops, op)
 		}
 	}

@@ -61,6 +61,18 @@ func TestEveryServerHasTheSameShareOfSessions(t *testing.T) {
 	}
 }
 
+func TestNoNodeCallsTheLeaderWhileAllServersAreBeingReplaced(t *testing.T) {
+	for seed := range uint64(30) {
+		w := warmedUp(t, seed, Config{})
+		w.configure(2, "-s1", "-s2", "-s3", "+s4", "+s5", "+s6")
+		w.states["s4"], w.states["s5"], w.states["s6"] = idle, idle, idle
+		w.advance(5 * time.Second)
+		if ofLeases, ofOthers := w.carriers(); ofLeases == w.leader || ofOthers == w.leader {
+			t.Errorf("seed %d: calls go by %s and %s", seed, ofLeases, ofOthers)
+		}
+	}
+}
+
 func TestCrowdedServersKeepOnlyOneSessionOfEachNode(t *testing.T) {
 	sessions := homesOf(t, func(w *world) {
 		w.states["s3"] = down

@@ -42,8 +42,8 @@ const preferences = 5
 // preference orders sessions that are about as quick as each other. It is below preferences.
 func (r *Router) preference(s *session) int {
 	switch {
-	case r.leads(s):
-		return 1
+	case r.leads(s): // Even a follower that is leaving comes first, or the fleet would gather while all were being replaced.
+		return 0
 	case s.view.Server == r.homes[0]:
 		return 4
 	case s.view.Server == r.homes[1]:
@@ -51,7 +51,7 @@ func (r *Router) preference(s *session) int {
 	case settled(s.member):
 		return 2
 	}
-	return 0
+	return 1
 }
 
 // A session that carries no heartbeats is probed this often on average: at most 4,000 reads a second from 20,000 nodes.

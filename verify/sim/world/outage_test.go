@@ -1,0 +1,84 @@
+package world
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
+)
+
+// Half of the nodes only renew, so that nothing but their own heartbeats can tell them of the loss.
+func TestNoCallWaitsMuchLongerThanItTakesToNoticeALostServer(t *testing.T) {
+	for _, c := range []struct {
+		servers int
+		leader  bool
+		limit   time.Duration
+	}{{3, true, 200 * time.Millisecond}, {5, true, 200 * time.Millisecond}, {3, false, 150 * time.Millisecond}, {5, false, 150 * time.Millisecond}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(5) {
+				w := New(seed + 1)
+				w.InOrder, w.Latency = true, Range{time.Millisecond / 10, time.Millisecond / 2}
+				w.Found([]string{"s1", "s2", "s3", "s4", "s5"}[:c.servers]...)
+				w.Run(time.Second)
+				joinTogether(w, 20, 10*time.Second)
+				w.Run(6 * time.Second)
+				w.OnFlush = func(n *Node, fx *holder.Effects) {
+					for _, op := range fx.Finished {
+						if waited := op.Ended.Sub(op.Due); waited > c.limit && op.Call != nil {
+							t.Errorf("seed %d: %s waited %v for %v, in %d copies", seed+1, n, waited, op.Call, op.Copies)
+						}
+					}
+				}
+				for _, n := range w.Nodes[:10] {
+					keepBusy(w, n)
+				}
+				w.Run(time.Second)
+				lost := w.Leader()
+				for i := 0; !c.leader && lost.InOffice(); i++ {
+					lost = w.Servers[i]
+				}
+				lost.PowerOff()
+				if w.Run(2 * time.Second); w.Err() != nil {
+					t.Fatal(w.Err())
+				}
+			}
+		})
+	}
+}
+
+// keepBusy has a node acquire a shard, write to it, read it and release it, again and again.
+func keepBusy(w *World, n *Node) {
+	shard := n.Name + "/busy"
+	var token uint64
+	steps := []func(*holder.Node, mono.Instant) *holder.Op{
+		func(h *holder.Node, now mono.Instant) *holder.Op { return h.Acquire(now, shard) },
+		func(h *holder.Node, now mono.Instant) *holder.Op {
+			op := &holder.Op{Call: pb.CallOf(&pb.PutRequest{Shard: shard, Token: token, Node: n.Name, Incarnation: n.Incarnation(), Key: "k"})}
+			h.Submit(now, op)
+			return op
+		},
+		func(h *holder.Node, now mono.Instant) *holder.Op {
+			op := &holder.Op{Call: pb.CallOf(&pb.GetMetaRequest{Shard: shard, Key: "k"})}
+			h.Submit(now, op)
+			return op
+		},
+		func(h *holder.Node, now mono.Instant) *holder.Op { return h.Release(now, holder.Token(token)) },
+	}
+	var op *holder.Op
+	var step func(i int)
+	step = func(i int) {
+		if op == nil || op.Done() {
+			if op != nil && op.Token != 0 {
+				token = op.Token
+			}
+			n.Do(func(h *holder.Node, now mono.Instant) { op = steps[i%len(steps)](h, now) })
+			i++
+		}
+		w.After(w.Draw(Range{time.Millisecond, 20 * time.Millisecond}), func() { step(i) })
+	}
+	step(0)
+}

@@ -56,8 +56,9 @@ in the words of the time. The last column names a commit that has the losing des
 | [cheaper-server](cheaper-server.md) | timers that keep time through a collection, fewer entries, and a buffer before Pebble | stands |  |
 | [relay](relay.md) | nodes gather at the leader | see topology | kept off the leader, `2fbe009` |
 | [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | see topology | spreading by load, `c8e4653` |
-| [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | stands, without its overflow; see credit | gathering, alternating and a plain split, `3771ac5` |
-| [hedging](hedging.md) | when a node gives up on a server | see topology |  |
+| [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | replaced by routing | gathering, alternating and a plain split, `3771ac5` |
+| [hedging](hedging.md) | when a node gives up on a server | see routing |  |
+| [routing](routing.md) | two homes by hashing, every call by a follower, and one rule for what is late | stands | renewing at the leader, "Route a node's calls by one rule for delay, and try renewing straight at the leader" |
 | [rediscovery](rediscovery.md) | finding a wholly new cluster | stands |  |
 | [handshakes](handshakes.md) | what a handshake costs | stands |  |
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
@@ -160,7 +161,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
-| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | partly fixed |
+| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 
 ### Fixed
 

@@ -25,3 +25,7 @@ a fleet's handshakes. Now the follower is probed all the same, and if it keeps t
 `internal/core/holder` shows it.
 
 It costs no more handshakes, but a fleet that starts beside a leader whose reads take that long makes them sooner. That is not done while its server is short of CPU. It has not been measured at full size.
+
+## Since
+
+Detours have been replaced by [one rule](routing.md). The tests above stand, with their limits.

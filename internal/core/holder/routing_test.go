@@ -311,3 +311,21 @@ func TestSlowDisksAreNoReasonToDialTheLeader(t *testing.T) {
 		}
 	}
 }
+
+// The usual wait before a third server is dialed is longer than this lease has left.
+func TestALeaseWithLittleTimeLeftDoesNotWaitForTwoDeadServers(t *testing.T) {
+	for seed := range uint64(30) {
+		w := warmedUp(t, seed, Config{TTL: time.Second, Margin: 300 * time.Millisecond})
+		w.hold("a", 7)
+		w.advance(time.Second)
+		for _, server := range w.sessions() {
+			w.states[server] = silent
+		}
+		w.tap = func(out *Effects) {
+			if slices.ContainsFunc(out.Leases, func(e LeaseEvent) bool { return e.Change == Lapsed }) {
+				t.Errorf("seed %d: the lease has lapsed", seed)
+			}
+		}
+		w.advance(2 * time.Second)
+	}
+}

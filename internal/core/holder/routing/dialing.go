@@ -30,7 +30,7 @@ const (
 	discoverAfter = 3 * stagger
 	discoverEvery = time.Second
 
-	// A second session, or one to a new leader, comes within this: 1,000 handshakes a second.
+	// A second session, or one to a new home, comes within this: 2,000 handshakes a second when 20,000 nodes lose one server of five.
 	minJitter, maxJitter = 500 * time.Millisecond, 4500 * time.Millisecond
 	// The old servers may be switched off the moment that a reshape ends, which takes seconds.
 	maxRefugeDelay = time.Second

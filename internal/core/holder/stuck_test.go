@@ -96,9 +96,14 @@ func TestWritesStayWithAFollowerThatIsNotToBlame(t *testing.T) {
 				}
 			}
 		}
-		w.writeThrough(5*time.Second, func(string) bool { return false })
-		if _, carrier := w.carriers(); carrier != follower || probes > 5 {
-			t.Errorf("%s: the node has sent %d probes, and writes through %s, not %s", name, probes, carrier, follower)
+		w.writeThrough(5*time.Second, func(string) bool {
+			if carrier := w.follower(); carrier != follower {
+				t.Fatalf("%s: the node writes through %s, not %s", name, carrier, follower)
+			}
+			return false
+		})
+		if probes > 5 {
+			t.Errorf("%s: the node has sent %d probes", name, probes)
 		}
 	}
 }

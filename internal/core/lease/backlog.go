@@ -6,7 +6,7 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// A Backlog describes the calls about who holds what that an Office has proposed, and has not seen applied.
+// A Backlog describes the expiries, and the calls about who holds what, that an Office has proposed, and has not seen applied.
 type Backlog struct {
 	Weight int  // By pb.Kind.Weight.
 	Grants bool // Some of them ask for shards.
@@ -49,7 +49,7 @@ func (b *backlog) count(call *pb.Call, by int) {
 }
 
 // Backlog is what placement paces itself by.
-func (o *Office) Backlog() Backlog { return Backlog{o.backlog.weight, len(o.backlog.asking) > 0} }
+func (o *Office) Backlog() Backlog { return Backlog{o.backlog.weight + o.expiringLeases/4, len(o.backlog.asking) > 0} }
 
 // Accepting reports whether an accept or an acquire of the node's is on its way through the log.
 func (o *Office) Accepting(n *Node) bool { return o.backlog.asking[n.Name] > 0 }

@@ -54,7 +54,7 @@ type notice struct {
 // A window paces notices by their answers, and tells our own slowness from a node's.
 //
 // A notice is in flight while its answer may be in one of our queues. Those are first in, first out, so one
-// answer lands its own *notice and every earlier one, like a cumulative acknowledgement in TCP. A node that is
+// answer lands its own notice and every earlier one, like a cumulative acknowledgement in TCP. A node that is
 // dead or slow thus takes no more room than one that answers. Only after a notice has landed does the time
 // run against its node.
 type window struct {

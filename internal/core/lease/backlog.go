@@ -49,7 +49,9 @@ func (b *backlog) count(call *pb.Call, by int) {
 }
 
 // Backlog is what placement paces itself by.
-func (o *Office) Backlog() Backlog { return Backlog{o.backlog.weight + o.expiringLeases/4, len(o.backlog.asking) > 0} }
+func (o *Office) Backlog() Backlog {
+	return Backlog{o.backlog.weight + o.expiringLeases/4, len(o.backlog.asking) > 0}
+}
 
 // Accepting reports whether an accept or an acquire of the node's is on its way through the log.
 func (o *Office) Accepting(n *Node) bool { return o.backlog.asking[n.Name] > 0 }

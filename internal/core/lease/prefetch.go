@@ -50,6 +50,27 @@ func (t *Table) prefetchFailovers(ids []ShardID) {
 	}
 }
 
+// PrefetchFences fetches the shards and the nodes of the puts among some commands.
+func (t *Table) PrefetchFences(commands []*wire.Command) {
+	shards := t.fenced[:0]
+	for _, cmd := range commands {
+		if put := cmd.GetCall().GetPut(); put != nil {
+			shards = append(shards, put.Shard)
+		}
+	}
+	if len(shards) < 4 {
+		return
+	}
+	ids := t.ShardsNamed(shards)
+	for _, id := range ids {
+		if n := t.nodes[t.Shard(id).Holder]; n != nil {
+			t.prefetched += int(n.Incarnation+n.LastStand) + len(n.Name)
+		}
+	}
+	clear(shards)
+	t.fenced = shards
+}
+
 // PrefetchCandidates fetches the shards, and the Glance of each of their candidates. It appends those to nodes.
 func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
 	t.prefetch(ids)

@@ -168,7 +168,8 @@ type Table struct {
 	office     *Office // Nil unless this server leads.
 	dirtyPages []page
 	changes    Changes
-	scratch    wire.Shard // Spares each record an allocation.
+	scratch    wire.Shard // Spares each record an allocation...
+	fenced     []string   // ...and each entry.
 }
 
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, and LoadForgotten fill it.
@@ -282,7 +283,11 @@ func (t *Table) Check(shard string, token Token) *pb.Refusal {
 
 // Current returns the node, or refuses any incarnation but its newest.
 func (t *Table) Current(node string, incarnation uint64) (*Node, *pb.Refusal) {
-	switch n := t.NodeNamed(node); {
+	return current(t.NodeNamed(node), node, incarnation)
+}
+
+func current(n *Node, node string, incarnation uint64) (*Node, *pb.Refusal) {
+	switch {
 	case n == nil:
 		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s has not registered", node)
 	case n.Incarnation != incarnation:
@@ -304,11 +309,16 @@ type Claim interface {
 
 // Fence passes a claim only from the incarnation that was granted the shard's live token.
 func (t *Table) Fence(c Claim) *pb.Refusal {
-	n, refusal := t.Current(c.GetNode(), c.GetIncarnation())
+	s := t.Shard(t.ShardNamed(c.GetShard()))
+	n := t.nodes[s.Holder] // It nearly always is, and this spares a search.
+	if n == nil || n.Name != c.GetNode() {
+		n = t.NodeNamed(c.GetNode())
+	}
+	n, refusal := current(n, c.GetNode(), c.GetIncarnation())
 	if refusal != nil {
 		return refusal
 	}
-	if s := t.Shard(t.ShardNamed(c.GetShard())); s.Token != Token(c.GetToken()) || !s.heldBy(n) {
+	if s.Token != Token(c.GetToken()) || !s.heldBy(n) {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "node %s does not hold shard %s under token %d", n.Name, c.GetShard(), c.GetToken())
 	}
 	return nil

@@ -1,7 +1,7 @@
 package lease
 
-// tokensInRun is as many ids as fit in half a cache line.
-const tokensInRun = 8
+// tokensInRun is as many ids as fit in a cache line.
+const tokensInRun = 16
 
 // A tokenSet may be nil.
 type tokenSet map[Token]bool

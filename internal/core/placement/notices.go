@@ -70,7 +70,7 @@ func (c *Chooser) tell(now mono.Instant, v *vacancy, b *bid) {
 		b.due = true
 		n := c.node(b.node)
 		if n.due == nil {
-			n.due = make([]lease.ShardID, 0, 16) // A cache line.
+			n.due = make([]lease.ShardID, 0, min(16+c.turns.len()/64, 128)) // The longer the line, the more will gather.
 		}
 		n.due = append(n.due, v.shard)
 		c.awaitTurn(now, n)

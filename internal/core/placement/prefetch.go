@@ -54,8 +54,16 @@ func (c *Chooser) vacanciesNamed(names []string) ([]lease.ShardID, []*vacancy) {
 func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {
 	c.scratch.nodes = c.office.PrefetchCandidates(shards, c.scratch.nodes[:0])
 	sum := 0
+	known := c.nodes
 	for _, id := range c.scratch.nodes {
-		sum += int(c.node(id).awaited)
+		if int(id) < len(known) && known[id] != nil {
+			sum += len(known[id].due)
+		}
+	}
+	for _, id := range c.scratch.nodes {
+		if int(id) < len(known) && known[id] != nil && len(known[id].due) > 0 {
+			sum += int(known[id].due[len(known[id].due)-1])
+		}
 	}
 	c.scratch.sum = sum
 }

@@ -13,6 +13,8 @@ const (
 	// pb.Kind.Weight: 16,000 grants, 32,000 bids or a thousand short messages. Each is under a tenth of a
 	// second's work, and more than an idle leader finishes in the time that an answer takes to come.
 	windowSize = 4 << 10
+	// Over a long link, as much again is on its way for each of these in a round trip between the servers. A node's is about three of those.
+	windowTrip = 10 * time.Millisecond
 	// A notice, its call and that call's answer cost this much, whatever they name.
 	messageWeight = 4
 	// With this much in the log, more may well be waiting to be taken in, and answers behind it.
@@ -58,6 +60,7 @@ type notice struct {
 // dead or slow thus takes no more room than one that answers. Only after a notice has landed does the time
 // run against its node.
 type window struct {
+	roundTrip  time.Duration // The least that a majority has taken to answer, or zero.
 	last       noticeID
 	flight     queue[*notice]
 	weight     int          // Of the flight.
@@ -65,11 +68,18 @@ type window struct {
 	landed     queue[*notice]
 }
 
+// Confirmed takes how long a majority took to answer the leader.
+func (c *Chooser) Confirmed(roundTrip time.Duration) {
+	if w := &c.window; w.roundTrip == 0 || roundTrip < w.roundTrip {
+		w.roundTrip = max(roundTrip, 1)
+	}
+}
+
 func (w *window) nextID() noticeID { return w.last + 1 }
 
 // hasRoom counts the log's backlog as ours. Other calls share that, so they are not allowed to shut us out.
 func (w *window) hasRoom(log lease.Backlog) bool {
-	return w.weight+log.Weight < windowSize || w.weight == 0 && !log.Grants
+	return w.weight+log.Weight < windowSize*int(1+w.roundTrip/windowTrip) || w.weight == 0 && !log.Grants
 }
 
 // holdsUp reports whether the answers to the notices up to this one may well be waiting in our queues.

@@ -173,6 +173,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	m.noteProposal(proposalOf(e, batch))
 	answers := make([]*pb.Answer, len(batch.Commands))
 	m.Leases.History().Advance(batch.UnixMs)
+	m.Leases.PrefetchFences(batch.Commands)
 	m.Leases.GoBy(batch.Rules)
 	defer m.Leases.GoBy(wire.Rules) // A leader decides calls by these.
 	for i, cmd := range batch.Commands {

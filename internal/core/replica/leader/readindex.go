@@ -107,6 +107,7 @@ func (r *readIndex) confirm(index uint64, d *desk) {
 	r.confirmedAt = r.Env.Now
 	r.roundTrip = r.Env.Since(confirmed.begunAt)
 	r.Requests.Confirmed(r.roundTrip)
+	d.chooser.Confirmed(r.roundTrip)
 	confirmed.index = index
 	r.decide(confirmed, d)
 }

@@ -68,6 +68,9 @@ in the words of the time. The last column names a commit that has the losing des
 | [routers-in-a-storm](routers-in-a-storm.md) | a cheaper feed, batches that grow, and why routers seemed to lag | stands |  |
 | [callers](callers.md) | each caller has an account, with a pace and a share | stands |  |
 | [teams](teams.md) | a certificate names the prefixes of its shards | stands |  |
+| [pauses](pauses.md) | a shard that falls vacant in a pause is pinned to its last holder, and the log counts the time down | stands |  |
+| [retiring](retiring.md) | a retired name is remembered, and the log names the keys to delete | stands | a scan in each update; see the entry |
+| [failover-history](failover-history.md) | one record for each node's loss, and 20 bytes for each shard, on every server | stands |  |
 | [bans](bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |
 | [call-kinds](call-kinds.md) | one table says what kind each call is | stands |  |
 

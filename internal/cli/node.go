@@ -73,7 +73,7 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 		return err
 	}
 	if left.Leases > 0 {
-		return c.explainStranded(ctx, o)
+		return c.explainStranded(ctx, p, o)
 	}
 	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain %[1]s --undo` lets it again", c.Node))
 }
@@ -122,18 +122,16 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 	return left, nil
 }
 
-func (c *nodeDrain) explainStranded(ctx context.Context, o *operator.Operator) error {
-	leases, err := listLeases(ctx, o, "")
+func (c *nodeDrain) explainStranded(ctx context.Context, p *program, o *operator.Operator) error {
+	leases, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Node: c.Node})
 	if err != nil {
 		return err
 	}
 	var stranded []string
 	for _, l := range leases {
-		if l.Holder == c.Node {
-			stranded = append(stranded, l.Shard)
-		}
+		stranded = append(stranded, l.Shard)
 	}
-	return fmt.Errorf("%s keeps %s that no other live candidate can take: %s\nEach moves as soon as another node stands for it. "+
+	return fmt.Errorf("%s keeps %s that no other live candidate can take: %s\nEach moves as soon as another node stands for it, unless it is paused. "+
 		"One that the others have declined is offered again after 10 s, and ever more seldom, up to an hour; to offer it now, undo the drain and drain again",
 		c.Node, count(len(stranded), "stranded shard"), strings.Join(stranded, " "))
 }

@@ -8,14 +8,14 @@
 
 | option | |
 |---|---|
-| A record for each shard, in the store | Not built. It would add a third to a storm's writes, for something that decides nothing |
+| A record for each shard, in the store | Not built. It would add a key for each shard to a storm's writes, for something that decides nothing |
 | At the leader | An election loses it |
 | **In every server's memory, as it applies the log** | Chosen. A restart loses that server's copy |
 
 A server that replays or catches up applies minutes of the log in moments, so its own clock would give wrong times. Each batch therefore carries its leader's wall clock, for 8 bytes. That also counts an election in a shard's wait, which the clock of leases would not.
 
 All that one node loses within 25 ms is one record. A vacant shard has four bytes that name it, and its next grant appends 20 bytes to a ring. There is no index: a question about one shard searches a million tags in 0.5 ms.
-Handovers have rings of their own, since at 5,000 a second they would push every failure out within minutes.
+Handovers have rings of their own, since at 5,000 a second they would push every failure out within seconds.
 
 Figures are from a shared machine. These are from profiles of `BenchmarkFailover` at 2 million shards, in samples of 10 ms, so they are rough.
 

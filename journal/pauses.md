@@ -29,9 +29,9 @@ and the leader logs what is left once a second. A restart of every server adds a
 
 Figures are from a shared machine: three servers and a made-up fleet on eight cores, with 19,998 nodes and 2 million shards, a quarter of them paused, and a zone lost. 166,000 shards then wait.
 
-| a paused vacancy | turns of the leader's loop over 1 ms, while they wait |
+| a paused vacancy | turns of the leader's loop over 1 ms, in the few seconds that Chromium took to show the status page |
 |---|---|
-| is looked at every 250 ms | about 240 in the 2.5 s for which the status page was open |
-| **sleeps until its last holder is heard, or any pause begins or ends** | none in 4 s |
+| is looked at every 250 ms | 236 |
+| **sleeps until its last holder is heard, or any pause begins or ends** | 2, and none in 4 s with nobody looking |
 
 After `resume` all were led again within the 5 s that the script allowed. `pause` and `resume` answered in 21 to 38 ms.

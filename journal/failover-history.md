@@ -36,7 +36,11 @@ Three servers and a made-up fleet of 19,998 nodes and 2 million shards shared ei
 
 | command | |
 |---|---|
-TABLE
+| `cluster status`, `lease get`, `failovers`, `list --node`, `pause`, `resume`, `node forget` | 15 to 50 ms |
+| `lease list --unled`, with none to list | 149 ms before the skipping; 84 to 115 ms since |
+| `lease list --unled`, with 166,000 | 2.8 s before; 1.8 to 2.1 s since, with progress |
+| `lease retire --force` of one shard with 200,000 keys | 10 to 12 s with progress, which is nearly all the wait for a ttl of 12 s |
+| `lease retire --force` of 10,000 held shards | 15 s with progress, in the one run that had [no storm](retiring.md#deleting-the-metadata). No heartbeat took over 14 ms |
 
 The status page was looked at in Chromium at that size, with a zone lost and a prefix paused. The dashboard's queries are run against Prometheus, but it has not been loaded into Grafana.
 

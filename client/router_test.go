@@ -129,6 +129,20 @@ func TestRoutersLeaveANewLeaderWithinTwoSeconds(t *testing.T) {
 	})
 }
 
+// They would otherwise all need a handshake at the moment at which their news stops.
+func TestRoutersLeaveServersThatAreBeingRemovedWhileThoseStillServe(t *testing.T) {
+	withRouters(t, 50, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		defer wantNoListing(t, c)()
+		founders := c.Servers
+		c.BeginSwap(c.AddServer(), c.AddServer(), c.AddServer())
+		time.Sleep(2 * time.Second)
+		for _, s := range founders {
+			s.Suffer(watchtest.Dark)
+		}
+		wantNewsWithin(t, 10*time.Millisecond, c, routers)
+	})
+}
+
 func TestARouterWhoseServerFailsGoesOnAtAnother(t *testing.T) {
 	for ailment, limit := range map[watchtest.Ailment]time.Duration{watchtest.Dark: 750 * time.Millisecond, watchtest.CutOff: time.Second, watchtest.Lagging: time.Second} {
 		withRouters(t, 10, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {

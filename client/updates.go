@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/queue"
 	"tenure/internal/routes"
 )
 
@@ -54,8 +55,9 @@ const (
 	askAfter, askAgain = 600 * time.Millisecond, 250 * time.Millisecond
 	// About this often, a caller that is not at the server it likes best tries a better one.
 	moveEvery = 10 * time.Second
-	// One whose server leads tries within this long. If a zone was lost with the last leader, this one has a ttl until it needs all of its cores.
-	leaveLeaderWithin = 1500 * time.Millisecond
+	// One whose server leads, or is being removed, tries within this long. A new leader has a ttl until it needs all of its cores, and a newcomer
+	// is a learner for two seconds. Thousands of handshakes take that long, and would otherwise be made with no news coming.
+	leaveWithin = 1500 * time.Millisecond
 	// See Update.Current.
 	currentFor = time.Second
 	// While the caller is busy, this much is read for its next update.
@@ -135,7 +137,7 @@ type tap struct {
 	cancel  context.CancelFunc
 	better  bool      // It is wanted even though the source speaks.
 	anew    bool      // It begins with a list, of which nothing has been handed on.
-	leads   bool      // Its server does, and no other has been tried since it said so.
+	exits   []string  // The servers to try in its place, soon and in this order.
 	since   time.Time // When it became the source.
 	held    []*pb.WatchResponse
 }
@@ -198,9 +200,11 @@ func (f *following) hear(h hearing) error {
 		f.beginRound(0)
 	}
 	f.hedge.Reset(askAfter)
-	if d := h.message.Server; d != nil && d.Leader == d.Server.GetName() {
-		h.leads = true
-		f.move.Reset(rand.N(leaveLeaderWithin))
+	if h.message.Server != nil {
+		h.exits = f.conn.outranking(h.address)
+		if len(h.exits) > 0 {
+			f.move.Reset(rand.N(leaveWithin))
+		}
 	}
 	return f.handOn(h.tap, h.message, h.sent)
 }
@@ -340,16 +344,28 @@ func untilMove() time.Duration { return moveEvery/2 + rand.N(moveEvery) }
 
 func (f *following) tryBetter() {
 	f.move.Reset(untilMove())
-	if f.source == nil || f.listing() || f.relist || len(f.taps) > 1 {
-		if f.source != nil && f.source.leads {
-			f.move.Reset(rand.N(leaveLeaderWithin))
-		}
+	if f.source != nil && len(f.source.exits) > 0 {
+		f.tryExit()
 		return
 	}
-	f.source.leads = false
+	if f.source == nil || f.listing() || f.relist || len(f.taps) > 1 {
+		return
+	}
 	sources := f.conn.sources()
 	if better := slices.Index(sources, f.source.address); better > 0 {
 		f.open(sources[rand.N(better)]).better = true
+	}
+}
+
+// tryExit does not wait for the last that it tried, which may be a leader that has died. A newcomer that cannot serve yet
+// is at least connected to, for when it is needed.
+func (f *following) tryExit() {
+	f.move.Reset(leaveWithin)
+	if f.listing() || f.relist {
+		return
+	}
+	if exit := queue.Shift(&f.source.exits); f.taps[exit] == nil {
+		f.open(exit).better = true
 	}
 }
 
@@ -444,25 +460,39 @@ func (c *Conn) keepFollowing() {
 	c.used = c.used || c.told
 }
 
-// sources returns the addresses from which the map might be had, the best first. The leader's cores and link are the scarcest, so it
-// comes after the other voters. Each Conn has its own order among equals, which spreads a fleet evenly, also after a server's return.
+// sources returns the addresses from which the map might be had, the best first. Each Conn has its own order among equals, which
+// spreads a fleet evenly, also after a server's return.
 func (c *Conn) sources() []string {
-	const follower, leader, passing = -3, -2, -1 // An address that the configuration lacks comes last.
-	addresses, ranks := c.addresses(), map[string]int{}
+	addresses, ranks := c.addresses(), c.ranks()
+	slices.SortFunc(addresses, func(a, b string) int {
+		return cmp.Or(ranks[a]-ranks[b], cmp.Compare(maphash.String(c.taste, a), maphash.String(c.taste, b)))
+	})
+	return slices.Compact(addresses)
+}
+
+// outranking returns the sources that are better than one for every Conn.
+func (c *Conn) outranking(address string) []string {
+	ranks := c.ranks()
+	return slices.DeleteFunc(c.sources(), func(other string) bool { return ranks[other] >= ranks[address] })
+}
+
+// ranks puts the leader after the other voters, since its cores and link are the scarcest. An address that the configuration lacks comes last.
+func (c *Conn) ranks() map[string]int {
+	const follower, leader, learner, leaving = -4, -3, -2, -1
+	ranks := map[string]int{}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.config.GetServers() {
 		switch {
-		case s.Leaving, s.Role == pb.Learner:
-			ranks[s.Address] = passing
+		case s.Leaving:
+			ranks[s.Address] = leaving
+		case s.Role == pb.Learner:
+			ranks[s.Address] = learner
 		case s.Name == c.leaderName:
 			ranks[s.Address] = leader
 		default:
 			ranks[s.Address] = follower
 		}
 	}
-	slices.SortFunc(addresses, func(a, b string) int {
-		return cmp.Or(ranks[a]-ranks[b], cmp.Compare(maphash.String(c.taste, a), maphash.String(c.taste, b)))
-	})
-	return slices.Compact(addresses)
+	return ranks
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/state"
@@ -103,6 +105,22 @@ func (c *Cluster) Reshape(voters ...*Server) {
 	}
 	c.leader = voters[0].Name
 	c.term++
+}
+
+// BeginSwap makes learners of some servers, and marks all the voters as leaving.
+func (c *Cluster) BeginSwap(newcomers ...*Server) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.config = proto.CloneOf(c.config)
+	c.config.Number++
+	for _, s := range c.config.Servers {
+		s.Leaving = true
+	}
+	for _, s := range newcomers {
+		learner := s.self()
+		learner.Role, learner.Joining = pb.Learner, true
+		c.config.Servers = append(c.config.Servers, learner)
+	}
 }
 
 // Grant gives shards to a node, or with no name makes them vacant. It returns the last revision.

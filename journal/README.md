@@ -39,6 +39,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
 | [handovers](handovers.md) | planned work queues at the holders, and releases share calls | stands | unpaced yields, `6f57596e` |
 | [rebalancing](rebalancing.md) | even out by chains of moves, each a request to yield | stands | two levellings, `4ef5ed0` |
+| [lost-zone](lost-zone.md) | a failover of 667,000 shards keeps its four messages, and is made cheap by batching and by the layout of memory | stands |  |
+| [last-seen](last-seen.md) | a new leader goes on with a dead node's count, by the word of a majority | stands |  |
 | [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
@@ -156,7 +158,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
-| [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
+| [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | fixed |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
 | [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |

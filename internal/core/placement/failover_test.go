@@ -32,6 +32,8 @@ type failover struct {
 	request  uint64
 	tickedAt mono.Instant
 
+	fixedTurns bool // Each takes a millisecond, however long the processor needs.
+
 	inbox   [][]byte // Calls, as they arrive.
 	notices []addressed
 	calls   int
@@ -95,6 +97,9 @@ func (f *failover) runUntil(done func() bool) {
 			})
 		}
 		f.turn()
+		if f.fixedTurns {
+			before = f.busy
+		}
 		f.now = f.now.Add(min(max(f.busy-before, time.Millisecond), 100*time.Millisecond))
 	}
 }

@@ -288,3 +288,46 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 		}
 	}
 }
+
+func TestVacanciesWithNoLiveCandidateSleepUntilOneIsBack(t *testing.T) {
+	f := held(t)
+	f.silent = []string{"n1", "n2", "n3"}
+	f.run(2 * time.Second)
+	f.release("a")
+	f.run(time.Second)
+	f.expect()
+	if waiting := f.chooser.resting.len() + f.chooser.gathering.len() + f.chooser.walks.len(); waiting > 0 {
+		t.Errorf("the leader still comes back to the shard: it is in %d queues", waiting)
+	}
+	f.silent = []string{"n1", "n3"}
+	f.run(gatherTime + 3*tick)
+	f.expect("n2 canvass a")
+}
+
+// However fast the leader is, a zone whose leases run out over a second does not cost a call for each shard.
+func TestShardsThatFallVacantOneByOneShareTheirCalls(t *testing.T) {
+	const nodes, shards = 3000, 600_000
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
+	f := newFailover(nodes, shards)
+	f.fixedTurns = true
+	f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
+	f.living = f.living[nodes/3:]
+	f.runUntil(func() bool { return f.office.Leases() < shards })
+	began := f.now
+	f.runUntil(func() bool { return f.now.Sub(began) > time.Second && f.office.Leases() == shards })
+	if filled := int(f.chooser.Progress(f.now).Filled); filled < shards/4 || f.calls > filled/3 || f.now.Sub(began) > 1500*time.Millisecond {
+		t.Errorf("%d shards took %d calls and %v", filled, f.calls, f.now.Sub(began))
+	}
+}
+
+func TestALongRoundTripWidensTheWindow(t *testing.T) {
+	const shards = 200_000
+	s := newStorm(1000, shards)
+	s.perCall, s.perBid, s.perGrant, s.sync = 0, 0, 0, 150*time.Millisecond
+	s.chooser.Confirmed(s.sync)
+	if took := s.runUntil(shards); took > time.Second {
+		t.Errorf("the shards took %v", took)
+	}
+}

@@ -1,8 +1,10 @@
-// Package backpressure keeps what waits at a server bounded.
+// Package backpressure decides what is served first, and keeps what waits at a server bounded.
 //
-// The first means is credit (credit.go), with which a server that is behind has its sessions send less. The second bounds
-// memory, against callers that ignore their credit and answers too large for it to count. A call passes four queues, and each
-// has one rule here:
+// Calls are scheduled in two places: the inbox before the loop (hosting.Inbox), and the Window before the log. Both divide by sort of
+// call and then by caller (fair.go), go by pb.Kind.Weight, and drop what is too late when its turn comes.
+//
+// With credit (credit.go), a server that is behind has its sessions send less. The rest bounds memory, against callers that ignore
+// their credit and answers too large for it to count. A call passes four queues, and each has one rule here:
 //
 //	inbox ──▶ open calls ──▶ log ──▶ unsent answers
 //	AtInbox   AtReplica      AtLog   AtOutbox, Unread

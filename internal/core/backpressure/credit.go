@@ -95,17 +95,22 @@ func (p *Path) roundTrip() time.Duration { return min(p.recent.Duration, p.last.
 // Queued takes a round trip, and returns how much longer it was than the least.
 func (p *Path) Queued(now mono.Instant, roundTrip time.Duration) time.Duration {
 	p.add(now, roundTrip)
+	return roundTrip - p.least()
+}
+
+// least is the least that has been seen, though that be in a queue.
+func (p *Path) least() time.Duration {
 	if !p.last.seen {
-		return roundTrip - p.recent.Duration
+		return p.recent.Duration
 	}
-	return roundTrip - p.roundTrip()
+	return p.roundTrip()
 }
 
 // Confirmed takes how long a majority took to confirm a leader.
 func (g *Governor) Confirmed(now mono.Instant, roundTrip time.Duration) { g.path.add(now, roundTrip) }
 
-// RoundTrip is what the network alone explains of that.
-func (g *Governor) RoundTrip() time.Duration { return g.path.roundTrip() }
+// RoundTrip is the least of those of late.
+func (g *Governor) RoundTrip() time.Duration { return g.path.least() }
 
 // Echoed takes how long an echo from another server has spent in the network's queues. One that stands on the way to every server is in our
 // own link, which is then full. That is a lag like any other, and fewer messages are its cure. After a loss, later echoes come at

@@ -65,6 +65,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [handshakes](handshakes.md) | what a handshake costs | stands |  |
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
+| [scheduler](scheduler.md) | a queue is no evidence of silence; fair queues before the loop and the log; echoes find a full link | stands | quotas and a queue for stands, `6f57596e` |
 | [routers](routers.md) | any server serves the map, in shared pages and from one budget | stands | a list and a feed for each watcher, `6f57596e` |
 | [follower-reads](follower-reads.md) | followers look up reads, on one question for all that they have gathered | stands | a follower that lags refuses, "Try having a follower that lags refuse its reads" |
 | [routers-in-a-storm](routers-in-a-storm.md) | a cheaper feed, batches that grow, and why routers seemed to lag | stands |  |

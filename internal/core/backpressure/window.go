@@ -34,7 +34,7 @@ func WorkOf(c *pb.Call, kind pb.Kind) Work {
 // queueing is how long each work may make the log's queue, and so its share of the log while all are waiting. A shard is unled for as long
 // as its grant waits. A fleet that returns has seconds of registrations and stands, and nothing waits for those but their own nodes.
 var queueing = [Works]time.Duration{
-	Granting: 400 * time.Millisecond, Writing: 200 * time.Millisecond, Registering: 50 * time.Millisecond, Standing: 25 * time.Millisecond,
+	Granting: 400 * time.Millisecond, Writing: 200 * time.Millisecond, Registering: 50 * time.Millisecond, Standing: 20 * time.Millisecond,
 }
 
 // A Window lets calls into the log only as fast as they come out of the store at its other end.

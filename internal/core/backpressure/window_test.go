@@ -33,7 +33,7 @@ func TestACallKeepsItsPlaceInTheWindowUntilItIsStored(t *testing.T) {
 
 func TestASlowCommitWidensTheWindow(t *testing.T) {
 	var w Window[int]
-	w.Resize(1000, 75*time.Millisecond)
+	w.Resize(1000, 80*time.Millisecond)
 	for range 1000 {
 		w.Wait(Standing, "n", 1, 1)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -232,7 +233,7 @@ func (h *host) takeIn() (more bool) {
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
 	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []hosting.Arrival) {
-		waited := now.Sub(arrivals[0].Arrived)
+		waited := now.Sub(slices.MinFunc(arrivals, func(a, b hosting.Arrival) int { return cmp.Compare(a.Arrived, b.Arrived) }).Arrived)
 		h.metrics.TookIn(class, waited)
 		lag = max(lag, hosting.Lag(class, waited))
 		for _, a := range arrivals {

@@ -26,6 +26,7 @@ type Governor struct {
 	began  mono.Instant // The interval.
 	lag    leastDelay
 	inLink leastDelay
+	held   leastDelay
 	delays [waits]leastDelay
 }
 
@@ -135,6 +136,10 @@ func (g *Governor) Took(kind pb.Kind, waited time.Duration) {
 	}
 }
 
+// Holding takes for how long the oldest write has been kept out of the log. Callers take turns there, so a quiet one's write is
+// quick however long the queue, and the least delay would hide it.
+func (g *Governor) Holding(oldest time.Duration) { g.held.add(oldest) }
+
 // Tick lets time pass. A call may wait for two round trips and two of the disks' usual commits, which no less load would shorten.
 func (g *Governor) Tick(now mono.Instant, usualCommit time.Duration) {
 	if now.Sub(g.began) < interval {
@@ -155,6 +160,7 @@ func (g *Governor) adjustGap() {
 
 func (g *Governor) adjustWindow(usualCommit time.Duration) {
 	load := 0.0 // One is just enough.
+	g.delays[writing].Duration = max(g.delays[writing].Duration, g.held.Duration)
 	for w, target := range targets {
 		target += 2 * g.path.roundTrip()
 		if wait(w) != renewing {

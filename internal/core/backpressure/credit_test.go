@@ -120,3 +120,12 @@ func TestOnlyAQueueOnTheWayToEveryServerIsAFullLink(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietNodesQuickWritesHideNoQueueBeforeTheLog(t *testing.T) {
+	var g Governor
+	g.Took(pb.CallOf(&pb.PutRequest{}).Kind(), time.Millisecond)
+	g.Holding(time.Second)
+	if g.Tick(mono.Instant(interval), 0); g.Credit().GetWindow() == 0 {
+		t.Error("writes have stood for a second, and nobody is held back")
+	}
+}

@@ -12,6 +12,8 @@ type Fair[Caller comparable, T any] struct {
 	round []*flow[Caller, T] // Those that have items. It is the turn of the first.
 	spare []*flow[Caller, T]
 	cost  int
+	// What all the callers that speak for no crowd have been served.
+	singly int
 }
 
 type flow[Caller comparable, T any] struct {
@@ -19,6 +21,7 @@ type flow[Caller comparable, T any] struct {
 	items   []costed[T]
 	crowd   bool
 	grown   bool // Its items have had more room than is worth keeping.
+	singly  int  // The queue's, at its last turn.
 	deficit int  // What it may yet cost in this round. An item may overdraw it, and later rounds pay for that.
 }
 
@@ -30,7 +33,7 @@ type costed[T any] struct {
 // maxSpare flows are kept for the next callers. That is more than come in a turn of the loop.
 const maxSpare = 1 << 10
 
-// Add queues an item. A caller that speaks for a crowd, as a relay does, has more of each round: one more for each other caller, which is what most of those have waiting.
+// Add queues an item. A caller that speaks for a crowd, as a relay does, gets as much of each round as all that do not together.
 func (q *Fair[Caller, T]) Add(from Caller, crowd bool, item T, cost int) {
 	f := q.flows[from]
 	if f == nil {
@@ -50,29 +53,30 @@ func (q *Fair[Caller, T]) begin(from Caller, crowd bool) *flow[Caller, T] {
 	}
 	f := q.spare[len(q.spare)-1]
 	q.spare = q.spare[:len(q.spare)-1]
-	f.caller, f.crowd = from, crowd
+	f.caller, f.crowd, f.deficit, f.singly = from, crowd, quantum, q.singly
 	q.flows[from] = f
 	q.round = append(q.round, f)
-	f.deficit = q.quantumOf(f)
 	return f
 }
 
-func (q *Fair[Caller, T]) quantumOf(f *flow[Caller, T]) int {
+// replenish gives a crowd what the others have had since its last turn.
+func (q *Fair[Caller, T]) replenish(f *flow[Caller, T]) {
 	if f.crowd {
-		return quantum + len(q.round)
+		f.deficit += q.singly - f.singly
+		f.singly = q.singly
 	}
-	return quantum
 }
 
 // Next takes the item whose turn it is. One that is not wanted is dropped on the way, and costs its caller nothing.
 func (q *Fair[Caller, T]) Next(wanted func(T) bool) (item T, cost int, ok bool) {
 	for len(q.round) > 0 {
 		f := q.round[0]
+		q.replenish(f)
 		switch {
 		case len(f.items) == 0: // Trim has emptied it.
 			q.endFirst()
 		case f.deficit <= 0:
-			f.deficit += q.quantumOf(f)
+			f.deficit += quantum
 			q.round = append(q.round, f)
 			queue.Shift(&q.round)
 		default:
@@ -82,6 +86,9 @@ func (q *Fair[Caller, T]) Next(wanted func(T) bool) (item T, cost int, ok bool) 
 			}
 			if wanted(next.item) {
 				f.deficit -= next.cost
+				if !f.crowd {
+					q.singly += next.cost
+				}
 				return next.item, next.cost, true
 			}
 		}

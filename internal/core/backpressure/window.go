@@ -1,6 +1,7 @@
 package backpressure
 
 import (
+	"iter"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -107,6 +108,9 @@ func (w *Window[T]) Stored(index uint64) {
 		}
 	}
 }
+
+// Firsts yields each caller's oldest call of a work.
+func (w *Window[T]) Firsts(work Work) iter.Seq[T] { return w.waiting[work].Firsts }
 
 // Waiting yields every call that waits.
 func (w *Window[T]) Waiting(yield func(T) bool) {

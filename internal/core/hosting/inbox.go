@@ -21,7 +21,7 @@ var atIntake = [pb.Classes]float64{pb.Renewals: 1, pb.Grants: 0.25, pb.Metadata:
 // An Inbox holds calls until the loop takes them in, whether they come from this server's callers or are relayed by another.
 // It serves the classes by their shares, and within a class the callers in turn.
 type Inbox struct {
-	classes [pb.Classes]backpressure.Fair[source, Arrival]
+	classes [pb.Classes]classQueue
 	served  [pb.Classes]float64 // What each class has cost, over its share. The least goes next.
 }
 
@@ -31,26 +31,46 @@ type Arrival struct {
 	Relayed *wire.Envelope
 }
 
+// A classQueue serves a leader's replies before any call. They end work that has been paid for, and are no more than we have relayed.
+type classQueue struct {
+	replies, calls fair
+}
+
+type fair = backpressure.Fair[source, Arrival]
+
 // A source is one of this server's callers, or another server.
 type source struct {
-	id             uint64
-	relay, replies bool
+	id    uint64
+	relay bool
+}
+
+func (c *classQueue) Cost() int { return c.replies.Cost() + c.calls.Cost() }
+
+func (c *classQueue) queues() [2]*fair { return [2]*fair{&c.replies, &c.calls} }
+
+func (c *classQueue) next(wanted func(Arrival) bool) (a Arrival, cost int, ok bool) {
+	if c.replies.Cost() > 0 {
+		return c.replies.Next(wanted)
+	}
+	return c.calls.Next(wanted)
 }
 
 // Put queues a caller's request, or refuses it.
 func (in *Inbox) Put(policy *backpressure.Policy, caller uint64, r replica.Request) *pb.Refusal {
 	kind := r.Call.Kind()
-	if refusal := policy.AtInbox(in.classes[kind.Class].Cost()); refusal != nil {
+	if refusal := policy.AtInbox(in.classes[kind.Class].calls.Cost()); refusal != nil {
 		return refusal
 	}
-	in.classes[kind.Class].Add(source{id: caller}, false, Arrival{Request: r}, kind.Weight)
+	in.classes[kind.Class].calls.Add(source{id: caller}, false, Arrival{Request: r}, kind.Weight)
 	return nil
 }
 
 // PutRelayed queues an envelope. Like any other it may be lost: if its senders have overrun their own bounds, or it waits too long.
 func (in *Inbox) PutRelayed(now mono.Instant, e *wire.Envelope, class pb.Class, cost int) {
-	calls, _ := e.Relayed()
-	waiting, from := &in.classes[class], source{e.From, true, calls == 0}
+	waiting, from := &in.classes[class].calls, source{e.From, true}
+	if calls, _ := e.Relayed(); calls == 0 {
+		waiting = &in.classes[class].replies
+	}
 	waiting.Trim(from, wantedAt(now)) // A starved server's turn can last for seconds.
 	if waiting.Cost()+cost <= backpressure.RelayedBound(class) {
 		waiting.Add(from, true, Arrival{replica.Request{Arrived: now}, e}, cost)
@@ -78,7 +98,7 @@ func (in *Inbox) Take(now mono.Instant, turn, shardsChanged int, taken *Intake) 
 	wanted := wantedAt(now)
 	for room := float64(turn + shardsChanged); room > 0 && !in.Empty(); {
 		class := in.nextClass()
-		if a, cost, ok := in.classes[class].Next(wanted); ok {
+		if a, cost, ok := in.classes[class].next(wanted); ok {
 			taken[class] = append(taken[class], a)
 			work := float64(cost) * atIntake[class]
 			in.served[class] += work / shares[class]
@@ -108,8 +128,10 @@ func (in *Inbox) Empty() bool {
 
 // Wait is for how long the oldest call of a class has waited.
 func (in *Inbox) Wait(now mono.Instant, class pb.Class) (longest time.Duration) {
-	for a := range in.classes[class].Firsts {
-		longest = max(longest, now.Sub(a.Arrived))
+	for _, waiting := range in.classes[class].queues() {
+		for a := range waiting.Firsts {
+			longest = max(longest, now.Sub(a.Arrived))
+		}
 	}
 	return longest
 }
@@ -117,9 +139,11 @@ func (in *Inbox) Wait(now mono.Instant, class pb.Class) (longest time.Duration) 
 // All yields everything that waits.
 func (in *Inbox) All(yield func(Arrival) bool) {
 	for class := range in.classes {
-		for a := range in.classes[class].All {
-			if !yield(a) {
-				return
+		for _, waiting := range in.classes[class].queues() {
+			for a := range waiting.All {
+				if !yield(a) {
+					return
+				}
 			}
 		}
 	}

@@ -84,21 +84,34 @@ func TestAFloodWaitsBehindItselfAlone(t *testing.T) {
 }
 
 func TestNeitherARelayNorOurOwnCallersOutnumberTheOther(t *testing.T) {
-	var in Inbox
-	caller, relayed, all := uint64(0), 0, 0
-	for all < 20_000 {
-		for range policy.Turn { // Twice what a turn takes.
-			caller++
-			in.fill(caller, pb.Renewals, 1)
-			in.relay(0, heartbeats(1))
+	for _, each := range []int{1, 40} {
+		var in Inbox
+		caller, relayed, all := uint64(0), 0, 0
+		for all < 20_000 {
+			for range policy.Turn / each { // Twice what a turn takes.
+				caller++
+				in.fill(caller, pb.Renewals, each)
+				in.relay(0, heartbeats(each))
+			}
+			for _, a := range in.turn(0, 0)[pb.Renewals] {
+				relayed += len(a.Relayed.GetCalls())
+				all += max(1, len(a.Relayed.GetCalls()))
+			}
 		}
-		for _, a := range in.turn(0, 0)[pb.Renewals] {
-			relayed += len(a.Relayed.GetCalls())
-			all++
+		if relayed < all/3 || relayed > all*2/3 {
+			t.Errorf("beside callers of %d each, %d of %d renewals were the relay's", each, relayed, all)
 		}
 	}
-	if relayed < all/3 || relayed > all*2/3 {
-		t.Errorf("%d of %d renewals were the relay's", relayed, all)
+}
+
+func TestRepliesWaitBehindNoFlood(t *testing.T) {
+	var in Inbox
+	for caller := range uint64(200) {
+		in.fill(caller, pb.Metadata, 100)
+	}
+	in.relay(0, &wire.Envelope{From: 2, Lane: uint32(wire.Bulk), Replies: []*wire.RelayedReply{{}}})
+	if in.turn(0, 0)[pb.Metadata][0].Relayed == nil {
+		t.Error("a turn began with a new call")
 	}
 }
 

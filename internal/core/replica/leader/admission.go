@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"time"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica/requests"
@@ -27,6 +29,14 @@ func (d *desk) admit() {
 	d.window.Stored(d.State.StoredIndex())
 	d.window.Resize(d.Requests.Policy.LogPace, d.Requests.UnqueuedCommit())
 	d.window.Admit(d.Requests.StillWanted, d.start)
+}
+
+// oldestHeld is for how long the oldest write has waited for room.
+func (d *desk) oldestHeld() (longest time.Duration) {
+	for c := range d.window.Firsts(backpressure.Writing) {
+		longest = max(longest, d.Env.Since(c.Arrived))
+	}
+	return longest
 }
 
 // charge takes a call that is about to be proposed.

@@ -66,6 +66,7 @@ func (d *desk) tick(slowLog bool) {
 	if d.Requests.Load().Credit != nil {
 		d.office.ForgiveLateness()
 	}
+	d.Requests.Holding(d.oldestHeld())
 	d.office.Behind(d.Requests.Behind())
 	d.remind()
 	d.office.Sweep(d.now(), slowLog)

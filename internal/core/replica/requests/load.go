@@ -38,6 +38,9 @@ func (t *Table) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
 // Echoed takes how long an echo from another server has spent in the network's queues.
 func (t *Table) Echoed(queued time.Duration) { t.load.governor.Echoed(queued) }
 
+// Holding takes for how long the oldest write has been kept out of our log.
+func (t *Table) Holding(oldest time.Duration) { t.load.governor.Holding(oldest) }
+
 // Confirmed takes how long a majority took to confirm that we lead.
 func (t *Table) Confirmed(roundTrip time.Duration) {
 	t.load.governor.Confirmed(t.env.Now, roundTrip)

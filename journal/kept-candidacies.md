@@ -51,14 +51,16 @@ A fifth of `large-restart.yaml` has 4,000 nodes and 400,000 shards under TLS, wi
 
 The last row also has other work on the choice of holders, such as vacancies that sleep. Applying registrations and stands fell from 0.59 s of the loop to 0.14.
 
-On 16 cores, with all of this, two runs under TLS were valid and passed:
+With all of this, three runs were valid and passed. The first two had 16 cores and TLS.
 
 | | unled, s | rejoin, s | longest wait, ms |
 |---|---|---|---|
 | `large-restart.yaml` at three fifths (12,000 nodes, 1.2 million shards), with three servers of three cores, 7 s dark and 24 s in all | 6.9 | 4.0 | 477 |
 | `storm-cold-start.yaml`, cut to 20 s | 1.4 | 1.2 | 103 |
+| `large-restart.yaml` at full size, with 8 s dark and about 30 s in all | 8.3 | 3.1 | 201 |
 
-In the first the leader's loop took 4.5 µs for each shard, of which confirming was 5%. Nearly all the rest is the canvass and the grant. At that rate 2 million shards need 9 s of the loop.
+In the first the leader's loop took 4.5 µs for each shard, of which confirming was 5%. Nearly all the rest is the canvass and the grant.
+At full size the 8.3 s are about 3 for the lab to start its nodes, and about 5 to grant 2 million shards, which is as long as the first grants of that run took.
 
 ## Wrong guesses
 

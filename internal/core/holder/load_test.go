@@ -154,3 +154,12 @@ func TestAServerThatIsBehindHasOneRenewalFromANodeAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeKeepsAStarvedServerThatAnswersOnlyItsRenewals(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	w.credit = pb.NewCredit(1, pb.MaxGap)
+	w.node.Submit(w.now, put("k", 1))
+	if w.advance(30 * time.Second); len(w.dials) > 0 {
+		t.Errorf("the node has dialed %v", w.dials)
+	}
+}

@@ -34,7 +34,10 @@ func (t *Table) sendRenewals(now mono.Instant, s *Stream, p *parcel) {
 	t.renewedAt = now
 	oldest := q.first()
 	waited := oldest.Started < now || now.Sub(oldest.Due) > prompt
-	if waited {
+	if s.credit.Gap() > 0 { // There is no second chance before this one is answered, so it stands for those that others owe too.
+		waited = true
+		t.sendMerged(now, s, p, t.renewalsFor(s, func(*Op) bool { return true }))
+	} else if waited {
 		t.sendMerged(now, s, p, q.all())
 	}
 	for q.len() > 0 {
@@ -60,14 +63,19 @@ func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 // Renew puts on a stream at once, in one call, the unfinished renewals that others owe, and those that are new. It reports
 // whether there was any. Those that are waiting for a stream go on waiting: only a renewal's first answer counts, so a later copy would be wasted.
 func (t *Table) Renew(now mono.Instant, s *Stream) (sent bool) {
-	var ops []*Op
+	ops := t.renewalsFor(s, func(op *Op) bool { return op.on != 0 || op.Started == now })
+	t.sendMerged(now, s, &parcel{}, ops)
+	return len(ops) > 0
+}
+
+// renewalsFor returns the wanted ones among the unfinished renewals that a stream does not owe.
+func (t *Table) renewalsFor(s *Stream, wanted func(*Op) bool) (ops []*Op) {
 	for _, op := range t.mortal.all() {
-		if op.class == Renewing && !op.done && op.on&s.bit == 0 && (op.on != 0 || op.Started == now) {
+		if op.class == Renewing && !op.done && op.on&s.bit == 0 && wanted(op) {
 			ops = append(ops, op)
 		}
 	}
-	t.sendMerged(now, s, &parcel{}, ops)
-	return len(ops) > 0
+	return ops
 }
 
 // sendMerged sends renewals in as few calls as can name all their tokens, which is one for any ordinary node.

@@ -166,7 +166,11 @@ func (s *session) deadAt() mono.Instant {
 		return mono.Never
 	}
 	usual := max(s.usual(calls.Leases), s.usual(calls.Data))
-	return min(s.stream.QuietSince().Add(deadSilence+deadRoundTrips*usual), s.stream.OwedSince().Add(deadCall))
+	at := s.stream.QuietSince().Add(deadSilence + deadRoundTrips*usual)
+	if s.stream.Credit().Gap() > 0 { // It may have time for renewals alone, and would have none for a handshake.
+		return at
+	}
+	return min(at, s.stream.OwedSince().Add(deadCall))
 }
 
 // squeezed reports whether any server asks for a gap, in which case calls are late for want of CPU, and handshakes would hurt.

@@ -32,6 +32,8 @@ const (
 
 	// A second session, or one to a new home, comes within this: 2,000 handshakes a second when 20,000 nodes lose one server of five.
 	minJitter, maxJitter = 500 * time.Millisecond, 4500 * time.Millisecond
+	// Servers that are slow to answer are as slow to shake hands, so this many round trips are added to the most.
+	jitterRoundTrips = 20
 	// The old servers may be switched off the moment that a reshape ends, which takes seconds.
 	maxRefugeDelay = time.Second
 
@@ -316,7 +318,7 @@ func (r *Router) dialGap() time.Duration {
 	case needRefuge:
 		return r.between(stagger, maxRefugeDelay)
 	}
-	return r.between(minJitter, maxJitter) + 2*r.renewals.usual()
+	return r.between(minJitter, maxJitter+jitterRoundTrips*r.renewals.usual())
 }
 
 // pickPlace returns the most promising address that is free to be dialed.

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tenure/internal/cli/operator"
 	"tenure/internal/storage/backup"
 	"tenure/internal/storage/datadir"
@@ -41,7 +43,8 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 // writeBackup gives the path a backup that has been read back and found whole. It is private, like a data directory.
 func (p *program) writeBackup(path string, write func(io.Writer) error) (summary backup.Summary, err error) {
 	err = p.replaceFile(path, func(f *os.File) error {
-		if err := write(f); err != nil {
+		w := &syncingWriter{file: f}
+		if err := errors.Join(write(w), w.syncs.Wait()); err != nil {
 			return err
 		}
 		info, err := f.Stat()
@@ -51,6 +54,25 @@ func (p *program) writeBackup(path string, write func(io.Writer) error) (summary
 		return err
 	})
 	return summary, err
+}
+
+// A syncingWriter syncs a file as it grows. One sync of gigabytes at its end would hold up the log of a server on the same disk for seconds.
+type syncingWriter struct {
+	file     *os.File
+	unsynced int
+	syncs    errgroup.Group
+}
+
+func (w *syncingWriter) Write(p []byte) (int, error) {
+	const syncEvery = 8 << 20
+	if w.unsynced += len(p); w.unsynced >= syncEvery {
+		if err := w.syncs.Wait(); err != nil {
+			return 0, err
+		}
+		w.unsynced = 0
+		w.syncs.Go(w.file.Sync)
+	}
+	return w.file.Write(p)
 }
 
 func readFile(path string, read func(*os.File) error) error {

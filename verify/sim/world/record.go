@@ -53,6 +53,11 @@ func (w *World) record(n *Node, op *holder.Op) {
 		recorded.Flags = history.Doubt
 	}
 	w.recordCall(recorded, op.Call, op.Answer)
+	if !op.Done() { // Until a shared call ends, the Ops of its releases do not show that they have been sent.
+		for one := range op.Call.GetReleaseMany().Each {
+			w.recordCall(recorded, pb.CallOf(one), nil)
+		}
+	}
 }
 
 // Probe sends a read straight to the server, and records the answer for the judge.

@@ -5,7 +5,7 @@ That more than halved a renewal's wait, and cut what a relayed heartbeat costs t
 and little for the peak of writes.
 
 Every figure is from a shared Xeon VM of 32 cores, over loopback, with other work on its other cores and its disk. Each is one run unless two are given.
-Differences under 0.1 cores, and most in a p99, are noise.
+Three steady runs of one program took 1.54, 1.72 and 1.81 cores, so differences under 0.3 cores, and most in a p99, may be noise.
 
 ## The problem
 
@@ -35,6 +35,11 @@ It cost 1.3 µs of the loop when saturated, and 12 objects. At a steady load eac
 | that, with one writer for sessions in place of three | 1.82 | 2.8; 6.8 | 3.5 |
 | that, with three, and **2 ms of timer slack** | 1.59 | 2.9; 6.5 | 3.8 |
 | that, with no slack, and **a pass every 1.5 ms** in place of 3 | 2.08 | 1.9; 5.2 | 2.3 |
+| **as chosen:** three writers, 1 ms of slack, a pass every 2 ms, and shared entries; three runs | 1.54, 1.72, 1.81 | 2.1 to 2.3; 8.6 to 9.6 | 2.5 to 2.7 |
+| that, with writes gathered for 2 ms in place of 3.5 | 1.93 | 2.2; 8.4 | 2.7 |
+| as chosen, with five servers, which cannot second | 2.81 | 3.6; 13.6 | 4.2 |
+
+The shorter gathering took writes' p50 from 5.9 ms to 4.6, and their p99 from 18 to 14. It was left as it is, for the cores.
 
 | peak | a second | leader's loop, µs | leader's CPU, µs | its bytes; objects |
 |---|---|---|---|---|
@@ -43,6 +48,8 @@ It cost 1.3 µs of the loop when saturated, and 12 objects. At a steady load eac
 | writes, at the start | 259,000 | 3.28 | 9.42 | 4,693; 30.0 |
 | parsed in place, and not decoded again | 265,000 | 3.10 | 8.20 | 3,700; 7.9 |
 | and proposals in a queue, not a map, with one object for a command | 267,000 | 2.65 | 7.82 | 3,694; 5.9 |
+| that again, at a quieter time and with others' changes | 307,000 | 2.29 | 6.96 | 3,724; 5.9 |
+| and followers share an entry, which is encoded off the loop; the leader validates nothing twice | 319,000 | 1.92 | 6.52 | 2,952; 5.8 |
 
 The peaks are those of the eight cores, and not of a server. Nearly a third of each server's CPU there is the store's flushes and compactions.
 The vectors moved some work to the follower's loop, from 0.58 µs a heartbeat to 0.95, though the follower's whole cost fell from 2.15 to 1.96.
@@ -97,4 +104,5 @@ the servers and the callers, they made 8,200 and 5,800 heartbeats a second, agai
 
 - One thread that polls sessions and links and takes the turns would save most of the wakings, which are about a seventh of the cores.
 - The store's compactions and the shard's lookup bound the peak of writes. A batch could fetch its shards together, as a storm's accepts do.
+- `reshaper.seat` runs in every flush, and is 6% of the loop of a leader of five at a steady load.
 - Among five voters a round asks all four followers, where one beside the relay would do.

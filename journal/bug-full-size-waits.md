@@ -9,7 +9,7 @@ Four more fail since [their limits were put back](bug-loosened-tests.md) to 2 s:
 [On slower cores](../docs/evidence/performance.md#on-slower-cores) `storm-cold-start.yaml` fails too: with a sixth of the shards granted, grants and writes stood nearly still for over 5 s while renewals went on. That was seen once, and not traced.
 
 **Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm, though a copy no longer queues.
-Credit follows what waits in a server, and nothing waits there when packets are dropped before they reach it. [performance.md](../docs/evidence/performance.md#the-misses) has the runs.
+Credit followed only what waits in a server, and nothing waits there when packets are dropped before they reach it. [Servers now notice a full link](scheduler.md#a-full-link), which mended a small run. [performance.md](../docs/evidence/performance.md#the-misses) has the runs.
 
 **What has been tried.** [credit.md](credit.md), [pacing.md](pacing.md) and [squeezes.md](squeezes.md).
 

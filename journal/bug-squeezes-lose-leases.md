@@ -54,3 +54,7 @@ Which seeds fail shifts with every change of the schedule. Seed 81 has since joi
 | both | 4 at a fiftieth |
 
 None ends either way of failing, and a difference of two seeds is within what any change to the schedule makes. So none was kept.
+
+## With the scheduler
+
+[The scheduler](scheduler.md), and sessions at every server, left two of the first 200 seeds that lose leases, of eight: 61 and 169, both by name as a squeeze begins.

@@ -52,11 +52,13 @@ func TestStarvedServersThatLoseTheirLeaderLoseNoLease(t *testing.T) {
 func TestCalmReturnsInTimeAfterAStarvedFollowerHasLed(t *testing.T) {
 	t.Parallel()
 	bug := known.Sometimes(t, "calm-returns-late")
-	for _, v := range play(t, Draw(26, Aim)).Broken {
-		if v.Promise == ruleCalm {
-			bug.Errorf("%v", v)
-		} else {
-			t.Error(v)
+	for _, seed := range []uint64{26, 155} {
+		for _, v := range play(t, Draw(seed, Aim)).Broken {
+			if v.Promise == ruleCalm {
+				bug.Errorf("seed %d: %v", seed, v)
+			} else {
+				t.Errorf("seed %d: %v", seed, v)
+			}
 		}
 	}
 }

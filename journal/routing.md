@@ -51,9 +51,29 @@ In the last three, the longest renewal at the follower's loss was 22, 74 and 62.
 
 At its full size, on links of 45,000, relayed passed with a median of 3.1 and a p99.9 of 26. One release waited 1,501 at the leader's loss, while the links dropped packets. That was not traced; nothing else waited over 900.
 
+A lost zone and leader, with 5,000 nodes, 300,000 shards, a ttl of 3 s and five servers of one core. Only relayed kept the renewals' p99.9 under its limit of 500.
+
+| | median renewal | p99.9 | longest wait | longest unled, s | cores |
+|---|---|---|---|---|---|
+| split | 3.9 | 540 | 823 | 3.80 | 1.79 |
+| direct | 5.3 | 515 | 609 | 3.67 | 1.89 |
+| relayed | 5.9 | 387 | 487 | 3.52 | 2.00 |
+
+`workloads/machines/new-cluster.yaml` on one machine, with links of 30,000, servers of two cores, 35 MB of state and a shorter timeline. No lease was lost.
+
+| relayed | verdict | median renewal | longest wait | first swap, s |
+|---|---|---|---|---|
+| while a leaving follower came after the leader; the whole story | void, and 21,800 requests were given up | 188 | given up | 47 |
+| since; only the first swap and the leader's loss | void, as the lab sent 0.1% of its requests late | 203 | 1,630 | 8.0 |
+| the same, with renewals riding | passes | 19 | 1,591 | 7.8 |
+
+The servers changed too between the first two rows.
+
 ## The choice
 
 Relayed. Direct was a millisecond quicker while each server paced its sockets, and lost that when they ceased to. It needs a threshold, and it is a feedback that moves renewals, and with them notices, just when the leader is busy.
+
+With five servers the relay is not a majority with the leader, so a renewal takes one round trip more. That made the median 2 ms longer.
 
 Two servers can carry a fleet that neither could hold. With 2,048 connections each and 2,500 nodes, the two that were left stayed at about 1,800, and no lease was lost. A node that has given up its second session
 waits 0.6 s when its first is lost, as some did in that run.
@@ -70,6 +90,8 @@ The rule costs a node 3.1 µs for each renewal, where the old ones cost 2.6. In 
 | the wait for a dial ends when three fifths of the lease have passed | with three lossy servers of seven, 4 clusters in 600 lost a lease of 2 s, and then 1 |
 | that is judged by the first answers, by whichever session | 0 in 600, as with the old rescue |
 | a session that owes any ping is sent no other, and its last answer counts | 7 squeezes in 120 sent over 1.5 times their calm rate, and then none |
+| under a gap, a renewal stands for those that other sessions owe too | the last of 120 squeezes no longer lost leases at its election, but lost them 11 s later |
+| a starved server that still renews is not hung up for an unanswered write, and second sessions wait longer for slow servers | that squeeze passes. Of 240, one loses leases of 2 s |
 
 ## Wrong guesses
 

@@ -33,12 +33,14 @@ func (t *Table) sendRenewals(now mono.Instant, s *Stream, p *parcel) {
 	}
 	t.renewedAt = now
 	oldest := q.first()
-	waited := oldest.Started < now || now.Sub(oldest.Due) > prompt
-	if s.credit.Gap() > 0 { // There is no second chance before this one is answered, so it stands for those that others owe too.
-		waited = true
-		t.sendMerged(now, s, p, t.renewalsFor(s, func(*Op) bool { return true }))
-	} else if waited {
-		t.sendMerged(now, s, p, q.all())
+	gapped := s.credit.Gap() > 0
+	waited := gapped || oldest.Started < now || now.Sub(oldest.Due) > prompt
+	if waited {
+		ops := q.all()
+		if gapped { // There is no second chance before this one is answered, so it stands for those that others owe too.
+			ops = t.renewalsFor(s, func(*Op) bool { return true })
+		}
+		t.sendMerged(now, s, p, ops)
 	}
 	for q.len() > 0 {
 		op := q.pop()

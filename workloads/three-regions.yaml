@@ -27,9 +27,7 @@ delays:
   - {between: [[s1, s2, east], [s5, far]], round_trip_ms: 80}
   - {between: [[s3, s4, west], [s5, far]], round_trip_ms: 146}
 timeline:
-  # A server that has been accused goes last in an election, so these leave the leader in the east.
-  - {at_s: 1, do: pause, target: [s5], for_s: 1.5}
-  - {at_s: 5, do: pause, target: [s3, s4], for_s: 1.5}
+  - {at_s: 1, do: transfer, target: [s1]}
   - {id: dark, at_s: 12, do: kill, target: [s1, s2, east], how: power}
   - {after: dark, delay_s: 15, do: start, target: [dark]}
 pass:

@@ -50,6 +50,8 @@ func (c *Conductor) prepare(e *event, due history.Time) (action, error) {
 			return c.drain(ctx, e)
 		case workload.Rebalance:
 			return c.rebalance(ctx, e)
+		case workload.Transfer:
+			return c.transfer(ctx, e)
 		case workload.Elsewhere:
 			return func() bool { return true }, nil
 		}

@@ -150,6 +150,11 @@ func (c *contact) Cancel(ctx context.Context, change system.Change) error {
 	return considered(err)
 }
 
+func (c *contact) Transfer(ctx context.Context, to string) error {
+	_, err := c.cluster.Transfer(ctx, &pb.TransferRequest{Name: to})
+	return err
+}
+
 func (c *contact) Rebalance(ctx context.Context, movesPerS int) error {
 	_, err := pb.NewLeaseServiceClient(c.conn).Rebalance(ctx, &pb.RebalanceRequest{Mode: pb.RebalanceRequest_ONCE, Rate: uint32(movesPerS)})
 	return err

@@ -127,6 +127,12 @@ type Rebalancer interface {
 	Rebalanced(context.Context) (bool, error)
 }
 
+// A Transferrer is a Contact of a system whose leader can hand over to a given server.
+type Transferrer interface {
+	// Transfer asks the leader for that. It may be repeated.
+	Transfer(ctx context.Context, to string) error
+}
+
 // A Drainer is a Contact of a system that can move every shard off a node.
 type Drainer interface {
 	// Drain asks the leader for that, and returns how many shards have yet to move. It may be repeated.

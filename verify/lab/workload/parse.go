@@ -266,7 +266,7 @@ func parseEvent(index int, v value) *Event {
 
 func parseAction(e *Event, f *fields) {
 	switch e.Do {
-	case Kill, Start, CopyDisk, Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, Drain:
+	case Kill, Start, CopyDisk, Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, Drain, Transfer:
 		e.Target = parseTarget(f.required("target"))
 	}
 	switch e.Do {
@@ -300,7 +300,7 @@ func parseAction(e *Event, f *fields) {
 		e.MovesPerS = f.optional("moves_per_s").integer(1, 1e6)
 	case Undo:
 		e.Undoes = f.required("event").text()
-	case CopyDisk, Pause, StallDisk, Drain:
+	case CopyDisk, Pause, StallDisk, Drain, Transfer:
 	default:
 		f.of.p.fail(e.Line, "there is no action %q", e.Do)
 	}

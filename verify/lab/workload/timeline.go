@@ -85,7 +85,7 @@ func (w *Workload) follows(e, cause *Event) bool {
 // keyword, a group, a server or an id, in that order.
 func (p *parser) checkWord(w *Workload, e *Event, word string) {
 	_, nodes := w.NodesNamed(word)
-	serversOnly := slices.Contains([]Action{Reconfigure, CopyDisk, LosePackets, SlowNet, StallDisk, SlowSync, Throttle}, e.Do)
+	serversOnly := slices.Contains([]Action{Reconfigure, CopyDisk, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, Transfer}, e.Do)
 	other := w.Event(word)
 	switch {
 	case word == Rest:
@@ -109,10 +109,12 @@ func (p *parser) checkAction(w *Workload, e *Event) {
 	switch {
 	case e.Disk == DiskCopy && !w.Does(CopyDisk):
 		p.fail(e.Line, "disk: copy needs an earlier copy_disk")
+	case e.Do == Transfer && (len(e.Target) != 1 || e.Target[0] == AllServers):
+		p.fail(e.Line, "a transfer goes to one server")
 	case e.Do != Undo:
 	case undone == nil:
 		p.fail(e.Line, "event: no event has the id %q", e.Undoes)
-	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain, Rebalance}, undone.Do):
+	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain, Rebalance, Transfer}, undone.Do):
 		p.fail(e.Line, "a %s cannot be undone", undone.Do)
 	}
 }

@@ -127,6 +127,7 @@ const (
 	Undo        Action = "undo"
 	Drain       Action = "drain"
 	Rebalance   Action = "rebalance"
+	Transfer    Action = "transfer"
 
 	// Elsewhere is in no file. NodeSide puts it in place of an action that is left to the user.
 	Elsewhere Action = "elsewhere"

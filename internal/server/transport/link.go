@@ -27,11 +27,13 @@ const (
 	bufferBytes = 64 << 10
 )
 
-// A link is the sending end of one lane to one server. Apart from the queue, pulsed and echoes, its goroutine owns it.
+// A link is the sending end of one lane to one server. Apart from the queue, wanted, pulsed and echoes, its goroutine owns it.
 type link struct {
 	route
 	links *Links
 	queue *queue
+	// Asks for one dial, though there is nothing to send.
+	wanted chan struct{}
 	// A pulse has come since TakePulses last looked.
 	pulsed atomic.Bool
 	echoes echoes // Only on the Control lane.
@@ -68,11 +70,13 @@ func (k *link) connect() *connection {
 	defer cancel()
 	results := make(chan dialled)
 	due := k.dialledAt.Add(redialAfter)
+	wanted := false
 	for !k.links.forgetIfIdle(k) {
 		k.queue.dropStale()
 		k.reportQueueDrops()
-		waiting := k.queue.Len() > 0
+		waiting := k.queue.Len() > 0 || wanted
 		if waiting && !time.Now().Before(due) {
+			wanted = false
 			k.dialledAt = time.Now()
 			due = k.dialledAt.Add(overtakeAfter)
 			k.links.running.Go(func() { k.dial(ctx, results) })
@@ -85,6 +89,8 @@ func (k *link) connect() *connection {
 		case <-ctx.Done():
 			return nil
 		case <-k.queue.Ready():
+		case <-k.wanted:
+			wanted = true
 		case <-time.After(wait):
 		case r := <-results:
 			if r.err == nil {
@@ -142,6 +148,9 @@ func (k *link) carry(c *connection) error {
 		case <-tick.C:
 			if k.links.isIdle(k) || identityOf(k.links.opts.Describe()) != c.as {
 				return writeOne(c, goodbyeFrame, nil)
+			}
+			if k.lane == wire.Control {
+				k.links.keepLanesOpen(k.route)
 			}
 			err = writeOne(c, pulseFrame, nil)
 		}

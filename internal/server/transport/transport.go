@@ -1,7 +1,7 @@
 // Package transport carries envelopes between servers, on the Raft port.
 //
 // A link is one TCP connection, for one lane, in one direction. It is dialled when there is something
-// to send, and opens with a greeting that names the cluster and the id that it is meant for, so
+// to send, or the Control lane is up, and opens with a greeting that names the cluster and the id that it is meant for, so
 // nothing reaches a server that merely has the right address. The sender need not be known: a server
 // that has fallen behind must be able to hear from members that it has never heard of.
 //
@@ -132,19 +132,37 @@ func (l *Links) UnsentTo(to uint64, lane wire.Lane) (bytes int) {
 // The envelope is encoded later, so neither it nor anything that it points to may change.
 func (l *Links) Send(to uint64, address string, lane wire.Lane, envelope *wire.Envelope) {
 	p := parcel{envelope: envelope, bytes: envelope.SizeVT(), queuedAt: time.Now()}
-	r := route{to, address, lane}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.ctx.Err() != nil {
-		return
+	if l.ctx.Err() == nil {
+		l.linkOn(route{to, address, lane}).queue.add(p)
 	}
+}
+
+// linkOn needs the lock.
+func (l *Links) linkOn(r route) *link {
 	k := l.outgoing[r]
 	if k == nil {
-		k = &link{route: r, links: l, queue: newQueue()}
+		k = &link{route: r, links: l, queue: newQueue(), wanted: make(chan struct{}, 1)}
 		l.outgoing[r] = k
 		l.running.Go(k.run)
 	}
-	k.queue.add(p)
+	return k
+}
+
+// keepLanesOpen is for as long as a Control link is connected. Two followers need no other lane until one of them is elected,
+// and a dial then would add three round trips to the first commit, and three more to the first relayed call and to its answer.
+func (l *Links) keepLanesOpen(r route) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for r.lane = wire.Entries; r.lane <= wire.Bulk && l.ctx.Err() == nil; r.lane++ {
+		k := l.linkOn(r)
+		k.queue.usedAt = time.Now()
+		select {
+		case k.wanted <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // TakePulses names each server whose process has shown, since the last call, that it runs. No pulse waits for a loop,

@@ -302,12 +302,25 @@ func TestASlowLinkConnectsAndStaysUp(t *testing.T) {
 	cable := layCable(t, b.address, 300*time.Millisecond) // A greeting takes three times overtakeAfter.
 	a.keepSending(t, 2, cable.address)
 	await(t, b.delivered, "an envelope")
-	dials := cable.connections.Load()
-	for end := time.Now().Add(2 * maxSilence); time.Now().Before(end); {
-		await(t, b.delivered, "an envelope")
+	control := func() net.Conn {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.controls[1]
 	}
-	if n := cable.connections.Load() - dials; n != 0 {
-		t.Fatalf("the link was dialled %d more times", n)
+	receiveFor := func(d time.Duration) {
+		for end := time.Now().Add(d); time.Now().Before(end); {
+			await(t, b.delivered, "an envelope")
+		}
+	}
+	first := control()
+	receiveFor(5 * maxSilence) // The other lanes open meanwhile, and need no dial when they come to be used.
+	dials := cable.connections.Load()
+	for lane := wire.Entries; lane <= wire.Bulk; lane++ {
+		a.Send(2, cable.address, lane, &wire.Envelope{})
+	}
+	receiveFor(2 * maxSilence)
+	if n := cable.connections.Load() - dials; n != 0 || control() != first {
+		t.Fatalf("the links were dialled %d more times, and the Control lane went from %v to %v", n, first.RemoteAddr(), control().RemoteAddr())
 	}
 	never(t, b.closed, time.Millisecond, "a dial that was overtaken was taken for a death")
 }

@@ -69,7 +69,7 @@ func (t *Table) refuseBacklog(now mono.Instant) {
 			b.sent.push(op)
 		}
 	}
-	for ; b.sent.len() > 0 && t.alarm.Due(now, b.sent.first().Started.Add(timing.CallTimeout)); dropFinished(&b.sent) {
+	for ; b.sent.len() > 0 && t.alarm.Due(now, b.sent.first().Started.Add(timing.LastMoment)); dropFinished(&b.sent) {
 		t.finish(now, b.sent.pop(), t.noCredit(pause))
 	}
 }

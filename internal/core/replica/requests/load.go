@@ -26,6 +26,7 @@ type load struct {
 	Load
 	governor backpressure.Governor
 	servedAt mono.Instant // When a call last succeeded.
+	ledAt    mono.Instant // When we last won a term.
 
 	// What our sessions send goes on to the leader, so they are held to its credit too.
 	leaders   *pb.Credit

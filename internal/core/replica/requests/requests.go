@@ -242,6 +242,7 @@ func (t *Table) Lead(local Leader) {
 	t.local = local
 	t.load.governor.Inherit(t.load.Credit.GetWindow())
 	t.load.leaders = nil
+	t.load.ledAt = t.env.Now
 	t.relay.ledTerm = t.role.Term
 	clear(t.relay.served)
 }
@@ -272,11 +273,12 @@ func (t *Table) Timeout() time.Duration {
 }
 
 // tooOld reports whether a call has spent so long on its way that serving it would be wasted. A read or a write must have a third
-// of its time left, or a queue that stood at about the timeout would have every one carried out, and none answered.
+// of its time left, or a queue that stood at about the timeout would have every one carried out, and none answered. The wait for
+// our election was no such queue, and a refusal would only cost its caller a hint and another round trip.
 func (t *Table) tooOld(c *Call) bool {
 	waited := t.env.Since(c.Arrived)
 	if c.Kind.Class == pb.Metadata {
-		waited += waited / 2
+		waited += min(waited, t.env.Since(t.load.ledAt)) / 2
 	}
 	return t.overdue(waited)
 }

@@ -125,7 +125,7 @@ func (r *Router) beatenAt(now mono.Instant, s, other *session, l calls.Lane) mon
 		return now
 	case l == calls.Data && r.leads(other) && other.stream.Credit().Gap() > 0: // It is short of CPU as it is.
 		return mono.Never
-	case s.usual(l) > limit:
+	case s.usual(l) > limit && max(other.ways[calls.Leases].pings.at, other.ways[calls.Data].pings.at) >= r.termBegan: // Or it may have died with the last leader.
 		return now
 	}
 	if since, owes := s.stream.OwesPing(l); owes && other.ways[l].proven >= since {
@@ -215,6 +215,7 @@ func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	r.ledAt = now
 
 	w, took := &s.ways[l], now.Sub(c.Sent)
+	r.measure(s, took)
 	proves := ping && !reason.Transient() // A follower can refuse without asking the leader.
 	renews := proves && l == calls.Leases && !c.Op.Done()
 	if proves {

@@ -62,11 +62,12 @@ type place struct {
 	address      string
 	member       *pb.Server // Who the newest configuration says is there.
 	known        bool
-	server       uint64       // Who last answered there.
-	learned      mono.Instant // When it was first heard of.
-	failures     int          // Since a server there last served.
-	retryAt      mono.Instant // It is left alone until then.
-	crowdedUntil mono.Instant // Until then it is dialed only for want of any other session.
+	server       uint64        // Who last answered there.
+	learned      mono.Instant  // When it was first heard of.
+	distance     time.Duration // A round trip, or zero if it has never been reached.
+	failures     int           // Since a server there last served.
+	retryAt      mono.Instant  // It is left alone until then.
+	crowdedUntil mono.Instant  // Until then it is dialed only for want of any other session.
 }
 
 // A need is a reason to open a session.
@@ -153,6 +154,7 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		return false
 	}
 	if first {
+		r.measure(s, now.Sub(s.dialed))
 		s.probeAt = r.nextProbe(now)
 	}
 	for _, other := range r.open {
@@ -210,6 +212,7 @@ func (r *Router) backOff(now mono.Instant, p *place, why error) {
 // Reached reports that the address of a Dial has accepted the connection.
 func (r *Router) Reached(now mono.Instant, id calls.SessionID) {
 	if s := r.session(id); s != nil {
+		r.measure(s, now.Sub(s.dialed))
 		s.aloneUntil = now.Add(r.between(handshakeStagger*2/3, handshakeStagger))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +15,13 @@ import (
 
 // A node's homes are the two voters to which it keeps sessions. They are chosen by rendezvous hashing, so every server has
 // the same share of the fleet, whoever leads, and a reshape moves only the nodes of the servers that come or go.
+//
+// The first is among the nearest voters, so a node that outlives the loss of a region still has a session. A voter that has never
+// been dialed counts as near. A node whose homes prove to be far therefore tries the others, one by one.
 const homes = 2
+
+// Distances that differ by less than this are alike. It is more than any within a region.
+const sameRegion = 30 * time.Millisecond
 
 // affinity is how much the node with a lot likes an address. It is not by id, so that the first dial, before any configuration, goes home too.
 func affinity(lot uint64, address string) uint64 {
@@ -27,10 +34,34 @@ func (r *Router) chooseHomes() {
 	slices.SortFunc(voters, func(a, b *pb.Server) int {
 		return cmp.Compare(affinity(r.cfg.Lot, b.Address), affinity(r.cfg.Lot, a.Address))
 	})
+	nearest := time.Duration(math.MaxInt64)
+	for _, server := range voters {
+		nearest = min(nearest, r.distance(server))
+	}
+	if i := slices.IndexFunc(voters, func(s *pb.Server) bool { return r.distance(s)-nearest < sameRegion }); i > 0 {
+		voters = slices.Concat(voters[i:i+1], voters[:i], voters[i+1:])
+	}
 	r.homes = [homes]uint64{}
 	for i, server := range voters[:min(homes, len(voters))] {
 		r.homes[i] = server.Id
 	}
+}
+
+func (r *Router) distance(server *pb.Server) time.Duration {
+	if i := slices.IndexFunc(r.places, func(p *place) bool { return p.address == server.Address }); i >= 0 {
+		return r.places[i].distance
+	}
+	return 0
+}
+
+// measure takes any round trip to a session's server. The least counts, since load only adds to them. Each session starts afresh.
+func (r *Router) measure(s *session, roundTrip time.Duration) {
+	roundTrip = roundTrip.Truncate(sameRegion / 6)
+	if p := s.place; roundTrip < p.distance || roundTrip > p.distance && !s.measured {
+		p.distance = roundTrip
+		r.chooseHomes()
+	}
+	s.measured = true
 }
 
 func (r *Router) isHome(server uint64) bool { return slices.Contains(r.homes[:], server) }

@@ -17,6 +17,7 @@ type session struct {
 	aloneUntil mono.Instant
 	view       *pb.View   // Nil until it is established.
 	member     *pb.Server // Its server in the newest configuration, if it is there.
+	measured   bool       // Its place has a distance from it.
 
 	ways [calls.Lanes]way
 	// It reaches a leader, however slowly, for all that we know. Another would cost a busy cluster a handshake.

@@ -1,0 +1,96 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
+)
+
+const east, west, far = 0, 1, 2
+
+var (
+	serverRegions = []int{east, east, west, west, far}
+	roundTrips    = [3][3]time.Duration{
+		east: {west: 66 * time.Millisecond, far: 80 * time.Millisecond},
+		west: {east: 66 * time.Millisecond, far: 146 * time.Millisecond},
+		far:  {east: 80 * time.Millisecond, west: 146 * time.Millisecond},
+	}
+)
+
+// threeRegions is the map of workloads/three-regions.yaml. Node i is in region i%3.
+func threeRegions(seed uint64, nodes int) *World {
+	w := New(seed)
+	w.InOrder, w.Latency = true, Range{time.Millisecond / 10, time.Millisecond / 2}
+	w.Found("s1", "s2", "s3", "s4", "s5")
+	apart := func(a, b *Machine, roundTrip time.Duration) {
+		a.To(b).Delay = Range{roundTrip / 2, roundTrip / 2}
+		b.To(a).Delay = a.To(b).Delay
+	}
+	for i, s := range w.Servers {
+		for j, other := range w.Servers {
+			apart(&s.Machine, &other.Machine, roundTrips[serverRegions[i]][serverRegions[j]])
+		}
+	}
+	w.Run(3 * time.Second)
+	for i := range nodes {
+		n := w.StartNode(holder.Config{Name: fmt.Sprint("n", i), Known: w.Config(), TTL: 4 * time.Second}, 0)
+		for j, s := range w.Servers {
+			apart(&s.Machine, &n.Machine, roundTrips[serverRegions[j]][i%3])
+		}
+		n.OnceRegistered(func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Acquire(now, n.Name) }) })
+	}
+	w.Run(30 * time.Second)
+	return w
+}
+
+// An election among west and far takes 0.66 s, and a far node's call then takes 0.3 s. A node that had to dial would need 1.7 s.
+func TestCallsWaitForLittleButTheElectionWhenTheLeadersRegionIsLost(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		lost  int
+		limit time.Duration
+	}{{"east", east, 1400 * time.Millisecond}, {"west", west, time.Second}} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(c.name, seed+1), func(t *testing.T) {
+				t.Parallel()
+				w := threeRegions(seed+1, 45)
+				leader := w.Servers[slices.Index(serverRegions, c.lost)]
+				w.Leader().Call(pb.CallOf(&pb.TransferRequest{Name: leader.Name}), func(*pb.Answer) {})
+				if w.Run(4 * time.Second); w.Leader() != leader {
+					t.Fatalf("%v leads, and not %v", w.Leader(), leader)
+				}
+				dies := func(n *Node) bool { return slices.Index(w.Nodes, n)%3 == c.lost }
+				w.OnFlush = func(n *Node, fx *holder.Effects) {
+					for _, op := range fx.Finished {
+						waited, served := op.Ended.Sub(op.Due), op.Answer != nil && !op.Answer.GetRefusal().GetReason().Transient()
+						if op.Call != nil && !dies(n) && (waited > c.limit || !served) {
+							t.Errorf("%s waited %v for %v, in %d copies: %v", n, waited, op.Call, op.Copies, op.Err)
+						}
+					}
+				}
+				for _, n := range w.Nodes[:24] {
+					keepBusy(w, n)
+				}
+				w.Run(3 * time.Second)
+				for i, s := range w.Servers {
+					if serverRegions[i] == c.lost {
+						s.PowerOff()
+					}
+				}
+				for _, n := range w.Nodes {
+					if dies(n) {
+						n.Kill()
+					}
+				}
+				if w.Run(5 * time.Second); w.Err() != nil {
+					t.Fatal(w.Err())
+				}
+			})
+		}
+	}
+}

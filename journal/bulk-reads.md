@@ -39,3 +39,12 @@ The guess was a far larger gain. What remains is Pebble's cost for each block of
 
 Any server now serves a backup. It asks the leader for its revision, which a majority confirms, and waits until its own store has that. The command tries the follower that lags least, and the leader if that has not begun in 2 s.
 Older programs ask the leader, as before.
+
+Under 45,000 writes a second, with three servers of four cores, the command took a backup of 2.6 GB onto the servers' own disk. It was run once each way.
+
+| | s | longest renewal, ms | longest request, ms |
+|---|---|---|---|
+| the file is synced at its end | 12.7 | 48 | 1,886 |
+| **it is synced every 8 MB** | 10.7 | 33 | 156 |
+
+The first was a surprise: one sync of gigabytes seems to have held up every server's log. At the second rate 8 GB would take 35 s, which was not run.

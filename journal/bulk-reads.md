@@ -37,7 +37,7 @@ A backup of 8 GB was unfinished after 75 s. It ran at the leader, which has the 
 
 The guess was a far larger gain. What remains is Pebble's cost for each block of 4 KB: a read, an allocation, and a place in its cache. Larger blocks would cost every ordinary read. A backup holds two windows, 16 MB.
 
-Any server now serves a backup. It asks the leader for its revision, which a majority confirms, and waits until its own store has that. The command tries the follower that lags least, and the leader if that has not begun in 2 s.
+Any server now serves a backup. It asks the leader for an index, which a majority confirms, and waits until its own store has that. The command tries the follower that lags least, and the leader if that has not begun in 2 s.
 Older programs ask the leader, as before.
 
 Under 45,000 writes a second, with three servers of four cores, the command took a backup of 2.6 GB onto the servers' own disk. It was run once each way.

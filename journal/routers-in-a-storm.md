@@ -52,6 +52,13 @@ Its gain did not show. With five servers of only two cores, a million shards and
 
 That is within the spread of such runs. It stays for the arithmetic: the table above puts a server's routers at a second of CPU in that storm, before their messages.
 
+## Leaving a server that is being removed
+
+In plain text a swap of all three servers cost routers nothing that showed. Under TLS they were **3.27 s** late. Servers that are being removed ranked with learners, so all 5,000 stayed until their watches ended, and only then began their handshakes.
+
+A learner now outranks a server that is leaving, and a router tries each server that outranks its own as it does to leave a leader. The same run, with 1,000 nodes and 10,000 writes a second, then gave **1.00 s**, which is a hair over the limit.
+The lab had four cores for all of those handshakes, used them up for 3 s, and kept routers from running for up to 0.76 s of that.
+
 ## Filling, and lists
 
 `go test ./internal/server -run '^$' -bench RouterFills -benchtime 1x` has 2 million shards. Before and after were run alternately.

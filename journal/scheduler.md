@@ -61,8 +61,9 @@ Of the first 200 seeds, 9 broke a rule at `131e656d` and 3 do now: 61, 155 and 1
 | turns of 640 | 3.95, 3.82, 3.36 | 0.38, 0.37, 0.32 |
 | turns of 2,816 | 3.30, 3.27 | 0.56, 0.33 |
 | turns of 640, and no window | 3.26, 3.27 | 0.35, 0.36 |
+| **turns of 640, in which a grant counts for a quarter** | 3.30, 3.61, 3.50 | 0.49, 0.46, 0.33 |
 
-Long turns hurt starved servers, which have no grants to make, so a grant now counts for a quarter at intake. These runs do not show that the window gains anything in a failover, and it may cost a little.
+Long turns hurt starved servers, which have no grants to make, so a grant now counts for a quarter at intake. The runs vary about as much as the rows differ. They do not show that the window gains anything in a failover, and it may cost two tenths of a second.
 
 ## A full link
 
@@ -88,7 +89,7 @@ Small unary calls are held in the ledger, which bounds their memory. Nothing bou
 
 ## Workloads, cut down
 
-Each had servers of one core, and a half or a quarter of its fleet.
+Each had servers of one core, on eight cores in all unless it says otherwise. The storms, `flood` and `overload` ran before replies went first.
 
 | | | longest wait, s | leases lost |
 |---|---|--:|--:|
@@ -98,7 +99,10 @@ Each had servers of one core, and a half or a quarter of its fleet.
 | `flood`, a half | pass | 0.99 | 0 |
 | `overload`, a half | a write waited too long | 2.34 | 0 |
 | 150 nodes with 10,000 candidacies each; a third and the leader are lost | pass | 0.38 | 0 |
-| a fifth of 1,250 nodes wake with stale tokens (two cores) | renewals' p99.9 is 614 ms | 1.53 | 0 |
+| a fifth of 1,250 nodes wake with stale tokens | pass | 0.25 | 0 |
+| the same on two cores | renewals' p99.9 is 614 ms | 1.53 | 0 |
+| `squeeze`, a half | pass | 1.25 | 0 |
+| the same on two cores | void | 3.05 | 0 |
 
 ## What went, and what stayed
 

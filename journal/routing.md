@@ -64,7 +64,8 @@ A lost zone and leader, with 5,000 nodes, 300,000 shards, a ttl of 3 s and five 
 | relayed | verdict | median renewal | longest wait | first swap, s |
 |---|---|---|---|---|
 | while a leaving follower came after the leader; the whole story | void, and 21,800 requests were given up | 188 | given up | 47 |
-| since; only the first swap and the leader's loss | void, as the lab sent 0.1% of its requests late | 203 | 1,630 | 8.0 |
+| since; the whole story | void, as the lab sent 0.1% of its requests late; every figure was within its limit | 170 | 1,561 | 8.0 |
+| only the first swap and the leader's loss | void, as the lab sent 0.1% of its requests late | 203 | 1,630 | 8.0 |
 | the same, with renewals riding | passes | 19 | 1,591 | 7.8 |
 
 The servers changed too between the first two rows.
@@ -73,7 +74,7 @@ The servers changed too between the first two rows.
 
 Relayed. Direct was a millisecond quicker while each server paced its sockets, and lost that when they ceased to. It needs a threshold, and it is a feedback that moves renewals, and with them notices, just when the leader is busy.
 
-With five servers the relay is not a majority with the leader, so a renewal takes one round trip more. That made the median 2 ms longer.
+With five servers the relay is not a majority with the leader, so a renewal takes one round trip more. That is probably why the median was 2 ms longer.
 
 Two servers can carry a fleet that neither could hold. With 2,048 connections each and 2,500 nodes, the two that were left stayed at about 1,800, and no lease was lost. A node that has given up its second session
 waits 0.6 s when its first is lost, as some did in that run.

@@ -86,6 +86,24 @@ A server falls idle a thousand times a second, and after each waking the runtime
 The rest of the gain is probably a thief's nap before it steals a goroutine that has just been readied, which now lets the readying thread get to it first.
 That can delay a goroutine by the slack, which is why it is 1 ms and not 2.
 
+A failover did not show that delay. Five servers and 6,000 nodes shared eight cores, with 900,000 shards and a ttl of 3 s, and lost a third of the nodes and the leader.
+In turn, the longest unled was 3.47 and 3.94 s with slack, and 4.29 and 3.48 s without.
+
+### All together
+
+This is the main job's load for 12 s with no fault and 100 MB, on three servers of four cores each, and four for the fleet. The later program also has reads at followers,
+nodes that renew by a follower, and a new buffer in the store.
+
+| | cores | the busiest server's | renewals' p50; p99, ms | writes' p99 |
+|---|---|---|---|---|
+| riding, at the start | 2.23, 2.57 | 0.88, 0.98 | 5.7; 12.2 and 5.3; 9.0 | 23.7, 14.1 |
+| riding, before entries were shared (while profiled) | 2.07 | 0.76 | 2.4; 8.9 | 18.3 |
+| riding, at the end | 1.86 | 0.64 | 2.3; 7.5 | 15.4 |
+| by name, at the start | 3.27 | 1.78 | 7.1; 18.3 | 30.8 |
+| by name, at the end | 3.09 | 1.15 | 4.6; 14.1 | 21.8 |
+
+By name the fleet used four fifths of its cores, so some of that wait is probably the lab's.
+
 ## Wrong guesses
 
 - **That fewer objects would be much quicker.** Six times fewer made decoding a fifth quicker, and the first parser was no quicker at all. The bytes are the same, and the

@@ -5,7 +5,10 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -24,9 +27,17 @@ func cutOffAStream(t *testing.T, survivor int) {
 	c := newCluster(t).steady().founded()
 	c.settles(c.servers...)
 	leader, others := c.roles()
-	if !refusalOf(t, others[0].dial(nil), everyMethod()["cluster/backup"]).Transient() {
-		t.Error("a follower serves a backup")
+	_, lease := c.holder("n", time.Minute)
+	put(t, lease, "last", "acknowledged just before the backup")
+	backup := must(pb.NewClusterServiceClient(others[0].dial(nil)).Backup(within(t, patience), &pb.BackupRequest{}))
+	var whole []byte
+	for chunk, err := backup.Recv(); err != io.EOF; chunk, err = backup.Recv() {
+		check(t, err)
+		whole = append(whole, chunk.Data...)
 	}
+	file := filepath.Join(c.dir, "backup")
+	check(t, os.WriteFile(file, whole, 0o600))
+	c.tenure("backup", "--verify", file).succeeds("holds 1 key")
 
 	alone := append([]*member{leader}, others...)[survivor]
 	watch := must(pb.NewLeaseServiceClient(alone.dial(nil)).Watch(within(t, patience), &pb.WatchRequest{}))

@@ -67,18 +67,23 @@ type cluster struct {
 
 // Run plays one seed. The trace may be nil. Three seeds in eight have a second cluster, so that the first stays what it has always been.
 func Run(seed uint64, trace io.Writer, verbose bool) []Result {
-	results := []Result{runCluster(seed, 1, choked, trace, verbose,
+	return runWith(seed, seed, trace, verbose)
+}
+
+// runWith plays the troubles of a seed in a world that makes its own choices by luck.
+func runWith(seed, luck uint64, trace io.Writer, verbose bool) []Result {
+	results := []Result{runCluster(seed, luck, 1, choked, trace, verbose,
 		Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Reshaped, Reshaped, Reshaped, Reshaped, Walled, Mended, Busy, Busy)}
 	if seed%4 == 0 {
-		results = append(results, runCluster(seed, 2, choked, trace, verbose, Restarted, Zoned, Rebooted))
+		results = append(results, runCluster(seed, luck, 2, choked, trace, verbose, Restarted, Zoned, Rebooted))
 	} else if seed%8 == 1 {
-		results = append(results, runCluster(seed, 3, entryless, trace, verbose, Restarted, Zoned, Zoned, Rebooted))
+		results = append(results, runCluster(seed, luck, 3, entryless, trace, verbose, Restarted, Zoned, Zoned, Rebooted))
 	}
 	return results
 }
 
-func runCluster(seed, plan uint64, choke world.Link, trace io.Writer, verbose bool, kinds ...Kind) Result {
-	c := &cluster{World: world.New(seed), Result: Result{Seed: seed}, plan: rand.New(rand.NewPCG(seed, plan)), choke: choke}
+func runCluster(seed, luck, plan uint64, choke world.Link, trace io.Writer, verbose bool, kinds ...Kind) Result {
+	c := &cluster{World: world.New(luck), Result: Result{Seed: seed}, plan: rand.New(rand.NewPCG(seed, plan)), choke: choke}
 	c.Trace = trace
 	c.Latency = world.Range{Min: ms / 10, Max: pick(c, ms/2, 2*ms, 10*ms)}
 	c.Sync = world.Range{Min: ms / 5, Max: pick(c, ms, 5*ms)}

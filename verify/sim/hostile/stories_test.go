@@ -614,7 +614,13 @@ func TestClustersWithVerySlowDisksComeToServeBesideSickServers(t *testing.T) {
 // Two of three servers are frozen for a second or more at a time, and the third's links are long.
 func TestServersThatAreFrozenForSecondsSettleOnALeader(t *testing.T) {
 	t.Parallel()
-	requireSeeds(known.Bug(t, "runs-of-terms"), 4005765)
+	bug := known.Bug(t, "runs-of-terms")
+	// About one world in 200 has too many terms. This begins with the last that did.
+	for luck := uint64(122); luck < 1500 && !bug.Shown(); luck++ {
+		if r := runWith(4005765, luck, nil, false)[0]; r.Err != nil {
+			bug.Errorf("in world %d: %v", luck, r.Err)
+		}
+	}
 }
 
 // A follower is paused a dozen times for 2 s. After some calm, the leader's disk hangs.

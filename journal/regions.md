@@ -15,6 +15,7 @@ A far node's call takes 0.3 s, and one may be lost just before its end. So the l
 | Homes were chosen by hash alone. One node in ten had both in the lost region, waited 1.2 s before it dialed, and then paid three round trips for a session | the simulator had waits of 1.7 to 2.2 s, after elections of 0.46 or 0.66 s | the first home is among the nearest voters |
 | A link was dialed when it had something to send. Two followers had no lanes for entries or relayed calls, and a dial is 440 ms | from election to office took 0.64 and 1.0 s on real servers. The limit is 0.5 s, so the new leader was accused, and refused the calls that waited for it. The simulator has no dials between servers | all lanes are open while the Control lane is |
 | An answer that had waited for the election made its session look slower than one that had died with the leader, whose estimate was older | two seeds of twelve had a release that went to a dead server, and took 1.95 s | only an estimate from this term can beat a session |
+| When one of a node's two servers was elected, its calls moved to the other for being a follower, though that had died | a stale write took 2.08 s on real servers with all the other changes, and 8 of 32 simulated runs had waits of 1.1 to 1.8 s | a server that the leader calls silent comes last |
 | A read or write that was 1 s old was refused as if it had stood in a queue, and a read that had been sent again was given up at 1.5 s | a read ended unknown after exactly 1.5 s | the time before a leader won does not count as a queue, and such a read has 1.9 s |
 
 ## What each gained

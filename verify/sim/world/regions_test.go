@@ -55,7 +55,7 @@ func TestCallsWaitForLittleButTheElectionWhenTheLeadersRegionIsLost(t *testing.T
 		lost  int
 		limit time.Duration
 	}{{"east", east, 1400 * time.Millisecond}, {"west", west, time.Second}} {
-		for seed := range uint64(3) {
+		for seed := range uint64(16) {
 			t.Run(fmt.Sprint(c.name, seed+1), func(t *testing.T) {
 				t.Parallel()
 				w := threeRegions(seed+1, 45)
@@ -77,6 +77,14 @@ func TestCallsWaitForLittleButTheElectionWhenTheLeadersRegionIsLost(t *testing.T
 					keepBusy(w, n)
 				}
 				w.Run(3 * time.Second)
+				for _, n := range w.Nodes[24:] { // A call that is refused after the election must be sent twice.
+					w.After(w.Draw(Range{0, 300 * time.Millisecond}), func() {
+						n.Do(func(h *holder.Node, now mono.Instant) {
+							h.Submit(now, &holder.Op{Call: pb.CallOf(&pb.PutRequest{Shard: n.Name, Token: 1, Node: n.Name, Incarnation: n.Incarnation(), Key: "k"})})
+						})
+					})
+				}
+				w.Run(300 * time.Millisecond)
 				for i, s := range w.Servers {
 					if serverRegions[i] == c.lost {
 						s.PowerOff()

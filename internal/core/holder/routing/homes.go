@@ -68,21 +68,24 @@ func (r *Router) isHome(server uint64) bool { return slices.Contains(r.homes[:],
 func (r *Router) leads(s *session) bool     { return s.view != nil && s.view.Server == r.leader }
 func settled(server *pb.Server) bool        { return server.Role == pb.Voter && !server.Leaving }
 
-const preferences = 5
+const preferences = 6
 
 // preference orders sessions that are about as quick as each other. It is below preferences.
 func (r *Router) preference(s *session) int {
+	unheard := func(o *session) bool { return r.leads(o) && o.sound && slices.Contains(o.view.Silent, s.view.Server) }
 	switch {
-	case r.leads(s): // Even a follower that is leaving comes first, or the fleet would gather while all were being replaced.
+	case slices.ContainsFunc(r.open, unheard): // Or when a node's other server is elected, its calls would go to one that died with the last leader.
 		return 0
+	case r.leads(s): // Even a follower that is leaving comes first, or the fleet would gather while all were being replaced.
+		return 1
 	case s.view.Server == r.homes[0]:
-		return 4
+		return 5
 	case s.view.Server == r.homes[1]:
-		return 3
+		return 4
 	case settled(s.member):
-		return 2
+		return 3
 	}
-	return 1
+	return 2
 }
 
 // A session that carries no heartbeats is probed this often on average: at most 4,000 reads a second from 20,000 nodes.

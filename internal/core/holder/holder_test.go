@@ -31,6 +31,22 @@ func warmedUp(t testing.TB, seed uint64, cfg Config) *world {
 
 const fleet = 400
 
+func TestCallsAreSharedEvenlyAmongFollowers(t *testing.T) {
+	relayed := map[string]int{}
+	for seed := range uint64(fleet) {
+		w := warmedUp(t, seed, Config{})
+		if sessions := w.sessions(); len(sessions) != 2 {
+			t.Fatalf("seed %d has sessions %v", seed, sessions)
+		}
+		ofLeases, ofOthers := w.carriers()
+		relayed[ofLeases]++
+		relayed[ofOthers]++
+	}
+	if relayed["s1"] > 0 || min(relayed["s2"], relayed["s3"]) < 2*fleet*4/10 {
+		t.Errorf("calls go by %v", relayed)
+	}
+}
+
 // homesOf counts a fleet's sessions by server, after each node has been through a story.
 func homesOf(t *testing.T, story func(w *world)) map[string]int {
 	sessions := map[string]int{}

@@ -108,6 +108,22 @@ func TestWritesStayWithAFollowerThatIsNotToBlame(t *testing.T) {
 	}
 }
 
+// The follower's link to the next leader may be sound.
+func TestWritesReturnToAStuckFollowerInANewTerm(t *testing.T) {
+	for seed := range uint64(10) {
+		w := warmedUp(t, seed, Config{})
+		follower := w.follower()
+		w.states[follower] = choked
+		w.writeThrough(2*time.Second, func(server string) bool { return server != follower })
+		w.states[follower] = "up"
+		w.elect(w.leader)
+		w.writeThrough(time.Second, func(string) bool { return true })
+		if carrier := w.follower(); carrier != follower {
+			t.Errorf("seed %d: the node writes through %s, not %s", seed, carrier, follower)
+		}
+	}
+}
+
 // Writes that have waited for a leader to be replaced cannot afford to find out that it is no better as a relay.
 func TestWritesAreNotRelayedByTheLeaderThatHeldThemUp(t *testing.T) {
 	for seed := range uint64(10) {
@@ -124,8 +140,8 @@ func TestWritesAreNotRelayedByTheLeaderThatHeldThemUp(t *testing.T) {
 
 // A node may have no other way round the old leader.
 func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
-	const step, lag = 10 * time.Millisecond, 1500 * time.Millisecond
-	for slowFor := 10 * time.Second; slowFor < 15*time.Second; slowFor += 500 * time.Millisecond {
+	const step = 10 * time.Millisecond
+	waitAfter := func(lag, slowFor time.Duration) time.Duration {
 		w := warmedUp(t, 1, Config{})
 		leader, follower := w.leader, w.follower()
 		w.states = map[string]string{"s1": down, "s2": down, "s3": down}
@@ -141,8 +157,11 @@ func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 		w.answerLate(follower, 0, arrived)
 		w.states[leader] = choked
 		w.elect(follower)
-		if longest := w.writeThrough(time.Second, func(server string) bool { return server == follower }); longest > 100*time.Millisecond {
-			t.Errorf("after %v of slowness %s leads, and a write waited %v to go by it", slowFor, follower, longest)
+		return w.writeThrough(time.Second, func(server string) bool { return server == follower })
+	}
+	for slowFor := 10 * time.Second; slowFor < 15*time.Second; slowFor += 500 * time.Millisecond {
+		if slow, sound := waitAfter(1500*time.Millisecond, slowFor), waitAfter(0, slowFor); slow > min(sound+step, 100*time.Millisecond) {
+			t.Errorf("a write waited %v to go by a new leader that had been slow for %v, and %v by one that had not", slow, slowFor, sound)
 		}
 	}
 }

@@ -50,12 +50,27 @@ func TestRenewalsHaveNearlyAllOfATurnAndShutNothingOut(t *testing.T) {
 }
 
 func TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting(t *testing.T) {
+	for _, c := range []struct{ renewals, grants, writes, shardsChanged int }{{800, 30_000, 1000, 4000}, {1800, 4000, 2200, 16_000}} {
+		var in Inbox
+		in.fill(1, pb.Renewals, c.renewals)
+		in.fill(1, pb.Grants, c.grants)
+		in.fill(1, pb.Metadata, c.writes)
+		if taken := in.turn(0, c.shardsChanged); len(taken[pb.Renewals]) != c.renewals || len(taken[pb.Metadata]) != c.writes {
+			t.Errorf("%+v: after a long turn of applying, the next took %d renewals and %d writes", c, len(taken[pb.Renewals]), len(taken[pb.Metadata]))
+		}
+	}
+}
+
+// While 16,000 candidacies are applied, a zone that returns sends five times as many, counting the copies of those that have timed out.
+func TestStandsLeaveTheInboxFasterThanTheyAreApplied(t *testing.T) {
+	const nodes, applied = 800, 16_000
 	var in Inbox
-	in.fill(1, pb.Renewals, 800)
-	in.fill(1, pb.Grants, 30_000)
-	in.fill(1, pb.Metadata, 1000)
-	if taken := in.turn(0, 4000); len(taken[pb.Renewals]) != 800 || len(taken[pb.Metadata]) != 1000 {
-		t.Errorf("after a long turn of applying, the next took %d renewals and %d writes", len(taken[pb.Renewals]), len(taken[pb.Metadata]))
+	stand := pb.CallOf(&pb.StandRequest{Candidacies: make([]*pb.Candidacy, 5*applied/nodes)})
+	for node := range uint64(nodes) {
+		in.Put(policy, node, replica.Request{Session: node, Call: stand})
+	}
+	if taken := len(in.turn(0, applied)[pb.Grants]); taken != nodes {
+		t.Errorf("a turn takes %d of the %d that wait", taken, nodes)
 	}
 }
 

@@ -32,10 +32,14 @@ func TestANodeThatRestartsNamesItsShardsOnlyIfTheyHaveChanged(t *testing.T) {
 		t.Helper()
 		nodes, err := c.Nodes.List(patient(t), &pb.ListNodesRequest{})
 		check(t, err)
-		shards, err := c.Leases.List(patient(t), &pb.ListLeasesRequest{})
-		check(t, err)
-		if got := int(nodes.Nodes[0].Candidacies); got != candidacies || len(shards.Leases) != min(candidacies, pb.MaxPage) {
-			t.Fatalf("the node has %d candidacies, and %d shards are listed; want %d", got, len(shards.Leases), candidacies)
+		listed := 0
+		for after, more := "", true; more; more = after != "" {
+			page, err := c.Leases.List(patient(t), &pb.ListLeasesRequest{After: after})
+			check(t, err)
+			listed, after = listed+len(page.Leases), page.Next
+		}
+		if got := int(nodes.Nodes[0].Candidacies); got != candidacies || listed != candidacies {
+			t.Fatalf("the node has %d candidacies, and %d shards are listed; want %d", got, listed, candidacies)
 		}
 	}
 	restart := func(candidacies []client.Candidacy, end func(*client.Node)) (named bool) {

@@ -29,7 +29,9 @@ A far node's call takes 0.3 s, and one may be lost just before its end. So the l
 | real servers, 600 nodes and 6,000 shards on two cores | longest wait | renewals: median, p99, p99.9 | unled |
 |---|---|---|---|
 | before, with the loss at 8 s | 2.64 s | 207, 887, 1,660 ms | 6.2 s |
-| all but this term's estimates, with the loss at 18 s | 1.41 s | 151, 518, 972 ms | 5.8 s |
+| a near home, open lanes and the change to refusals, with the loss at 18 s | 1.41 s | 151, 518, 972 ms | 5.8 s |
+| all but the rule for silent servers, with 30,000 shards | 2.08 s | 173, 475, 922 ms | 6.0 s |
+| all, with 30,000 shards | 1.62 s | 152, 446, 779 ms | 6.0 s |
 
 The open lanes and the change to refusals were not measured by themselves.
 
@@ -40,6 +42,10 @@ The open lanes and the change to refusals were not measured by themselves.
 - Dialing every voter at the start would find the nearest at once, and more than double a restart's handshakes. Counting an untried voter as near costs nothing where the first home is near.
 
 ## What is left
+
+`region-paused.yaml` freezes both servers of the leader's region while its nodes run on. It passed one run, with a longest wait of 1.63 s, and failed the next: the election took 1 s instead of 0.5,
+and a far node's read was given up at 1.9 s. Why that election was slow is not known. In the simulator, nodes with both homes in the frozen region wait up to 1.65 s, because they must dial.
+A second home that is never in the first one's region should cure that.
 
 A node needs up to half a minute to find its nearest server, and does not remember it across a restart. A node with no server in its own region may still have both homes in one region.
 A node so busy that it sees 30 ms on a local connection may try a third server for nothing.

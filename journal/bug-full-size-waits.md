@@ -13,7 +13,7 @@ Credit followed only what waits in a server, and nothing waits there when packet
 
 **What has been tried.** [credit.md](credit.md), [pacing.md](pacing.md) and [squeezes.md](squeezes.md).
 
-**Tests.** `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays those seven workloads on one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
+**Tests.** `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays those seven workloads, and [`region-paused.yaml`](regions.md#what-is-left), on one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
 
 **The fixes had made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone.
 That has been traced and mended: see [storms-shut-out-writes](bug-storms-shut-out-writes.md).

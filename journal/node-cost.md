@@ -27,11 +27,11 @@ The changes within a row were not measured apart.
 
 The lab had made handshakes take turns inside the dial. A node took that wait for a server that does not answer, and dialed every other one too. Some then waited so long that the server hung up.
 
-Turns for handshakes left notices and stands to fill the run queue, and heartbeats waited behind them. Now whatever is costly passes one gate, each piece behind all that is ready to run: a read of 320 bytes or more, a node's start,
-its stand, and its second handshake, in that order of urgency. Nothing is held across the work, so a paused node cannot block the gate.
+Turns for handshakes left notices and stands to fill the run queue, and heartbeats waited behind them. Now whatever is costly passes one gate, each piece behind all that is ready to run: a read of 320 bytes or more, a node's stand,
+its start, and its second handshake, in that order of urgency. Nothing is held across the work, so a paused node cannot block the gate.
 
 The gate has a price. An answer that waits there counts against the servers, where it would have voided the run: with the lab's cores full for 7 s, one run had a p99.9 of 813 ms for renewals. The report still says for how long
-the cores were full. It also puts stands after starts, which shortens `rejoin_max_s` and not `unled_max_s`.
+the cores were full. When the figures above were measured it put stands after starts, which favoured the servers. [That has been undone](changed-tests.md#the-labs-gate).
 
 In the client, a shard's canvass took about eleven operations on maps, and now takes five. A finished stand is no longer kept in memory, which was 80 bytes for each candidacy. Both together are a few percent of a restart, by the profile.
 
@@ -40,5 +40,4 @@ In the client, a shard's canvass took about eleven operations on maps, and now t
 - Writing to the socket from the flush would spare a goroutine's wake for each request, about a sixth of the cost in calm. But a busy node would lose its batching, and a worker that is busy does not pay for waking.
 - The maps of `holder/leases` and `holder/grants` cost about 3% of a restart. That is the code on which safety rests, so it was left alone.
 - `storm-cold-start.yaml` is void on two cores, where its steady load alone takes 1.35. It is valid on ten.
-- Stands could go ahead of starts. The leader would begin granting about 2 s sooner, but the first nodes back would take every shard, and the last would rejoin later. That was not measured with the gate.
 - Loading the state was left as it is. At 100,000 keys a second the leader used two of its three cores, and the lab three of its seven.

@@ -17,7 +17,7 @@ func TestFullSizeWorkloadsKeepTheirLimits(t *testing.T) {
 	if os.Getuid() != 0 || runtime.NumCPU() < 32 {
 		t.Skip("it needs root, and 32 quiet cores")
 	}
-	for _, workload := range []string{"squeeze.yaml", "storm-many-shards.yaml", "fleet/lossy-leader.yaml",
+	for _, workload := range []string{"squeeze.yaml", "storm-many-shards.yaml", "region-paused.yaml", "fleet/lossy-leader.yaml",
 		"fleet/throttled-leader-lost.yaml", "fleet/slow-syncs.yaml", "fleet/slow-follower-leader-lost.yaml", "machines/slow-servers.yaml"} {
 		lab := exec.Command("bin/tenure-lab", "run", "workloads/"+workload, "--style", "riding", "--sample", "100")
 		lab.Dir = "../.."

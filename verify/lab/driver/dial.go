@@ -50,10 +50,11 @@ type gate struct {
 type urgency int
 
 // A node waits before it starts, and not in its first dial. There it would blame the server, and dial all the others too.
+// One that has joined stands before others start, as it would on a machine of its own. The reverse would spare the servers until all had joined.
 const (
 	reading urgency = iota
-	starting
 	standing
+	starting
 	redialing
 	urgencies
 )

@@ -24,7 +24,7 @@ func TestTheGateLetsTheMostUrgentThroughFirst(t *testing.T) {
 		}
 		g.leave()
 		synctest.Wait()
-		if want := []urgency{reading, starting, starting, standing, redialing}; !slices.Equal(order, want) || g.busy {
+		if want := []urgency{reading, standing, starting, starting, redialing}; !slices.Equal(order, want) || g.busy {
 			t.Fatalf("the order was %v; want %v", order, want)
 		}
 	})

@@ -1,0 +1,57 @@
+# The fault tests that changed with the redesign for scale
+
+**Problem.** The redesign replaced routing, the inbox and the queue before the log, and changed or removed the tests that named them. A test may only be replaced by one as strict, and its author is a poor judge of that.
+So every test, story, planted bug and part of the lab that was modified or deleted since `131e656d` was read again, apart from the work that changed it. Where the old test could be run on the new code, it was.
+New tests were not reviewed. The figures come from a shared machine.
+
+## Strictness that was lost, and is restored
+
+| test | what was lost | now |
+|---|---|---|
+| `TestADetourEndsWithTheTerm` | it went with the detours, and its scenario with it | back as `TestWritesReturnToAStuckFollowerInANewTerm`, with the same limits and ten seeds |
+| `TestNodesAreSharedEvenlyAmongFollowers` | its successor counted sessions, and nothing counted where calls go | back as `TestCallsAreSharedEvenlyAmongFollowers`, with the same 40%. The two followers had 189 and 211 nodes |
+| `TestASuspectedSessionIsTriedAgainInANewTerm` | 10 ms had become 100 ms. The old check cannot hold, since calls now avoid the leader | old slowness may again cost only 10 ms, against the same story with none. The 80 ms that remain go to finding the other server stuck |
+| `TestStandsLeaveTheInboxFasterThanTheyAreApplied` | it went with `Quota` | back, on the inbox, with the same numbers |
+| `TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting` | 1,800 renewals and 2,200 writes had become 800 and 1,000 | both loads are played |
+| `region-paused.yaml` | it left `make scenarios` after a run failed, and was in no list of known issues | it is under [full-size-waits](bug-full-size-waits.md), in the README and in `make known` |
+
+### The lab's gate
+
+[The gate](node-cost.md) let every node of a process start before any stood. Real nodes stand as soon as they have joined, so the servers were spared the stands while the fleet rejoined. Stands now go first.
+These runs are of `large-restart.yaml` under TLS, cut to 5,000 nodes, 500,000 shards and a core for each server:
+
+| order | rejoin, s | unled, s | longest wait, ms | requests given up |
+|---|---|---|---|---|
+| starts first | 2.4, 2.3 | 5.0, 5.1 | 333, 409 | 0, 0 |
+| stands first | 3.3 | 5.5 | 448 | 7 |
+
+A second run with stands first was stopped while it was being judged. It was the worst: two thirds of the shards were held 7 s after the start, and 44 requests were given up.
+So figures for a restart that were measured with starts first are too good.
+
+## Changed, and as strict
+
+| test | why it stands |
+|---|---|
+| `TestTooManyCandidaciesAreRefusedAndHoldUpNoHeartbeat` | the refusals were those of a bucket that is gone. The same stands must still leave the session read, and now none may be refused |
+| `TestAFloodOfStandsHoldsUpNoOtherNodesStand` | it has taken over that bucket's purpose. Five of the flood's thirty go first, the limit is ten, and a planted bug names it. Nothing now caps one node's rate of stands but its share of open calls and its turn |
+| the other tests of `Quota` and of the server's inbox | each scenario is in `core/hosting`. One case is not: a whole storm in one turn when nothing was applied, which pinned turns of 100 ms. A turn now takes 640 calls |
+| the test of `enrolment` | `TestACallKeepsItsPlaceInTheWindowUntilItIsStored`. The window counts by the log's index, so a call's timeout cannot reach it |
+| the squeezes' scaled bounds | `Turn` takes the place of `Intake`, which was scaled too, and `LogPace` is scaled like every bound that is sized for a fleet. No rule, load or seed changed. Seed 155 was added under calm-returns-late |
+| releases in the simulator's record | a shared release ends a holding when it is sent, as a single one does. The judge does not read the doubt that is set on a stale one |
+| the model's check of `Confirm` | its callers now use only the index, and that is held to what had been applied before the call. Reads at followers are still held to the revision |
+| the lab's routers taking turns to list | the wait is inside the time that is measured, and the servers are asked as before |
+| a stopping node's `Close` in the lab | it ends after the 5 s at which a process is killed. What is not released runs out, and the record shows it |
+| `TestASlowLinkConnectsAndStaysUp` | it waits for the other lanes to open before it counts dials, but holds the control lane to one connection throughout |
+| `relay_through_an_election` | it drops replies too, since a relayed renewal would otherwise be answered before the election |
+| `TestEveryServerRefusesAtTheSameLimits` | a restarted node's candidacies are now kept, and count until the leader evicts them |
+| the power cuts' log limit | half of the starts have the elastic limit, which is the default, and half the fixed one |
+| three planted bugs that were retired | their mechanisms are gone, and their tests stay. The 17 mended guards that name simulated tests are all still found |
+
+The holder's stories are transcripts, and changed with [the routing](routing.md). Two show a cost. A server that dies while a session to it is idle is given up after 8.2 s, and not 3.2 s.
+And after the leader's loss its session is replaced 7.5 s later, and not 4.2 s, so that story runs 3 s longer. No call waits in either, but the node has one session for that long.
+
+## Tests that were wrong
+
+- `TestAStreamIsServedOnlyOnTheWordOfAConfirmedLeader` forbade a follower to serve a backup. It now requires that backup to hold the write acknowledged just before. A server that is cut off must still refuse.
+- `TestANodeThatRestartsNamesItsShardsOnlyIfTheyHaveChanged` expected a full page, which the contract does not promise. It now counts every page.
+- One seed had stopped showing [runs-of-terms](bug-runs-of-terms.md), which is not fixed. The test now searches for it.

@@ -27,10 +27,9 @@ type vacancy struct {
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
-	spurned    bool
-	askedTwice bool         // A canvass has been repeated for a candidate that did not answer.
-	obstacle   obstacle     // Why its last canvass led to no invitation.
-	begunAt    mono.Instant // The present canvass. A decline may be as old as that.
+	spurned  bool
+	obstacle obstacle     // Why its last canvass led to no invitation.
+	begunAt  mono.Instant // The present canvass. A decline may be as old as that.
 
 	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines.
 
@@ -46,6 +45,7 @@ type bid struct {
 	node       lease.NodeID
 	stage      stage
 	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
+	missedOnce bool // The canvass has been repeated because it did not answer.
 	question
 }
 
@@ -298,12 +298,10 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 		v.obstacle = recovering
 	case mayBeBehind && c.awaitsReturn(now, s, offers):
 		v.obstacle = returning
-	case mayBeBehind && !v.askedTwice && c.mayHaveLostAnswer(now, v, best):
-		v.askedTwice = true
-		c.dismiss(v)
-		c.canvass(now, v) // At once, since the first has taken long.
+	case mayBeBehind && c.mayHaveLostAnswer(now, v, best):
+		c.askAgain(now, v) // At once, since the canvass has taken long.
 		return
-	case mayBeBehind && !v.askedTwice && v.lastBids == nil && c.mayHaveStumbled(now, v, s, t, best): // Only in the first canvass.
+	case mayBeBehind && v.firstAsking() && c.mayHaveStumbled(now, v, s, t, best):
 	case now < t.by(best.node).pausedUntil():
 		v.obstacle = pausing
 	default:
@@ -316,12 +314,29 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	v.waitIn(&c.resting, now.Add(retryAfter))
 }
 
-// mayHaveLostAnswer reports whether a candidate that may be ahead of the best is live, and yet has not answered. A node has one bid
-// or accept open at a time, so one that a relay has lost silences it for longer than a canvass lasts.
+// mayHaveLostAnswer reports whether a live candidate that may be better than the best has failed to answer, for the first time in
+// this canvass. A node has one bid or accept open at a time, so one that a relay has lost silences it for longer than it is waited for.
 func (c *Chooser) mayHaveLostAnswer(now mono.Instant, v *vacancy, best *offer) bool {
 	return slices.ContainsFunc(v.bids, func(b bid) bool {
-		return (b.stage == unheard || b.stage == passedOver && b.position > best.position) && c.office.Live(now, c.office.Node(b.node))
+		better := b.position > best.position || b.position == best.position && best.failures > 0
+		return !b.missedOnce && (b.stage == unheard || b.stage == passedOver && better) && c.office.Live(now, c.office.Node(b.node))
 	})
+}
+
+// askAgain repeats a canvass. Each candidate can be the cause of that only once, so the canvass ends.
+func (c *Chooser) askAgain(now mono.Instant, v *vacancy) {
+	v.begunAt = now
+	for i := range v.bids {
+		b := &v.bids[i]
+		b.missedOnce = b.missedOnce || b.stage == unheard || b.stage == passedOver
+		c.enter(now, v, b, asked)
+	}
+	c.canvass(now, v)
+}
+
+// firstAsking reports whether the candidates have been asked only once since the shard fell vacant.
+func (v *vacancy) firstAsking() bool {
+	return v.lastBids == nil && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.missedOnce })
 }
 
 // mayHaveStumbled reports whether a standby that is not known to be ill has declined, as it does if one look at its position fails or is slow.

@@ -55,7 +55,8 @@ func (l *Life) Awaited() []string {
 	case !l.opening.adrift || l.seated() && !slices.ContainsFunc(l.peers.All(), l.deniesSeat):
 		return nil
 	}
-	if missing := l.voters(func(id uint64) bool { return !l.couldAnswer(id) && !l.excused(id) }); missing != nil {
+	away := func(id uint64) bool { return !l.couldAnswer(id) && !l.excused(id) }
+	if missing := append(l.voters(away), l.leavers(away)...); missing != nil {
 		return missing
 	}
 	census := l.standing.census
@@ -77,6 +78,21 @@ func (l *Life) voters(test func(id uint64) bool) (names []string) {
 	for _, s := range known.Servers {
 		votes := s.Role == pb.Voter || logged.Number > known.Number && logged.Server(s.Id).GetRole() == pb.Voter
 		if votes && s.Id != l.env.ID && test(s.Id) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// leavers names the voters that pass a test and have been removed, by an entry that we hold but cannot tell has committed.
+// A census needs them until we have applied it.
+func (l *Life) leavers(test func(id uint64) bool) (names []string) {
+	known := l.peers.Known()
+	if l.raft.Outlook().Logged.Config().Number < known.Number { // Then the census is for others to open.
+		return nil
+	}
+	for _, s := range l.peers.Applied().Servers {
+		if s.Role == pb.Voter && known.Server(s.Id) == nil && s.Id != l.env.ID && test(s.Id) {
 			names = append(names, s.Name)
 		}
 	}
@@ -109,9 +125,11 @@ func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 }
 
 // abandoned reports whether a census has shown that a server's log has nothing beyond an end that was ever committed.
+// Its own census will do, if its log has not grown since. It may have been left out of ours, and be unable to win with it.
 func (l *Life) abandoned(p *peers.Peer, end *wire.EntryID) bool {
-	c := l.standing.census
-	return c.GetAnswers()[p.ID] != nil && !c.Exceeds(p.ID, end)
+	shownBy := func(c membership.Census) bool { return c.GetAnswers()[p.ID] != nil && !c.Exceeds(p.ID, end) }
+	theirs := membership.Census{Census: p.Gossip.GetCensus()}
+	return shownBy(l.standing.census) || shownBy(theirs) && !theirs.Answers[p.ID].End.Before(p.Gossip.LogEnd)
 }
 
 // MayStand reports whether we may vote for ourselves.

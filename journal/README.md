@@ -178,6 +178,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 |---|---|---|
 | [one-second-chance](bug-one-second-chance.md) | a replica that was behind was chosen after two lost calls | fixed |
 | [unnamed-waits](bug-unnamed-waits.md) | rebooted servers waited for a server that they did not name | fixed |
+| [leader-crosses-its-seat](bug-leader-crosses-its-seat.md) | a new leader opened a census, and sound voters lost their seats | fixed |
 | [old-gossip-takes-a-seat](bug-old-gossip-takes-a-seat.md) | a leader gave a voter's seat back to a run that had ended | fixed |
 | [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |
 | [hand-over-awaits-a-seat](bug-hand-over-awaits-a-seat.md) | a reshape stalled if the successor needed a voter that had rebooted | fixed |

@@ -13,6 +13,8 @@ But the awaited servers were listed from the newest configuration, and a server 
 
 **Not done.** A census could leave out the voters that a committed configuration has removed. That would end the wait without an operator, but changes the argument for a census, for a window of one commit.
 
+**What is left.** If every server has also lost the commit index that was stored with the `LEAVE`, none opens a census, since `Outlook` does not see the barrier before it. Only a story that erased that index has shown this.
+
 ## A longer log that had been given up
 
 **How it showed.** Under `--restart=majority`, s3 could not hear s2, and both could reach s1. Each closed censuses with s1 in turn, and the last was that of s3. Nobody was elected in the 25 s that followed.

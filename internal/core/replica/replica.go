@@ -168,6 +168,9 @@ func (r *Replica) flushRaft() {
 		if r.life.Member() {
 			r.raft.UseCommitHint(r.peers.Hint())
 		}
+		if r.lead.InOffice() && !r.election.Failed(r.env.ID) { // The election has yet to hear of it, and a census would cross our SEAT.
+			r.life.SetAdrift(false)
+		}
 		r.life.KeepRun()
 		r.elect()
 	}

@@ -1,0 +1,14 @@
+# leader-crosses-its-seat: a new leader opened a census, and three sound voters of five lost their seats
+
+**Fixed.** Found by the simulator, in one of 10,000 seeds.
+
+**How it showed.** One voter of five was dead, and another had rebooted. The other three elected a leader, which proposed a SEAT and left office in the same instant. All then waited for the dead voter.
+
+**Cause.** The election had taken 190 ms, so the leader had begun to want a census, and was waiting for its turn. The SEAT made its log the longest, which gave it the first turn, and the census was weighed before the election was told of the office.
+A follower opened one 2 ms later, without that SEAT in its basis. Two censuses with different bases do not merge, and each had ended too few seated runs to close.
+
+**Fix.** A leader ceases to want a census as soon as it is in office. The story is `leader_in_office_opens_no_census`, and the planted bug is `new-leader-opens-a-census`.
+
+**Not chosen.** To begin the wait for a census again when a leader is elected also mended the seed. But it puts the census off beside a sick leader, where it is needed.
+
+**What is left.** Two followers can still open rival censuses, one with the SEAT and one without. That is [a wait for an operator](../docs/design/restarts.md#what-waits-for-an-operator).

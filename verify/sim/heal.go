@@ -223,13 +223,16 @@ func (r *run) requireNodes() {
 func (r *run) requireHolders() {
 	held := map[string]bool{}
 	var unled []string
-	look := func() {
-		unled = nil
+	noteHolders := func() { // After every event, since a lease may be given up within milliseconds.
 		for _, n := range r.Nodes {
 			for _, t := range n.Acting() {
 				held[t.Shard] = true
 			}
 		}
+	}
+	look := func() {
+		unled = nil
+		noteHolders()
 		for i, n := range r.fleet {
 			for _, c := range r.stands[i] {
 				if _, awaited := r.awaited(c.Shard); awaited && n.Up() && !c.Unfit && !held[c.Shard] {
@@ -244,7 +247,11 @@ func (r *run) requireHolders() {
 	excused := map[string]time.Duration{}
 	overdue := func(shard string) bool { return r.Now()-began > r.allowing(limit)+min(excused[shard], returnWait) }
 	const step = 100 * ms
-	for r.Err() == nil && !r.RunUntil(step, func() bool { return len(unled) == 0 || slices.ContainsFunc(unled, overdue) }) {
+	decided := func() bool {
+		noteHolders()
+		return len(unled) == 0 || slices.ContainsFunc(unled, overdue)
+	}
+	for r.Err() == nil && !r.RunUntil(step, decided) {
 		for _, shard := range slices.Compact(slices.Sorted(slices.Values(unled))) {
 			r.ifAwaitingReturn(shard, func() { excused[shard] += step })
 		}

@@ -7,8 +7,13 @@
 **Cause.** The election had taken 190 ms, so the leader had begun to want a census, and was waiting for its turn. The SEAT made its log the longest, which gave it the first turn, and the census was weighed before the election was told of the office.
 A follower opened one 2 ms later, without that SEAT in its basis. Two censuses with different bases do not merge, and each had ended too few seated runs to close.
 
-**Fix.** A leader ceases to want a census as soon as it is in office. The story is `leader_in_office_opens_no_census`, and the planted bug is `new-leader-opens-a-census`.
+**Fix.** There are two parts.
 
-**Not chosen.** To begin the wait for a census again when a leader is elected also mended the seed. But it puts the census off beside a sick leader, where it is needed.
+- The wait for a census begins again, once, when a leader is elected. This alone mended the seed. The story is `elected_leader_gets_its_time`, and the planted bug is `elected-leader-gets-no-time`.
+- A leader ceases to want a census as soon as it is in office. The story is `leader_in_office_opens_no_census`, and the planted bug is `new-leader-opens-a-census`.
 
-**What is left.** Two followers can still open rival censuses, one with the SEAT and one without. That is [a wait for an operator](../docs/design/restarts.md#what-waits-for-an-operator).
+**Wrong guess.** That the second part would be enough. The follower's census then closed, but the SEAT had crossed it, and the servers that held that entry counted nobody.
+
+**Cost.** Beside a sick leader that has just been elected, a census comes later by up to one such wait, which is 100 to 200 ms on ordinary disks.
+
+**What is left.** A first commit that takes as long as the whole wait can still meet a census. That is [a wait for an operator](../docs/design/restarts.md#what-waits-for-an-operator).

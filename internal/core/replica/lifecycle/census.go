@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
@@ -26,6 +27,8 @@ import (
 type opening struct {
 	adrift      bool         // It knows of no leader in office that has not failed.
 	adriftSince mono.Instant // Since when that has been so, while a voter has had no seat.
+	ledIn       uint64       // The last term in which it has known a leader.
+	prolonged   bool         // A leader's election has begun that time again.
 	wanted      bool         // It has given up on the runs that count.
 	dueSince    mono.Instant // Since when enough servers have, and a census could have closed.
 	attempts    int          // How many it has answered since one last closed.
@@ -141,9 +144,7 @@ func (l *Life) weighCensus() {
 		return p.Gossip.GetApplied().GetIndex() > l.raft.Last() && (l.deniesSeat(p) || p.Gossip.WantsCensus && l.peers.InTouch(p.ID))
 	}
 	seatWanted := l.SeatWanted() || o.adrift && slices.ContainsFunc(l.peers.All(), knowsBetter)
-	if o.adriftSince = min(o.adriftSince, l.env.Now); !seatWanted || !o.adrift {
-		o.adriftSince = mono.Never
-	}
+	l.timeDrift(seatWanted && o.adrift)
 	if seatWanted {
 		switch delay := l.countedDelay(); {
 		case delay == membership.Forever:
@@ -155,6 +156,26 @@ func (l *Life) weighCensus() {
 	if wanted != o.wanted {
 		o.wanted = wanted
 		l.peers.GossipNow()
+	}
+}
+
+// timeDrift begins the time again when a leader is elected. A census that crossed its SEAT would leave nobody a seat.
+// It does so only once, so leaders that fail cannot put a census off for ever.
+func (l *Life) timeDrift(goesOn bool) {
+	o, role := &l.opening, l.raft.Role()
+	elected := role.Leader != raft.None && role.Term > o.ledIn
+	if elected {
+		o.ledIn = role.Term
+	}
+	switch {
+	case !goesOn:
+		o.adriftSince = mono.Never
+		o.prolonged = false
+	case elected && !o.prolonged:
+		o.adriftSince = l.env.Now
+		o.prolonged = true
+	default:
+		o.adriftSince = min(o.adriftSince, l.env.Now)
 	}
 }
 

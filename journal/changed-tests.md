@@ -23,9 +23,10 @@ These runs are of `large-restart.yaml` under TLS, cut to 5,000 nodes, 500,000 sh
 | order | rejoin, s | unled, s | longest wait, ms | requests given up |
 |---|---|---|---|---|
 | starts first | 2.4, 2.3 | 5.0, 5.1 | 333, 409 | 0, 0 |
-| stands first | 3.3 | 5.5 | 448 | 7 |
+| stands first | 3.3, 3.0 | 5.5, 5.5 | 448, 408 | 7, 0 |
+| the same, void because the lab fell behind | 4.1 | 5.8 | 1,050 | 59 |
 
-A second run with stands first was stopped while it was being judged. It was the worst: two thirds of the shards were held 7 s after the start, and 44 requests were given up.
+Another run with stands first was stopped while it was being judged. It was the worst: two thirds of the shards were held 7 s after the start, and 44 requests were given up.
 So figures for a restart that were measured with starts first are too good.
 
 ## Changed, and as strict

@@ -26,10 +26,10 @@ const (
 	replyOverhead = 768
 	// The ledger counts replies only until they are taken, so an empty outbox may keep room for only these, which is 10 KB.
 	idleOutbox = 128
-	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
+	// Idle sessions are told of a new view this many at a time, with a millisecond or two between: 4,000 in about 25 ms. Told
 	// all at once, they would queue ahead of the answers to calls that were held through the election.
-	// News of anything but where to send calls is no hurry, and takes a quarter of a second.
-	urgentViewsAtOnce, viewsAtOnce = 256, 16
+	// Other news is no hurry, and takes a second or two. A node that sends heartbeats has it with the answer to its next.
+	urgentViewsAtOnce, viewsAtOnce = 256, 4
 )
 
 // A sessionTable has the callers who wait for replies. A unary call is a session of one answer.

@@ -71,7 +71,6 @@ type crew struct {
 // Work is the whole life of a worker process.
 func Work(open func(system.Settings) (system.System, error)) error {
 	debug.SetGCPercent(workerGCPercent)
-	runtime.GOMAXPROCS(min(workerThreads, runtime.GOMAXPROCS(0)))
 	terminated := make(chan os.Signal, 1)
 	signal.Notify(terminated, syscall.SIGTERM)
 
@@ -80,6 +79,11 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	if err := input.Decode(&a); err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
+	threads := workerThreads
+	if a.Nodes.Len()+a.Routers.Len() >= 1000 { // There is then a worker for each core, and idle threads would spin on the others' time.
+		threads /= 2
+	}
+	runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)))
 	hugepages.Use(min(workerHugeHeap, hugeHeapEach*(a.Nodes.Len()+a.Routers.Len())))
 	c, err := newCrew(a, open)
 	if err != nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
@@ -15,7 +16,7 @@ import (
 
 // handleObservers adds what shows the server to people: metrics, profiles and the status page.
 func (s *server) handleObservers(mux *http.ServeMux) {
-	page := statuspage.Options{Leader: s.otherLeader, Local: mux}
+	page := statuspage.Options{Leader: s.otherLeader, Member: s.member, Local: mux}
 	if s.Certs != nil {
 		page.TLS = s.Certs.ClientConfig()
 	}
@@ -49,6 +50,22 @@ func (s *server) otherLeader() string {
 		return ""
 	}
 	return view.Configuration.Server(view.Leader).GetHttpAddress()
+}
+
+// member is otherLeader for any server of the configuration.
+func (s *server) member(name string) (address string, ok bool) {
+	status := s.status.Load()
+	view := status.View
+	for _, m := range view.Configuration.GetServers() {
+		switch {
+		case m.Name != name:
+		case m.Id == view.Server:
+			return "", true
+		case view.Serving && status.Description.Leader != "" && m.HttpAddress != "" && !slices.Contains(view.Silent, m.Id):
+			return m.HttpAddress, true
+		}
+	}
+	return "", false
 }
 
 func (s *server) reading() metrics.Reading {

@@ -43,8 +43,12 @@ func TestAReaderSeesTheLeaderThroughAFollowerAndCanDoNoMore(t *testing.T) {
 	shows("GET", "/metrics", "\ntenure_certificate_expiry_timestamp_seconds ")
 
 	eventually(t, "the node's heartbeats to be counted in tenure_lease_used_ratio", func() bool {
-		_, body := m.browse(certs.Reader, "GET", "/leader/metrics", own)
-		return regexp.MustCompile(`\ntenure_lease_used_ratio_count [1-9]`).MatchString(body)
+		var all string // It is counted where the node has its session.
+		for _, server := range c.servers {
+			_, body := m.browse(certs.Reader, "GET", "/server/"+server.name+"/metrics", own)
+			all += body
+		}
+		return regexp.MustCompile(`\ntenure_lease_used_ratio_count [1-9]`).MatchString(all)
 	})
 
 	answers := func(want int, role certs.Role, method, path, origin string) {
@@ -55,6 +59,7 @@ func TestAReaderSeesTheLeaderThroughAFollowerAndCanDoNoMore(t *testing.T) {
 	answers(http.StatusOK, certs.Operator, "GET", "/debug/pprof/heap", own)
 	answers(http.StatusForbidden, certs.Reader, "GET", "/debug/pprof/heap", own)
 	answers(http.StatusNotFound, certs.Reader, "GET", "/leader/debug/pprof/heap", own)
+	answers(http.StatusNotFound, certs.Reader, "GET", "/server/nobody/metrics", own)
 	answers(http.StatusNotFound, certs.Reader, "POST", "/leader/v1/cluster/transfer", own)
 	answers(http.StatusForbidden, certs.Operator, "POST", "/v1/cluster/transfer", "https://elsewhere.example")
 	shows("GET", "/metrics", "\ntenure_refusals_total{reason=\"FORBIDDEN\"} 1\n")

@@ -94,7 +94,7 @@ func TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam(t *testing.T) {
 				}
 			}
 		}
-		for _, page := range []string{"GET /", "GET /metrics", "GET /leader/metrics", "GET /debug/pprof/heap", "POST /leader/v1/lease/list", "POST /leader/v1/node/list", "POST /leader/v1/cluster/status"} {
+		for _, page := range []string{"GET /", "GET /metrics", "GET /leader/metrics", "GET /server/s1/metrics", "GET /debug/pprof/heap", "POST /leader/v1/lease/list", "POST /leader/v1/node/list", "POST /leader/v1/cluster/status"} {
 			method, path, _ := strings.Cut(page, " ")
 			must(web.try(m, method, path, "")).refused(http.StatusForbidden, "FORBIDDEN")
 		}

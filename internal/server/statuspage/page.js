@@ -142,12 +142,18 @@ function drawServers(status) {
 
 let readings = [];
 
-// Each reading has the running totals of the leader's renewals, by the bound on their wait.
-function drawWaits(leader, metrics) {
-  const lines = metrics.matchAll(/^tenure_wait_seconds_bucket\{class="renewals",le="(.+)"\} (.+)$/gm);
-  const buckets = [...lines].map(([, bound, total]) => ({ bound: parseFloat(bound), total: +total }));
-  const comparable = (r) => r.leader === leader && r.buckets.at(-1).total <= buckets.at(-1).total;
-  readings = [...readings.filter(comparable).slice(-WINDOW), { leader, buckets, at: performance.now() }];
+// Each reading has the running totals of renewals at the servers that answered, by the bound on their wait.
+async function drawWaits(servers) {
+  const pages = await Promise.all(servers.map((s) => ask(`server/${encodeURIComponent(s.name)}/metrics`).catch(() => "")));
+  const totals = new Map();
+  for (const [, bound, total] of pages.join("\n").matchAll(/^tenure_wait_seconds_bucket\{class="renewals",le="(.+)"\} (.+)$/gm)) {
+    totals.set(bound, (totals.get(bound) ?? 0) + +total);
+  }
+  if (!totals.size) return;
+  const buckets = [...totals].map(([bound, total]) => ({ bound: parseFloat(bound), total }));
+  const from = servers.filter((_, i) => pages[i]).map((s) => s.name).join();
+  const comparable = (r) => r.from === from && r.buckets.at(-1).total <= buckets.at(-1).total;
+  readings = [...readings.filter(comparable).slice(-WINDOW), { from, buckets, at: performance.now() }];
 
   const seconds = (readings.at(-1).at - readings[0].at) / 1000;
   const within = buckets.map((b, i) => b.total - readings[0].buckets[i].total);
@@ -162,7 +168,7 @@ function drawWaits(leader, metrics) {
   };
   show("#waits",
     heading("Renewal waits", within.at(-1)
-      ? `${number(within.at(-1) / seconds)} calls a second at the leader over ${number(seconds)} s · ` +
+      ? `${number(within.at(-1) / seconds)} calls a second over ${number(seconds)} s · ` +
         `half within ${quantile(0.5)} · 99% within ${quantile(0.99)} · all within ${quantile(1)}`
       : "none yet"),
     el("div.bars", counts.map(bar)));
@@ -172,8 +178,8 @@ async function refresh() {
   let self;
   try {
     self = await ask("v1/cluster/describe", {});
-    const [status, metrics, failovers] = await Promise.all([
-      ask("leader/v1/cluster/status", {}), ask("leader/metrics"),
+    const [status, failovers] = await Promise.all([
+      ask("leader/v1/cluster/status", {}),
       ask("leader/v1/lease/failovers", { limit: FAILOVERS }).catch(() => null)]); // A busy leader refuses lists first.
     show("#identity", `cluster ${status.cluster_id} · configuration ${status.config} · seen through ${self.server.name}`);
     drawLoss(status);
@@ -185,7 +191,7 @@ async function refresh() {
     drawZones(status);
     drawSilent(status);
     if (failovers) drawFailovers(failovers);
-    drawWaits(status.leader, metrics);
+    await drawWaits(status.servers);
     show("#trouble");
   } catch {
     const known = self?.configuration?.servers.map((s) => `${s.name} at ${s.address}`).join(", ");

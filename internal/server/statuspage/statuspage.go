@@ -31,6 +31,8 @@ const leaderPatience = 2 * time.Second
 type Options struct {
 	// Leader returns the leader's HTTP address, or "" if this server leads or knows of no leader.
 	Leader func() string
+	// Member does the same for a server of that name, and returns "" for this one. It reports false if there is none to ask.
+	Member func(name string) (string, bool)
 	// Local serves this server's own calls and metrics.
 	Local http.Handler
 	// TLS is nil for plain text.
@@ -44,34 +46,46 @@ func Handler(o Options) http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 		static.ServeHTTP(w, r)
 	})
-	leader := http.StripPrefix("/leader", o.relay())
+	relay := o.relay()
+	leader := http.StripPrefix("/leader", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { relay(o.Leader(), w, r) }))
+	// A call is timed by the server that has its session, so the page adds up every server's waits.
+	mux.HandleFunc("GET /server/{name}/metrics", func(w http.ResponseWriter, r *http.Request) {
+		address, ok := o.Member(r.PathValue("name"))
+		if !ok {
+			http.NotFound(w, r)
+			return
+		}
+		r = r.Clone(r.Context())
+		r.URL = &url.URL{Path: "/metrics"}
+		relay(address, w, r)
+	})
 	for _, path := range reads {
 		mux.Handle("/leader"+path, leader)
 	}
 	return mux
 }
 
-func (o Options) relay() http.HandlerFunc {
+// relay returns what passes a request to the server at an address, or with none to this one.
+func (o Options) relay() func(address string, w http.ResponseWriter, r *http.Request) {
 	// A connection that was kept would outlast the certificate that it was made with, for as long as a page was open.
 	scheme, transport := "http", &http.Transport{DialContext: lookup.System.DialHTTP, TLSClientConfig: o.TLS, DisableKeepAlives: true}
 	if o.TLS != nil {
 		scheme = "https"
 	}
-	return func(w http.ResponseWriter, r *http.Request) {
-		leader := o.Leader()
-		if leader == "" {
+	return func(address string, w http.ResponseWriter, r *http.Request) {
+		if address == "" {
 			o.Local.ServeHTTP(w, r)
 			return
 		}
 		http.TimeoutHandler(&httputil.ReverseProxy{
 			Transport: transport,
 			Rewrite: func(p *httputil.ProxyRequest) {
-				p.SetURL(&url.URL{Scheme: scheme, Host: leader})
+				p.SetURL(&url.URL{Scheme: scheme, Host: address})
 				p.Out.Header.Del("Origin") // It has been checked here, and is foreign there.
 			},
 			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 				http.Error(w, err.Error(), http.StatusBadGateway)
 			},
-		}, leaderPatience, "the leader does not answer").ServeHTTP(w, r)
+		}, leaderPatience, "the server that was asked does not answer").ServeHTTP(w, r)
 	}
 }

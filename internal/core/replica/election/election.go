@@ -37,7 +37,7 @@ import (
 
 const (
 	nobody = 0
-	// After an accusation, those that have been accused, or lose large packets, are benched for this part of our patience.
+	// After an accusation, those that have been accused, or are badly linked, are benched for this part of our patience.
 	benchedFor = 5
 	// A server whose log has filled up behind a hung store still votes, so only the length of its wait tells it from one that is slow.
 	hungAfter = 10 * timing.Stall
@@ -134,6 +134,7 @@ type Judge struct {
 	backed      Health       // As it was then.
 	accounts    map[uint64]account
 	awayAt      map[uint64]mono.Instant // When each server was last out of touch.
+	lapses      lapses
 	// A server is electable only once a majority has left the leader. An ill one with the longest log needs only the first
 	// majority to do so, and a sound one may need all that are sound. Without a bench, two ill servers could take turns for ever.
 	benchedUntil mono.Instant
@@ -219,8 +220,10 @@ func (j *Judge) choose(v View) Health {
 
 func (j *Judge) benched(v View, h Health) bool {
 	awaited := v.Now < min(j.benchedUntil, j.followedAt.Add(j.patience(v)/benchedFor))
-	return awaited && h.Claim == wire.Gossip_ELECTABLE && (j.accounts[h.ID].accusedIn != 0 || h.Choked)
+	return awaited && h.Claim == wire.Gossip_ELECTABLE && (j.accounts[h.ID].accusedIn != 0 || j.badlyLinked(v, h))
 }
+
+func (j *Judge) badlyLinked(v View, h Health) bool { return h.Choked || j.lapses.singleOut(v, h.ID) }
 
 // compare puts first the server that we would rather back.
 func (j *Judge) compare(v View, a, b Health) int {
@@ -231,7 +234,7 @@ func (j *Judge) compare(v View, a, b Health) int {
 		return 2*h.Term + uint64(h.Claim-wire.Gossip_CANDIDATE) // A leader comes before a candidate of its term.
 	}
 	return cmp.Or(cmp.Compare(standing(b), standing(a)), cmp.Compare(j.turns[a.ID], j.turns[b.ID]),
-		falseFirst(a.Choked, b.Choked), falseFirst(a.Leaving, b.Leaving), cmp.Compare(a.ID, b.ID))
+		falseFirst(j.badlyLinked(v, a), j.badlyLinked(v, b)), falseFirst(a.Leaving, b.Leaving), cmp.Compare(a.ID, b.ID))
 }
 
 // holdsTo reports whether a server comes before its turn. An election with slow disks would otherwise begin again
@@ -287,6 +290,7 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 		j.alone = 0
 	}
 	j.noteAbsent(v)
+	j.lapses.note(v)
 	backed := v.health(j.backed.ID)
 	limit := j.limit(v, backed)
 	if j.backed.ID != nobody && limit != membership.Forever {
@@ -500,6 +504,7 @@ func (j *Judge) Forget(id uint64) {
 	j.turns = maps.Clone(j.turns)
 	delete(j.turns, id)
 	delete(j.awayAt, id)
+	delete(j.lapses, id)
 }
 
 func falseFirst(a, b bool) int {

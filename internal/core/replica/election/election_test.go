@@ -366,3 +366,32 @@ func TestALeaderThatIsPlainlyToBlameIsReplacedAsIfNothingHadDoubled(t *testing.T
 		t.Error("the limit has doubled again")
 	}
 }
+
+func TestAServerThatKeepsDroppingOutOfTouchComesAfterItsEquals(t *testing.T) {
+	for name, c := range map[string]struct {
+		lapses []uint64
+		then   time.Duration
+		want   uint64
+	}{
+		"twice":                 {[]uint64{2, 2}, 0, 3},
+		"once, as in a restart": {[]uint64{2}, 0, 2},
+		"a while ago":           {[]uint64{2, 2}, flapsWithin * timing.Stall, 2},
+		"as most others do":     {[]uint64{2, 2, 4, 4}, 0, 2},
+	} {
+		b := newBench(t, 5, leader, follower, follower, follower, follower)
+		for _, id := range c.lapses {
+			for _, inTouch := range []bool{false, true} {
+				b.of(id).InTouch = inTouch
+				b.run(timing.Tick)
+			}
+		}
+		b.run(c.then)
+		b.lose(1)
+		for id := uint64(2); id <= 4; id++ {
+			b.of(id).Claim = electable
+		}
+		if b.run(timing.Tick); b.Backed != c.want {
+			t.Errorf("%s: it backs %d, and should back %d", name, b.Backed, c.want)
+		}
+	}
+}

@@ -20,3 +20,16 @@ Such a server could still be elected first, since its log is the longest and it 
 `TestFourLeadersThatLoseOnlyTheirEntriesCostNoMoreThanThePromise` in `verify/sim/hostile` shows it.
 
 Two leaders on links that lose 60% took 2.09 s in about one seed of 7,000 (`TestTwoLossyLeadersInARowCostNoMoreThanThePromise`). The first limps for 0.7 to 1.1 s. The second has its log, and its votes take another second to get through.
+
+The second was chosen for its lower id, though a sound server was electable too. Now a server that has dropped out of touch twice in 2 s is treated like one that loses large packets, provided that a majority has not (`election/lapses.go`).
+It waits for others to come forward, and comes after its equals. The test is `TestAServerThatKeepsDroppingOutOfTouchComesAfterItsEquals`, and the planted bug is `flapping-server-comes-first`.
+
+The troubles of four seeds that had failed (1036, 4000036, 4003420 and 4009072) were each played in 1,000 worlds:
+
+| | over 2 s, of 4,000 | without a write at p90 | at p99 |
+|---|---|---|---|
+| before | 66 | 0.91 to 1.60 s | 1.80 to 2.09 s |
+| after | 5 | 0.70 to 0.75 s | 1.46 to 1.70 s |
+
+So this is rarer and not cured; those five were not traced. Over the first 5,000 seeds, the worst zoned cluster went from 2.09 to 1.72 s, and the worst rebooted one from 1.18 to 1.61 s.
+Each server judges lapses by itself, so two can back different servers until one is accused.

@@ -17,3 +17,10 @@ A follower opened one 2 ms later, without that SEAT in its basis. Two censuses w
 **Cost.** Beside a sick leader that has just been elected, a census comes later by up to one such wait, which is 100 to 200 ms on ordinary disks.
 
 **What is left.** A first commit that takes as long as the whole wait can still meet a census. That is [a wait for an operator](../docs/design/restarts.md#what-waits-for-an-operator).
+
+## A leader that had just woken
+
+Another seed ended in the same wait. A leader of five had been frozen for 1.5 s, and its return made a census possible. A server ignores a census for its first 100 ms after a freeze, since that may be an old one.
+But it went by the same gossip for seats, and proposed one for a run that had answered. When it answered too, its SEAT had crossed the census.
+
+While it thaws, it now seats no server whose gossip has a census that asks it. The story is `thawing_leader_seats_no_answerer`, and the planted bug is `thawing-leader-crosses-a-census`.

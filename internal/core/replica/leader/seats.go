@@ -59,12 +59,18 @@ func (r *reshaper) lacksSuccessor() bool {
 func (r *reshaper) wantedRun(s *pb.Server) uint64 {
 	switch g := r.Peers.Get(s.Id).Gossip; {
 	case r.Peers.InTouch(s.Id) && r.Peers.Outdated(s.Id): // A census may have given it another run since, whose seat this would take.
+	case r.Peers.Thawing() && r.asksUs(g.GetCensus()): // We answer it only once we have thawed, and this SEAT would cross it.
 	case s.Id != r.Env.ID && r.Peers.InTouch(s.Id) && g.HeardBoot == r.Env.Boot && r.hasLasted(s.Id):
 		return g.Run
 	case s.Role == pb.Voter && r.Peers.SpareInPlaceOf(s.Id) != nil:
 		return membership.Vacant
 	}
 	return r.State.Members.Seat(s.Id)
+}
+
+func (r *reshaper) asksUs(census *wire.Census) bool {
+	run, asked := census.GetAsked()[r.Env.ID]
+	return asked && run == r.Env.Run && !membership.Census{Census: census}.Over(r.State.Members)
 }
 
 // hasLasted makes a server that keeps rebooting wait for its seat, for up to 31 commits. Nothing is proposed behind a SEAT, so it

@@ -32,7 +32,7 @@ The changes within a row were not measured apart, except for these, in calm:
 | 2,500 | 2 | yes | 0.88 |
 
 We had expected the shared plan to be most of the cure. It was the number of processes. What is left is a flat profile of cache misses, two fifths of it in
-the kernel, and a request costs 40 to 70 µs. One thread is cheapest in calm, but was later in the failover (4.1% against 3.1%), so workers keep four.
+the kernel, and a request costs 40 to 70 µs. One thread is cheapest in calm, but was later in the failover (4.1% against 3.1%), so workers kept four. Large ones [now have two](lost-zone.md#why-the-runs-on-the-epyc-are-void).
 
 The client started a goroutine, a context and a timer for each shard of a canvass. That was only a sixth of the CPU, but Go has no priorities, and
 heartbeats waited for over a second behind those goroutines. `Tuning.Inline` calls `Position` and `OnLease` directly.

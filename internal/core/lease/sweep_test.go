@@ -75,7 +75,7 @@ func benchmarkBeats(b *testing.B, t *Table, now *mono.Instant, beats []*pb.Heart
 }
 
 func TestAMassExpiryIsPacedByTheLog(t *testing.T) {
-	const shards = 10 * fleetNodes
+	const shards = 3 * maxExpiring / fleetNodes * fleetNodes
 	table, _ := fleet(shards)
 	o := table.TakeOffice(0)
 	for _, n := range o.Nodes() {
@@ -87,8 +87,9 @@ func TestAMassExpiryIsPacedByTheLog(t *testing.T) {
 	var commands int
 	for now := mono.Instant(2 * fleetTTL); o.Leases() > 0; now++ {
 		before := o.Leases()
-		o.Sweep(now, true)
-		o.Sweep(now, true)
+		for range 2 * maxExpiring / maxSwept {
+			o.Sweep(now, true)
+		}
 		for _, cmd := range o.TakeProposals() {
 			o.Apply(now, cmd)
 			commands++

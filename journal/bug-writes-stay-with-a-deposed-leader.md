@@ -8,7 +8,6 @@ very millisecond, and another 50 ms later. Both ended at 81.017 s, about when th
 **Guesses, none of them tested.** The node probably moved to the deposed leader, which was now its follower, and whose link to the new leader still lost large packets. It should then have moved its writes again within half a second.
 
 - Writes do not move to a leader that asks for a gap (`routing.beatenAt`), and the new leader may have asked for one.
-- The probe that should show a stuck way is a read. Followers now look reads up themselves, so it may no longer share the writes' lane.
 - The deposed leader may have kept the narrow window of its last moments, which would explain the read.
 
 **Test.** None shows it at will. The place to begin is a story in `verify/sim/world` in which a node's two sessions are to the lossy leader and its successor.

@@ -2366,6 +2366,182 @@ func (x *CandidacyPage) GetCandidacies() []*v1.Candidacy {
 	return nil
 }
 
+type KeyspaceHead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyspaceHead) Reset() {
+	*x = KeyspaceHead{}
+	mi := &file_wire_disk_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyspaceHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyspaceHead) ProtoMessage() {}
+
+func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyspaceHead.ProtoReflect.Descriptor instead.
+func (*KeyspaceHead) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *KeyspaceHead) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type KeyspaceLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In seconds.
+	Ttl int64 `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Tenure's own revision of the command that granted it.
+	Serial        uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	Scope         []byte `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyspaceLease) Reset() {
+	*x = KeyspaceLease{}
+	mi := &file_wire_disk_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyspaceLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyspaceLease) ProtoMessage() {}
+
+func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyspaceLease.ProtoReflect.Descriptor instead.
+func (*KeyspaceLease) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *KeyspaceLease) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *KeyspaceLease) GetTtl() int64 {
+	if x != nil {
+		return x.Ttl
+	}
+	return 0
+}
+
+func (x *KeyspaceLease) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *KeyspaceLease) GetScope() []byte {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// A KeyspaceSession has a receipt for each request that it has carried out, from floor on.
+type KeyspaceSession struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Floor uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The serial of its last request.
+	UsedAt        uint64 `protobuf:"varint,3,opt,name=used_at,json=usedAt,proto3" json:"used_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyspaceSession) Reset() {
+	*x = KeyspaceSession{}
+	mi := &file_wire_disk_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyspaceSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyspaceSession) ProtoMessage() {}
+
+func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyspaceSession.ProtoReflect.Descriptor instead.
+func (*KeyspaceSession) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *KeyspaceSession) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *KeyspaceSession) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *KeyspaceSession) GetUsedAt() uint64 {
+	if x != nil {
+		return x.UsedAt
+	}
+	return 0
+}
+
 // Identity is what a server knows about itself apart from the replicated state.
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2381,7 +2557,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2569,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2582,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{29}
+	return file_wire_disk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -2454,7 +2630,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2642,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2655,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{30}
+	return file_wire_disk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2530,7 +2706,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2718,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2731,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{31}
+	return file_wire_disk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2586,7 +2762,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2774,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2830,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2842,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2889,7 @@ type Pin_Shard struct {
 
 func (x *Pin_Shard) Reset() {
 	*x = Pin_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2901,7 @@ func (x *Pin_Shard) String() string {
 func (*Pin_Shard) ProtoMessage() {}
 
 func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2943,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2955,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3192,18 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
-	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xb1\x01\n" +
+	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"*\n" +
+	"\fKeyspaceHead\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"_\n" +
+	"\rKeyspaceLease\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
+	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05scope\x18\x04 \x01(\fR\x05scope\"P\n" +
+	"\x0fKeyspaceSession\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x17\n" +
+	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\xb1\x01\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -3046,7 +3233,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),                 // 1: tenure.wire.Batch
@@ -3078,26 +3265,29 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Shard)(nil),                 // 27: tenure.wire.Shard
 	(*Known)(nil),                 // 28: tenure.wire.Known
 	(*CandidacyPage)(nil),         // 29: tenure.wire.CandidacyPage
-	(*Identity)(nil),              // 30: tenure.wire.Identity
-	(*HighWater)(nil),             // 31: tenure.wire.HighWater
-	(*Bans)(nil),                  // 32: tenure.wire.Bans
-	(*Reached_Shard)(nil),         // 33: tenure.wire.Reached.Shard
-	(*Pauses_Pause)(nil),          // 34: tenure.wire.Pauses.Pause
-	(*Pin_Shard)(nil),             // 35: tenure.wire.Pin.Shard
-	(*Node_Registration)(nil),     // 36: tenure.wire.Node.Registration
-	(*v1.Call)(nil),               // 37: tenure.v1.Call
-	(*v1.BarredNode)(nil),         // 38: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),          // 39: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 40: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 41: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 42: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 43: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 44: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 45: tenure.v1.Ban
+	(*KeyspaceHead)(nil),          // 30: tenure.wire.KeyspaceHead
+	(*KeyspaceLease)(nil),         // 31: tenure.wire.KeyspaceLease
+	(*KeyspaceSession)(nil),       // 32: tenure.wire.KeyspaceSession
+	(*Identity)(nil),              // 33: tenure.wire.Identity
+	(*HighWater)(nil),             // 34: tenure.wire.HighWater
+	(*Bans)(nil),                  // 35: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 36: tenure.wire.Reached.Shard
+	(*Pauses_Pause)(nil),          // 37: tenure.wire.Pauses.Pause
+	(*Pin_Shard)(nil),             // 38: tenure.wire.Pin.Shard
+	(*Node_Registration)(nil),     // 39: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 40: tenure.v1.Call
+	(*v1.BarredNode)(nil),         // 41: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),          // 42: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 43: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 44: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 45: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 46: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 47: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 48: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	37, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	40, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
@@ -3112,31 +3302,31 @@ var file_wire_disk_proto_depIdxs = []int32{
 	10, // 13: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
 	11, // 14: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
 	12, // 15: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
-	38, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	41, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
 	16, // 17: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
 	23, // 18: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	33, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	34, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
-	35, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	36, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	37, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	38, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
 	0,  // 22: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	39, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	40, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	42, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	43, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
 	19, // 25: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
 	20, // 26: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
 	22, // 27: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
-	41, // 28: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	41, // 29: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	42, // 30: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	43, // 31: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	44, // 28: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	44, // 29: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	45, // 30: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	46, // 31: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
 	20, // 32: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
 	19, // 33: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
 	20, // 34: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	36, // 35: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	39, // 35: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
 	28, // 36: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	44, // 37: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	42, // 38: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	31, // 39: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	45, // 40: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	47, // 37: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	45, // 38: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	34, // 39: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	48, // 40: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
 	41, // [41:41] is the sub-list for method output_type
 	41, // [41:41] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
@@ -3170,14 +3360,14 @@ func file_wire_disk_proto_init() {
 		(*Command_Rebalanced)(nil),
 	}
 	file_wire_disk_proto_msgTypes[24].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[32].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -589,6 +589,9 @@ type Gossip struct {
 	Turns map[uint64]uint64 `protobuf:"bytes,43,rep,name=turns,proto3" json:"turns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For how long the oldest renewal that has reached it has gone unanswered.
 	BehindNanos int64 `protobuf:"varint,120,opt,name=behind_nanos,json=behindNanos,proto3" json:"behind_nanos,omitempty"`
+	// Where it serves etcd's API, if it does, and for how long a keep-alive may have been waiting there.
+	EtcdAddress     string `protobuf:"bytes,280,opt,name=etcd_address,json=etcdAddress,proto3" json:"etcd_address,omitempty"`
+	EtcdBehindNanos int64  `protobuf:"varint,281,opt,name=etcd_behind_nanos,json=etcdBehindNanos,proto3" json:"etcd_behind_nanos,omitempty"`
 	// The rest comes only from a leader. How long its oldest work has waited, and how long a write usually takes:
 	WaitNanos        int64 `protobuf:"varint,44,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
 	UsualCommitNanos int64 `protobuf:"varint,31,opt,name=usual_commit_nanos,json=usualCommitNanos,proto3" json:"usual_commit_nanos,omitempty"`
@@ -893,6 +896,20 @@ func (x *Gossip) GetTurns() map[uint64]uint64 {
 func (x *Gossip) GetBehindNanos() int64 {
 	if x != nil {
 		return x.BehindNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetEtcdAddress() string {
+	if x != nil {
+		return x.EtcdAddress
+	}
+	return ""
+}
+
+func (x *Gossip) GetEtcdBehindNanos() int64 {
+	if x != nil {
+		return x.EtcdBehindNanos
 	}
 	return 0
 }
@@ -1927,7 +1944,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xeb\x0e\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xbc\x0f\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1973,7 +1990,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12\x19\n" +
 	"\bpre_vote\x18* \x01(\x04R\apreVote\x124\n" +
 	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12!\n" +
-	"\fbehind_nanos\x18x \x01(\x03R\vbehindNanos\x12\x1d\n" +
+	"\fbehind_nanos\x18x \x01(\x03R\vbehindNanos\x12\"\n" +
+	"\fetcd_address\x18\x98\x02 \x01(\tR\vetcdAddress\x12+\n" +
+	"\x11etcd_behind_nanos\x18\x99\x02 \x01(\x03R\x0fetcdBehindNanos\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18, \x01(\x03R\twaitNanos\x12,\n" +
 	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +

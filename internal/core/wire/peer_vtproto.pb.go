@@ -465,6 +465,22 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EtcdBehindNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EtcdBehindNanos))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.EtcdAddress) > 0 {
+		i -= len(m.EtcdAddress)
+		copy(dAtA[i:], m.EtcdAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EtcdAddress)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.BehindNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindNanos))
 		i--
@@ -2216,6 +2232,13 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.BehindNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BehindNanos))
+	}
+	l = len(m.EtcdAddress)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EtcdBehindNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EtcdBehindNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4934,6 +4957,57 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BehindNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtcdAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EtcdAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtcdBehindNanos", wireType)
+			}
+			m.EtcdBehindNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EtcdBehindNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -343,6 +343,7 @@ func (h *host) carryOut(out replica.Effects) {
 	h.passOn(out.Updates)
 	h.shardsChanged += out.ShardsChanged()
 	h.startQueries(out.Queries)
+	h.startLookups(out.Lookups)
 	for _, from := range out.Fetches {
 		h.workers.Go(func() { h.fetch(from) })
 	}

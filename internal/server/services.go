@@ -79,10 +79,10 @@ func await(ctx context.Context, session *session, wake <-chan struct{}) *pb.Answ
 	}
 }
 
-// isOperatorAction leaves out the pages of keys that follow a retirement.
+// isOperatorAction leaves out the pages of keys that follow a retirement, and what another server passes on from etcd's API.
 func isOperatorAction(c *pb.Call) bool {
 	kind := c.Kind()
-	return kind.By == pb.ByOperator && !kind.Is(pb.ReadOnly) && c.GetRetire().Erased() == 0
+	return kind.By == pb.ByOperator && !kind.Is(pb.ReadOnly) && c.GetRetire().Erased() == 0 && c.GetKeyspace() == nil
 }
 
 // unary makes a call, and picks its response out of the answer.

@@ -108,11 +108,11 @@ func (c *caller) sendRegistration(call *pb.Call) {
 	}
 }
 
-func (c *caller) server() *world.Server {
-	if leader := c.Leader(); leader != nil && c.Chance(0.6) {
+func (r *run) server() *world.Server {
+	if leader := r.Leader(); leader != nil && r.Chance(0.6) {
 		return leader
 	}
-	return c.Server(pick(c.run, c.Config().Servers...).Name)
+	return r.Server(pick(r, r.Config().Servers...).Name)
 }
 
 // id returns the next request id, or none.

@@ -68,6 +68,11 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%20 == 6 {
 		_, err = play(seed, lopsided, trace, verbose)
 	}
+	if err == nil && seed%10 == 5 {
+		var again Tally
+		again, err = play(seed, keyed, trace, verbose)
+		tally.Checked["keyspace"] += again.Checked["keyspace"]
+	}
 	if err == nil && seed%10 == 9 {
 		err = try(seed, mishaps[seed/10%uint64(len(mishaps))], trace, verbose)
 	}
@@ -96,6 +101,7 @@ const (
 	crowded           // Leases are short, and a node is evicted as soon as it is silent and has none.
 	tended            // See tended.go.
 	lopsided          // See lopsided.go.
+	keyed             // See keyed.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -112,7 +118,7 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	if v == stranded {
 		r.drawStranding()
 	}
-	if v == cramped {
+	if v == cramped || v == keyed && r.Chance(0.2) {
 		r.drawCramping()
 	}
 	if v == forgetful {
@@ -146,6 +152,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	if v == tended {
 		r.startTending()
 	}
+	if v == keyed {
+		r.startDoors()
+	}
 	r.startOperator()
 	r.startTrouble()
 	r.RunUntil(r.turmoil, func() bool { return r.over })
@@ -153,6 +162,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.over = true
 	r.stopOriginals()
 	r.requireProgress()
+	if v == keyed {
+		r.requireLapses()
+	}
 	if r.Err() == nil {
 		r.tally.Answers = r.Judge(r.shortestTTL)
 	}

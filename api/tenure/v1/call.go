@@ -147,6 +147,8 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 		return r.Failovers.validate()
 	case *Call_Ban:
 		return r.Ban.validate()
+	case *Call_Keyspace:
+		return r.Keyspace.validate()
 	case *Call_Reshape:
 		if n := len(r.Reshape.GetVoters()); n < MinVoters || n > MaxVoters {
 			return Refuse(Reason_INVALID, "a cluster has %d to %d voters, and this would make %d", MinVoters, MaxVoters, n)

@@ -89,6 +89,8 @@ func (c *Call) Kind() Kind {
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_Bans:
 		return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
+	case *Call_Keyspace:
+		return r.Keyspace.kind()
 	case *Call_Confirm: // Routers must not fall silent whenever writes are crowded.
 		return Kind{Grants, 1, ByOperator, AtMostOnce, ReadOnly}
 
@@ -194,7 +196,7 @@ const (
 	// AnyServer: its answer is in the state that every server has, so a follower may look it up.
 	AnyServer
 
-	// Write: it changes metadata.
+	// Write: it changes metadata, or the keyspace.
 	Write = Logged | NeedsStore
 )
 

@@ -37,6 +37,9 @@ func (r restoration) refuseRegister() *pb.Refusal {
 		"set the servers' clocks and restart them")
 }
 
+// Reissuing reports whether the cluster was restored, and has yet to raise its revision.
+func (t *Table) Reissuing() bool { return t.restored.reissuing() }
+
 // Embargoed reports whether leases of an earlier cluster may still be running.
 func (t *Table) Embargoed() bool { return t.restored.embargo }
 

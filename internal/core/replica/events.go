@@ -204,6 +204,17 @@ func (r *Replica) Queried(now mono.Instant, ticket uint64, a *pb.Answer) {
 	r.requests.Queried(ticket, a)
 }
 
+// LookedUp takes the answer to a Lookup.
+func (r *Replica) LookedUp(now mono.Instant, ticket uint64, a *pb.Answer) {
+	r.env.Now = now
+	r.requests.Queried(ticket, a)
+}
+
+// AtDoor takes where this server serves etcd's API, and the instant through which it has answered every keep-alive.
+func (r *Replica) AtDoor(address string, heardThrough mono.Instant) {
+	r.post.Door.Address, r.post.Door.HeardThrough = address, heardThrough
+}
+
 // Fetched takes entries read from the log, or none if they have been trimmed.
 func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) { r.raft.Fetched(from, entries) }
 

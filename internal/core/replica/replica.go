@@ -282,6 +282,7 @@ func (r *Replica) tell(p *peers.Peer, g *wire.Gossip) {
 	r.disks.Tell(g)
 	r.requests.Tell(g)
 	g.Room = r.post.Room
+	r.post.Door.Tell(r.env.Now, g)
 	if r.election != nil {
 		r.election.Tell(p, g)
 	}

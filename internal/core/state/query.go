@@ -191,8 +191,3 @@ func Config(r Reader) (*pb.Configuration, error) {
 	}
 	return members.Configurations[len(members.Configurations)-1], nil
 }
-
-// ScanMetadata visits every record for which IsMetadata holds, in order, until visit returns false.
-func ScanMetadata(r Reader, visit func(key, record []byte) bool) error {
-	return scanKeys(r, metaPrefix, "", visit)
-}

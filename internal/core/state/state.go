@@ -19,6 +19,7 @@
 //	k NODE               pb.BarredNode
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
 //	m 0x00 SHARD         the revision at which the shard was retired, likewise
+//	e, v, w              those of package keyspace
 package state
 
 import (
@@ -31,6 +32,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/bans"
 	"tenure/internal/core/codec"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/lineage"
 	"tenure/internal/core/membership"
@@ -63,6 +65,8 @@ type Memory struct {
 	Bans    bans.List
 	Lineage *lineage.Record
 
+	Keyspace *keyspace.Replica
+
 	newBans   *wire.Bans
 	stored    *wire.Membership
 	writes    []Write
@@ -80,6 +84,7 @@ type Update struct {
 	// The last of each term.
 	Proposals []*wire.Proposal
 	Marks     lineage.Changes
+	Keyspace  *keyspace.Batch // Nil if there is nothing for it.
 }
 
 // A Write is a put or a delete that has been through the fence, or a retirement that has been through the table.
@@ -105,6 +110,9 @@ func Load(r Reader) (*Memory, error) {
 	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
 	var err error
 	if m.Bans, err = Bans(r); err != nil {
+		return nil, err
+	}
+	if m.Keyspace, err = loadKeyspace(r, head); err != nil {
 		return nil, err
 	}
 	m.Lineage = lineage.New(m.Members.Config().ClusterId)
@@ -183,6 +191,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
 			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited})
+			m.Keyspace.Applied(cmd.GetCall())
 		case cmd.GetCall().GetBan() != nil:
 			answers[i] = m.ban(cmd.GetCall())
 		default:
@@ -215,6 +224,7 @@ func (m *Memory) TakeUpdate() *Update {
 		Proposals: m.proposals,
 		Marks:     m.Lineage.TakeChanges(),
 	}
+	u.Keyspace = m.Keyspace.TakeBatch(u.Head)
 	if m.Members.Membership != m.stored {
 		u.Membership = m.Members.Membership
 	}
@@ -268,7 +278,7 @@ func Found(w Writer, first *pb.Configuration) error {
 	return nil
 }
 
-// IsMetadata reports whether a key is of the part of the state that outlives a cluster.
+// IsMetadata reports whether a key is of the shards' metadata.
 func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0] }
 
 // Seed makes a store that holds only a dead cluster's metadata ready for Found. That cluster may have

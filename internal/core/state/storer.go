@@ -33,6 +33,12 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	for _, write := range u.Writes {
 		// Servers cut the log into updates at different places, so this must keep the log's order.
 		forgotten = s.forgetBefore(w, write.Revision, forgotten)
+		if req := write.Call.GetKeyspace(); req != nil {
+			if answer := u.Keyspace.Write(w, req, write.Revision, write.NoRoom); write.Awaited && answer != nil {
+				answers = append(answers, answer)
+			}
+			continue
+		}
 		if write.Call.GetRetire() != nil {
 			if answer := s.erase(w, write); write.Awaited {
 				answers = append(answers, answer)
@@ -50,6 +56,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		}
 	}
 	s.forgetBefore(w, math.MaxUint64, forgotten)
+	u.Keyspace.Finish()
 	for _, r := range s.dirty {
 		s.value = r.encode(s.value[:0])
 		w.Set(r.key, s.value)

@@ -1,4 +1,4 @@
-// Package budget bounds what all of a server's watchers, lists and backups cost together, so that however many there
+// Package budget bounds what all of a server's watchers, lists, backups and callers of etcd's API cost together, so that however many there
 // are they leave most of its cores, and of its link, to the leases.
 //
 // Whoever has something to send waits for a turn, and the next turn comes when that one has been paid for. News goes before
@@ -8,6 +8,7 @@ package budget
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -20,16 +21,13 @@ type Class int
 const (
 	News Class = iota // Changes of holder, and pulses.
 	Bulk              // Opening lists, pages of lists, and backups.
+	Etcd              // All that comes and goes through etcd's API.
 	classes
 )
 
 const (
 	// The budget is this part of the cores.
 	coresPart = 3
-	// While the server is behind, news costs twice as much and bulk eight times.
-	newsPenalty, bulkPenalty = 2, 8
-	// While both classes wait, bulk has this part of the budget, so that a router fills at last however much news there is.
-	bulkPart = 8
 	// burst is how much unused time is kept. Go has no priorities, so the loop may wait behind this much work that starts at once.
 	burst = 3 * time.Millisecond
 	// maxWork is the most that Work charges. Any more was spent frozen or waiting for a disk, which cost the leases nothing.
@@ -40,6 +38,13 @@ const (
 	// See Portion.
 	maxPortion = 512 << 10
 	round      = 400 * time.Millisecond
+)
+
+var (
+	// While the server is behind, each class costs so many times as much.
+	penalties = [classes]time.Duration{News: 2, Bulk: 8, Etcd: 4}
+	// The classes that are waiting divide the budget so. A router thus fills at last, however much news there is.
+	parts = [classes]time.Duration{News: 7, Bulk: 1, Etcd: 2}
 )
 
 // A Cost is time on a core, and bytes to send. The time to send the bytes is added.
@@ -64,8 +69,8 @@ type Budget struct {
 	mu          sync.Mutex
 	cores, link time.Time // When each will have paid for all the turns so far.
 	lines       [classes]line
-	bulkOwed    time.Duration // Bulk goes first while this is positive.
-	sleeping    bool          // A timer will call dispatch.
+	served      [classes]time.Duration // What each class has had of late, over its part. The least goes next.
+	sleeping    bool                   // A timer will call dispatch.
 	used        [classes]time.Duration
 }
 
@@ -109,18 +114,28 @@ func (b *Budget) dispatch() {
 	now := time.Now()
 	b.cores = later(b.cores, now.Add(-burst))
 	b.link = later(b.link, now.Add(-burst))
-	for !b.lines[News].empty() || !b.lines[Bulk].empty() {
+	for class := b.nextClass(); class < classes; class = b.nextClass() {
 		if wait := b.paidAt().Sub(now); wait > 0 {
 			b.sleeping = true
 			time.AfterFunc(wait, b.wake)
 			return
 		}
-		class := News
-		if b.lines[News].empty() || !b.lines[Bulk].empty() && b.bulkOwed > 0 {
-			class = Bulk
-		}
 		b.give(class)
 	}
+}
+
+// nextClass returns classes if none is waiting. It also keeps a class from saving up turns meanwhile.
+func (b *Budget) nextClass() Class {
+	next, least := classes, time.Duration(math.MaxInt64)
+	for class := range classes {
+		if !b.lines[class].empty() && b.served[class] < least {
+			next, least = class, b.served[class]
+		}
+	}
+	for class := range classes {
+		b.served[class] = max(0, b.served[class]-least)
+	}
+	return next
 }
 
 func (b *Budget) paidAt() time.Time { return later(b.cores, b.link) }
@@ -140,7 +155,6 @@ func (b *Budget) wake() {
 }
 
 func (b *Budget) give(class Class) {
-	contested := !b.lines[News].empty() && !b.lines[Bulk].empty()
 	t := b.lines[class].next()
 	if t.ctx.Err() != nil {
 		return
@@ -151,18 +165,14 @@ func (b *Budget) give(class Class) {
 	b.cores = b.cores.Add(onCores)
 	b.link = b.link.Add(onLink)
 	b.used[class] += b.paidAt().Sub(before)
-	if contested && class == News {
-		b.bulkOwed += price / (bulkPart - 1)
-	} else if contested {
-		b.bulkOwed -= price
-	}
+	b.served[class] += price / parts[class]
 }
 
 // prices returns how long the budget takes to earn a cost, on the cores and on the link.
 func (b *Budget) prices(class Class, cost Cost) (onCores, onLink time.Duration) {
 	penalty := time.Duration(1)
 	if b.limits.Behind() {
-		penalty = [classes]time.Duration{News: newsPenalty, Bulk: bulkPenalty}[class]
+		penalty = penalties[class]
 	}
 	work := cost.Time + time.Duration(cost.Bytes)*time.Microsecond/bytesPerMicrosecond
 	onLink = time.Duration(int64(cost.Bytes) * int64(time.Second) / b.limits.BytesPerSecond)

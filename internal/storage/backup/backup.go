@@ -1,7 +1,7 @@
 // Package backup gets a cluster's metadata out of a disaster: into a file, from a running cluster or
 // from the disk of a survivor, and out of that file into the seed of a new cluster.
 //
-// A backup holds the metadata, the revision and the bans. It leaves out the servers, the nodes and the leases,
+// A backup holds the metadata, etcd's keyspace, the revision and the bans. It leaves out the servers, the nodes and the shards' leases,
 // all of which a new cluster must learn afresh.
 //
 //	"tenure backup 1\n"
@@ -95,13 +95,13 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
 	var records []byte
 	var failed error
-	err = state.ScanMetadata(from, func(key, value []byte) bool {
+	err = state.ScanOutliving(from, func(key, value []byte) bool {
 		if len(records) >= frameTarget {
 			failed = frame.Write(w, records)
 			records = records[:0]
 		}
 		records = appendField(appendField(records, key), value)
-		keys++
+		keys += countOf(key)
 		return failed == nil
 	})
 	if err = errors.Join(err, failed); err == nil && len(records) > 0 {
@@ -111,6 +111,14 @@ func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
 		return 0, err
 	}
 	return keys, frame.Write(w, nil)
+}
+
+// countOf leaves the keyspace's own records out of the number of keys.
+func countOf(key []byte) int {
+	if state.IsCallers(key) {
+		return 1
+	}
+	return 0
 }
 
 func appendField(b, field []byte) []byte {
@@ -130,7 +138,7 @@ func eachRecord(records []byte, visit func(key, value []byte)) error {
 	for len(records) > 0 {
 		key, rest, _ := cutField(records)
 		value, rest, ok := cutField(rest)
-		if !ok || !state.IsMetadata(key) {
+		if !ok || !state.Outlives(key) {
 			return fmt.Errorf("%w: it has a record that is not metadata", ErrDamaged)
 		}
 		visit(key, value)
@@ -181,7 +189,7 @@ func readRecords(r io.Reader, use func(records []byte) error) (keys int, err err
 		} else if len(records) == 0 {
 			return keys, nil
 		}
-		if err := eachRecord(records, func(_, _ []byte) { keys++ }); err != nil {
+		if err := eachRecord(records, func(key, _ []byte) { keys += countOf(key) }); err != nil {
 			return 0, err
 		}
 		if err := use(records); err != nil {

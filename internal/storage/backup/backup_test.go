@@ -199,7 +199,7 @@ func FuzzVerify(f *testing.F) {
 			t.Errorf("%x passed for a backup", data)
 		}
 		_ = eachRecord(data, func(key, _ []byte) {
-			if !state.IsMetadata(key) {
+			if !state.Outlives(key) {
 				t.Errorf("a backup could set %q", key)
 			}
 		})

@@ -115,6 +115,8 @@ func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool)
 		o = s.write(p, r.Put, r.Put.IfRevision, &value{string(r.Put.Value), s.latest().revision}, noRoom)
 	case *pb.Call_Delete:
 		o = s.write(p, r.Delete, r.Delete.IfRevision, nil, false)
+	case *pb.Call_Keyspace:
+		o.effect = s.commitKeyspace(at, r.Keyspace, noRoom) && !noRoom
 	case *pb.Call_Move:
 		o = s.move(r.Move)
 	case *pb.Call_Pause:

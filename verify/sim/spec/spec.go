@@ -12,6 +12,7 @@
 //
 //	spec.go     calls and their windows; the promises about time and about refusals
 //	log.go      what each command does, and may be answered
+//	keyspace.go the same, for etcd's keys and leases
 //	state.go    the state, and what may be answered from it
 package spec
 
@@ -50,6 +51,7 @@ type Spec struct {
 	changes []*pb.WatchResponse_Change
 	tenures map[uint64]*tenure // By token.
 	memory
+	keyMemory   keyMemory
 	successions map[string][]succession // By shard.
 
 	copies   map[string]*copies // By request.
@@ -93,6 +95,7 @@ func New(violate func(promise, format string, args ...any)) *Spec {
 	return &Spec{
 		violate: violate, table: table, steps: []step{{state: emptyState(table.Revision())}},
 		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{}, saidLate: map[process]bool{},
+		keyMemory: keyMemory{floors: map[uint64]uint64{}, outcomes: map[[2]uint64]*pb.KeyspaceResponse{}},
 	}
 }
 
@@ -115,12 +118,13 @@ type Window struct {
 	request string // Empty unless it may be logged.
 	from    int    // The last step before it.
 	arrived time.Duration
-	told    int // The last step that anybody had heard of.
+	told    int    // The last step that anybody had heard of.
+	term    uint64 // The highest in any answer from the keyspace before it.
 }
 
 // Arrived opens a call's window. The spec must have been given all that is committed.
 func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
-	w := Window{call: call, from: len(s.steps) - 1, arrived: now, told: s.stepAt(s.told)}
+	w := Window{call: call, from: len(s.steps) - 1, arrived: now, told: s.stepAt(s.told), term: s.keyMemory.term}
 	if call.Kind().Is(pb.Logged) {
 		w.request = identify(call)
 		c := s.copiesOf(w.request)
@@ -155,6 +159,8 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 	case a.GetRefusal().GetHistoryLost():
 		s.violate(NoFalseAlarm, "{%v} was answered {%v}", w.call, a)
 	case reason.Transient():
+	case w.call.GetKeyspace() != nil && reason == 0:
+		s.answeredKeyspace(w, a.GetKeyspace())
 	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && w.call.GetConfirm() == nil && reason == 0 && a.Revision < s.steps[w.from].revision:
 		s.violate(RightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
 	case !s.explains(w, a):

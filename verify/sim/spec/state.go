@@ -28,6 +28,7 @@ type state struct {
 
 	rebalancing rebalancing
 	upkeep
+	keyspace *keyspace // Replaced, and never changed.
 }
 
 // A process is one incarnation of a node.
@@ -68,11 +69,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}, upkeep{}}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}, upkeep{}, emptyKeyspace()}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing, s.upkeep.clone()}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing, s.upkeep.clone(), s.keyspace}
 }
 
 func actor(call *pb.Call) process {

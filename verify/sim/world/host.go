@@ -194,6 +194,9 @@ func (h *host) carryOut(fx replica.Effects) {
 			h.post(func() { h.replica.Queried(h.Clock(), q.Ticket, must(state.Query(h.store, q.Call))) })
 		})
 	}
+	for _, l := range fx.Lookups {
+		h.w.After(h.w.Draw(h.w.Store), func() { h.post(func() { h.replica.LookedUp(h.Clock(), l.Ticket, l.Answer()) }) })
+	}
 	for _, from := range fx.Fetches {
 		h.fetch(from)
 	}

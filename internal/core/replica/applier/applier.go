@@ -119,6 +119,7 @@ func (a *Applier) Stored() {
 	a.stored = u.index
 	a.storedAt = a.env.Now
 	a.unstoredBytes -= u.bytes
+	a.Keyspace.Stored(a.LeaseTime(), u.index)
 }
 
 // StoredIndex is how far queries can see.

@@ -4,14 +4,16 @@ import (
 	"testing"
 	"time"
 
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 )
 
 // A leader is replaced for being stalled, and must not be for a burst that it is working off.
 func TestAStoreThatKeepsFinishingIsBehindAndNotStalled(t *testing.T) {
 	const each = 100 * time.Millisecond
-	a := &Applier{env: &effects.Env{}}
+	a := &Applier{Memory: &state.Memory{Keyspace: &keyspace.Replica{}}, env: &effects.Env{}}
 	for index := range uint64(20) {
 		a.updates = append(a.updates, pendingUpdate{index: index + 1})
 	}
@@ -26,7 +28,7 @@ func TestAStoreThatKeepsFinishingIsBehindAndNotStalled(t *testing.T) {
 }
 
 func TestAStoreThatFallsEverFurtherBehindIsStalled(t *testing.T) {
-	a := &Applier{env: &effects.Env{}}
+	a := &Applier{Memory: &state.Memory{Keyspace: &keyspace.Replica{}}, env: &effects.Env{}}
 	for index := range uint64(80) {
 		a.updates = append(a.updates, pendingUpdate{since: a.env.Now, index: index + 1})
 		if a.env.Now = a.env.Now.Add(50 * time.Millisecond); index%2 == 1 {
@@ -39,7 +41,7 @@ func TestAStoreThatFallsEverFurtherBehindIsStalled(t *testing.T) {
 }
 
 func TestAReadThatHangsIsNotHiddenByOthersThatEnd(t *testing.T) {
-	a := &Applier{env: &effects.Env{}}
+	a := &Applier{Memory: &state.Memory{Keyspace: &keyspace.Replica{}}, env: &effects.Env{}}
 	a.Query(effects.Query{Ticket: 0})
 	for ticket := range uint64(1600) {
 		a.Query(effects.Query{Ticket: ticket + 1})
@@ -54,7 +56,7 @@ func TestAReadThatHangsIsNotHiddenByOthersThatEnd(t *testing.T) {
 // A caller must not be able to depose a leader by asking for much.
 func TestAQueueOfLargeReadsIsNoStall(t *testing.T) {
 	const each = 8 * time.Millisecond // A mebibyte, from a volume of 125 MB/s.
-	a := &Applier{env: &effects.Env{}}
+	a := &Applier{Memory: &state.Memory{Keyspace: &keyspace.Replica{}}, env: &effects.Env{}}
 	for ticket := range uint64(4000) {
 		a.Query(effects.Query{Ticket: ticket})
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -46,6 +47,8 @@ type Effects struct {
 	Updates []*state.Update
 	// Answer each with state.Query, in any order, then call Queried. Stored updates are all that it needs.
 	Queries []Query
+	// Answer each, in any order and off the loop, then call LookedUp.
+	Lookups []Lookup
 	// Read some entries of the log from each of these indexes, then call Fetched.
 	Fetches []uint64
 	// Save it, replacing any that is still waiting to be saved.
@@ -112,6 +115,16 @@ type Query struct {
 	Via    uint64 // The server that relayed it, or zero.
 	Unary  uint64 // The session of a unary call, or zero.
 }
+
+// A Lookup is a read of etcd's keyspace.
+type Lookup struct {
+	Ticket  uint64
+	Request *pb.KeyspaceRequest
+	In      *keyspace.Snapshot
+	Term    uint64
+}
+
+func (l Lookup) Answer() *pb.Answer { return l.In.Answer(l.Term, l.In.Query(l.Request)) }
 
 type SnapshotOrder struct {
 	Sources  []*pb.Server // Best first.

@@ -9,6 +9,7 @@ import (
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/balance"
 	"tenure/internal/core/codec"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
@@ -31,6 +32,7 @@ type desk struct {
 	office   *lease.Office
 	chooser  *placement.Chooser
 	pauser   *lease.Pauser
+	keeper   *keyspace.Keeper
 	tally    tally
 	balancer *balance.Balancer
 	routes   map[lease.NodeID]route
@@ -54,6 +56,7 @@ func newDesk(t *Term) *desk {
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
 	d.pauser = lease.NewPauser(d.office)
+	d.keeper = d.State.Keyspace.TakeOffice(d.now())
 	d.admit()
 	d.balancer = balance.New(d.now(), d.office, d.chooser)
 	return d
@@ -76,6 +79,7 @@ func (d *desk) tick(slowLog bool) {
 	d.pauser.Tick(d.now(), slowLog)
 	d.tally.tick(d.now(), d.office)
 	d.balancer.Tick(d.now(), slowLog || d.Requests.Behind() > tooBusyToRebalance)
+	d.sweepKeyspace()
 	d.room.tick()
 	d.fence.tick()
 	if d.Crowded {
@@ -173,6 +177,10 @@ func (d *desk) propose(c *requests.Call) {
 	d.charge(c)
 	if c.GetPut() != nil {
 		d.proposePut(c)
+		return
+	}
+	if c.GetKeyspace() != nil {
+		d.proposeKeyspace(c)
 		return
 	}
 	logged := &pb.Call{Request: c.Request, Certificate: c.Certificate}
@@ -319,6 +327,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.Requests.Answer(c, d.findLeases(c.Call))
 	case *pb.Call_Failovers:
 		d.Requests.Answer(c, d.failovers(req.Failovers))
+	case *pb.Call_Keyspace:
+		d.decideKeyspace(c, req.Keyspace)
 	case *pb.Call_Bans:
 		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Bans{Bans: &pb.BansResponse{Bans: d.State.Bans.GetBans()}}})
 	default:

@@ -48,6 +48,7 @@ type Post struct {
 	Crowded bool
 	// How many more bytes this server's disk has for puts. Nil if it cannot tell.
 	Room *int64
+	Door Door
 
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64

@@ -332,6 +332,10 @@ func (t *Table) RefuseAll() {
 
 // Query passes a read to the store.
 func (t *Table) Query(c *Call) {
+	if c.GetKeyspace() != nil {
+		t.queryKeyspace(c)
+		return
+	}
 	t.tickets++
 	t.queries[t.tickets] = c
 	q := effects.Query{Ticket: t.tickets, Call: c.Call, Via: c.from.via}

@@ -1,0 +1,46 @@
+package tenurev1
+
+import "cmp"
+
+// The limits on a KeyspaceRequest. The first two are etcd's.
+const (
+	MaxTxnBytes    = 1536 << 10
+	MaxKeyspaceTTL = 9_000_000_000 // Seconds. With the allowance for drift, it still fits in a time.Duration.
+	MaxScopeBytes  = 32
+)
+
+// kind gives every call the class of metadata, so that none can crowd out a renewal or a grant.
+func (r *KeyspaceRequest) kind() Kind {
+	k := Kind{Metadata, 1 + len(r.GetTxn())/1024, ByOperator, AtMostOnce, 0}
+	switch r.GetEffort() {
+	case KeyspaceRequest_MEDIUM:
+		k.Weight += 32
+	case KeyspaceRequest_HEAVY:
+		k.Weight += 1024
+	}
+	switch r.GetOp() {
+	case KeyspaceRequest_MEMBERS, KeyspaceRequest_TIME_TO_LIVE:
+		k.Traits = ReadOnly
+	case KeyspaceRequest_KEEP_ALIVE:
+	case KeyspaceRequest_READ, KeyspaceRequest_LEASE_KEYS, KeyspaceRequest_LEASES, KeyspaceRequest_EVENTS:
+		k.Traits = ReadOnly | AnyServer | NeedsStore | LargeAnswer
+	default:
+		k.Traits = Write
+		if r.Effort != KeyspaceRequest_LIGHT {
+			k.Traits |= LargeAnswer
+		}
+	}
+	return k
+}
+
+func (r *KeyspaceRequest) validate() *Refusal {
+	switch {
+	case KeyspaceRequest_Op_name[int32(r.GetOp())] == "", KeyspaceRequest_Effort_name[int32(r.GetEffort())] == "":
+		return Refuse(Reason_INVALID, "the call has an operation or an effort that this server does not know")
+	case r.GetOp() == KeyspaceRequest_LAPSE:
+		return Refuse(Reason_INVALID, "only the leader may say that a lease has run out")
+	case r.GetTtl() < 0, r.GetTtl() > MaxKeyspaceTTL:
+		return Refuse(Reason_INVALID, "the ttl is %d s; it must be from 0 to %d", r.Ttl, int64(MaxKeyspaceTTL))
+	}
+	return cmp.Or(atMost("bytes in the transaction", len(r.GetTxn()), MaxTxnBytes), atMost("bytes in the scope", len(r.GetScope()), MaxScopeBytes))
+}

@@ -1,0 +1,159 @@
+// Package keyspace is the second thing in the log: ordered keys, transactions, leases that own keys, and a window of
+// recent events, all with the meaning that etcd gives them. It knows nothing of shards.
+//
+// All of it is in memory, in trees that are copied on write, and none of its work is done on the replica's loop:
+//
+//	Replica ──Batch──▶ the storer carries out the writes, and copies them to the store    write.go  txn.go  draft.go
+//	   ▲                          │
+//	   └────────Snapshot──────────┘
+//	   ├──▶ any goroutine reads from that                                                 query.go
+//	   └──▶ a leader keeps the leases alive, and ends them                                leases.go
+//
+// The store is read only at a start (disk.go). Only the latest value of a key is kept. journal/keyspace.md has the reasons.
+package keyspace
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+
+	"github.com/RaduBerinde/btreemap"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
+	"tenure/internal/core/wire"
+)
+
+// A Snapshot is the keyspace at one revision. It never changes, and any goroutine may read it.
+type Snapshot struct {
+	revision int64
+	first    uint64 // Where a restored cluster began to count, or zero.
+	bytes    int64  // What the keys weigh.
+
+	keys     *btreemap.BTreeMap[[]byte, *mvccpb.KeyValue]
+	leases   *btreemap.BTreeMap[int64, lease]
+	attached *btreemap.BTreeMap[attachment, struct{}]
+	window   *btreemap.BTreeMap[int64, []byte] // An encoded etcdserverpb.WatchResponse for each of the latest revisions.
+}
+
+type lease struct {
+	*wire.KeyspaceLease
+	weight int64 // Of its keys.
+}
+
+type attachment struct {
+	lease int64
+	key   []byte
+}
+
+func (a attachment) compare(b attachment) int {
+	if a.lease != b.lease {
+		return cmp.Compare(a.lease, b.lease)
+	}
+	return bytes.Compare(a.key, b.key)
+}
+
+// A space is the keyspace as the storer has it, which alone may touch it.
+type space struct {
+	Snapshot
+	windowBytes int64
+	sessions    map[uint64]*session
+}
+
+// newSpace is at revision 1, as etcd is before its first write.
+func newSpace() *space {
+	const degree = 8 // The first write after a snapshot copies a node at each level, so they are small.
+	return &space{sessions: map[uint64]*session{}, Snapshot: Snapshot{
+		revision: 1,
+		keys:     btreemap.New[[]byte, *mvccpb.KeyValue](degree, bytes.Compare),
+		leases:   btreemap.New[int64, lease](degree, cmp.Compare),
+		attached: btreemap.New[attachment, struct{}](degree, attachment.compare),
+		window:   btreemap.New[int64, []byte](degree, cmp.Compare),
+	}}
+}
+
+func (s *space) snapshot() *Snapshot {
+	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Clone(), s.leases.Clone(), s.attached.Clone(), s.window.Clone()}
+}
+
+// raise takes a restored keyspace past every revision that an earlier cluster issued. A backup has no window, and nothing is
+// written before this, so whoever watches from one of those revisions is told that it is compacted.
+func (s *space) raise(first uint64) {
+	s.first = first
+	s.revision = max(s.revision, int64(first))
+}
+
+func (s *Snapshot) Revision() int64 { return s.revision }
+
+// Bytes is what the keys weigh, of MaxBytes.
+func (s *Snapshot) Bytes() int64 { return s.bytes }
+
+// Term is the one that callers are told of. A restored cluster counts Raft's from 1 again, and its first revision is
+// a number that no earlier cluster has reached by any count.
+func (s *Snapshot) Term(rafts uint64) uint64 { return s.first + rafts }
+
+// lease finds only those that a caller of that scope may use.
+func (s *Snapshot) lease(id int64, scope []byte) (l lease, found bool) {
+	_, l, found = s.leases.Get(id)
+	return l, found && reaches(scope, l.Scope)
+}
+
+// reaches keeps a caller that is confined to some keys from deleting others by way of their lease, or keeping them alive.
+func reaches(callers, leases []byte) bool { return len(callers) == 0 || bytes.Equal(callers, leases) }
+
+func (s *Snapshot) allLeases() iter.Seq2[int64, lease] {
+	return s.leases.Ascend(btreemap.Min[int64](), btreemap.Max[int64]())
+}
+
+// keysOf returns a lease's keys, in order.
+func (s *Snapshot) keysOf(id int64) (keys [][]byte) {
+	for a := range s.attached.Ascend(btreemap.GE(attachment{lease: id}), btreemap.Max[attachment]()) {
+		if a.lease != id {
+			break
+		}
+		keys = append(keys, a.key)
+	}
+	return keys
+}
+
+// A Replica is what the loop has of the keyspace. It follows the store, and not the log, since only the storer knows whether
+// a command takes effect.
+type Replica struct {
+	*Snapshot
+	space   *space
+	leases  roll
+	written bool     // Since the last batch.
+	batches []*Batch // On their way to the store.
+	first   uint64   // Of the last of those.
+}
+
+// Applied takes each write that will be in the next update.
+func (r *Replica) Applied(write *pb.Call) { r.written = r.written || write.GetKeyspace() != nil }
+
+// TakeBatch returns nil for an update that has nothing for the keyspace.
+func (r *Replica) TakeBatch(head *wire.Head) *Batch {
+	if !r.written && head.FirstRevision == r.first {
+		return nil
+	}
+	r.written = false
+	r.first = head.FirstRevision
+	b := &Batch{space: r.space, applied: head.Applied, raisedTo: head.FirstRevision}
+	r.batches = append(r.batches, b)
+	return b
+}
+
+// Raising reports whether the batch that raises a restored keyspace is on its way to the store.
+func (r *Replica) Raising() bool { return r.first != r.Snapshot.first }
+
+// Stored takes how far the store has got, and the time on a lease.Clock.
+func (r *Replica) Stored(now mono.Instant, index uint64) {
+	for len(r.batches) > 0 && r.batches[0].applied.Index <= index {
+		b := queue.Shift(&r.batches)
+		r.Snapshot = b.After()
+		for _, l := range b.leaseChanges {
+			r.leases.change(now, l)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package leader
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/wire"
+)
+
+// A Door is where a server takes calls of etcd's API. It is zero at one that does not.
+type Door struct {
+	Address string
+	// Every keep-alive that had reached it by then has been answered.
+	HeardThrough mono.Instant
+}
+
+func (d Door) behind(now mono.Instant) time.Duration {
+	if d.Address == "" {
+		return 0
+	}
+	return now.Sub(d.HeardThrough)
+}
+
+// Tell adds to any server's gossip.
+func (d Door) Tell(now mono.Instant, g *wire.Gossip) {
+	g.EtcdAddress, g.EtcdBehindNanos = d.Address, int64(d.behind(now))
+}
+
+// sweepKeyspace proposes to end the keyspace's leases that have run out.
+func (d *desk) sweepKeyspace() {
+	if !d.keeper.HasLeases() || d.office.Reissuing() {
+		return
+	}
+	behind := d.Door.behind(d.Env.Now)
+	for _, p := range d.Peers.All() {
+		if d.Peers.Live(p.ID) {
+			behind = max(behind, time.Duration(p.Gossip.GetEtcdBehindNanos()))
+		}
+	}
+	for _, lapse := range d.keeper.Sweep(d.now(), behind) {
+		d.office.Propose(commandOf(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: lapse}}))
+	}
+}
+
+// proposeKeyspace treats what takes room as proposePut does.
+func (d *desk) proposeKeyspace(c *requests.Call) {
+	req := c.GetKeyspace()
+	switch growth := keyspace.Growth(req); {
+	case d.Requests.RefuseUnraised(c):
+	case growth > 0 && d.room.full:
+		bare := &pb.KeyspaceRequest{Op: req.Op, Session: req.Session, Sequence: req.Sequence, SettledBelow: req.SettledBelow}
+		cmd := commandOf(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: bare}})
+		cmd.NoRoom = true
+		d.proposals.add(d.office, c, cmd)
+	case growth == 0, d.room.spend(growth):
+		d.proposals.add(d.office, c, commandOf(&pb.Call{Request: c.Request}))
+	default:
+		d.Requests.Refuse(c, d.Requests.Policy.DisksFilling())
+	}
+}
+
+// decideKeyspace takes the confirmed calls that only a leader can answer.
+func (d *desk) decideKeyspace(c *requests.Call, req *pb.KeyspaceRequest) {
+	switch {
+	case c.Kind.Is(pb.Write):
+		d.start(c) // It came this way only to have its stamp checked.
+	case d.Requests.RefuseUnraised(c):
+	case req.Op == pb.KeyspaceRequest_MEMBERS:
+		d.answerKeyspace(c, &pb.KeyspaceResponse{Revision: d.keeper.Revision(), Members: d.keyspaceMembers()})
+	default:
+		d.answerKeyspace(c, d.keeper.Decide(d.now(), req))
+	}
+}
+
+// answerKeyspace takes nil for an answer that must wait.
+func (d *desk) answerKeyspace(c *requests.Call, response *pb.KeyspaceResponse) {
+	if response == nil {
+		d.block(c)
+	} else {
+		d.Requests.Answer(c, d.keeper.Answer(d.State.Applied.Term, response))
+	}
+}
+
+func (d *desk) keyspaceMembers() *pb.KeyspaceMembers {
+	members := &pb.KeyspaceMembers{
+		Configuration: d.State.Members.Config(), Leader: d.Env.ID, AppliedIndex: d.State.Applied.Index,
+		Bytes: d.keeper.Bytes(), DisksFull: d.room.full, Bans: d.State.Bans.GetBans(), BansRevision: d.State.Bans.GetRevision(),
+	}
+	for _, s := range members.Configuration.Servers {
+		address := d.Door.Address
+		if s.Id != d.Env.ID {
+			address = d.Peers.Get(s.Id).Gossip.GetEtcdAddress()
+		}
+		members.Addresses = append(members.Addresses, address)
+	}
+	return members
+}

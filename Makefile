@@ -11,7 +11,7 @@ YIELD ?= nice -n 19
 # Only a hang should use up the time that a package's tests are given, however crowded the machine. Vetting is left to `lint`.
 GO_TEST := go test -timeout 40m -vet=off
 
-.PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
+.PHONY: build drivers test-drivers bench failover compat compat-short test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
 .PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed packages compiled lint-python release-check
 
 build:
@@ -32,10 +32,20 @@ bench: build drivers
 	go run ./verify/lab/bench --runs $(RUNS) $(ROW)
 
 # From a fault to PostgreSQL's first commit, under examples/postgres and under Patroni: as root, about ten minutes.
-FAILOVER_PACKAGES := postgresql-15 patroni python3-etcd etcd-server
+FAILOVER_PACKAGES := postgresql-15 iproute2 nftables patroni python3-etcd python3-idna etcd-server
 failover:
 	$(call need,$(FAILOVER_PACKAGES))
 	go run ./verify/failover $(FLAGS)
+
+# Other projects' tests of etcd, against Tenure, and the same random requests to both: as root on Debian 12, in a quarter
+# of an hour. `compat-short` leaves out Patroni's ten minutes.
+COMPAT_PACKAGES := etcd-client etcd-server iproute2 openssl patroni postgresql-15 python3-behave python3-coverage python3-etcd python3-psycopg2
+compat-short:
+	$(call need,$(COMPAT_PACKAGES))
+	go test -C verify/drivers/etcd -count 1 ./differential
+	verify/compat/run.sh etcdctl import concurrency vitess
+compat: compat-short
+	verify/compat/run.sh patroni
 
 # Every package's tests. Those that wait for ten seconds or more are left out, unless LONG=yes. From eight cores up, the two
 # halves run side by side. `go list` compiles on every core first, so that no compiler competes with a test.

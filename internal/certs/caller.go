@@ -28,14 +28,17 @@ const (
 	Node     Role = "node"     // Holds leases under its own name.
 	Reader   Role = "reader"   // Only reads, as every role may.
 	Backup   Role = "backup"   // Reads, and takes backups.
+	Etcd     Role = "etcd"     // Uses etcd's API, and nothing else. Its prefixes are of keys there.
 )
 
-const roleNames = "server, operator, node, reader or backup"
+const roleNames = "server, operator, node, reader, backup or etcd"
 
-func (r Role) known() bool { return slices.Contains([]Role{Server, Operator, Node, Reader, Backup}, r) }
+func (r Role) known() bool {
+	return slices.Contains([]Role{Server, Operator, Node, Reader, Backup, Etcd}, r)
+}
 
-// TakesPrefixes reports whether a certificate of the role can be kept to some shards.
-func (r Role) TakesPrefixes() bool { return r == Node || r == Reader }
+// TakesPrefixes reports whether a certificate of the role can be kept to some shards, or keys.
+func (r Role) TakesPrefixes() bool { return r == Node || r == Reader || r == Etcd }
 
 // A Caller is the owner of a verified certificate. The zero Caller may do nothing.
 type Caller struct {
@@ -114,6 +117,9 @@ func (c Caller) HasRight(right pb.Right) *pb.Refusal {
 func (c Caller) MayRead() *pb.Refusal {
 	if !c.Role.known() {
 		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "a certificate is needed")
+	}
+	if c.Role == Etcd {
+		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may use only etcd's API, at the server's --etcd-listen", c)
 	}
 	return nil
 }

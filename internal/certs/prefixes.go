@@ -39,7 +39,7 @@ func prefixesIn(role Role, uris []*url.URL) (pb.Prefixes, error) {
 func validPrefixes(role Role, prefixes []string) (valid pb.Prefixes, err error) {
 	switch {
 	case len(prefixes) > 0 && !role.TakesPrefixes():
-		return nil, fmt.Errorf("the role %s is for the whole cluster; only a node or a reader can be kept to prefixes", role)
+		return nil, fmt.Errorf("the role %s is for the whole cluster; only a node or a reader can be kept to prefixes, or a client of etcd", role)
 	case len(prefixes) > maxPrefixes:
 		return nil, fmt.Errorf("there are %d prefixes; the limit is %d", len(prefixes), maxPrefixes)
 	}

@@ -45,7 +45,7 @@ func (l *lifetime) UnmarshalText(text []byte) error {
 
 // A scope is the flags that say which shards a node's or a reader's certificate is for.
 type scope struct {
-	Prefix []string `sep:"none" placeholder:"PREFIX" help:"Keep a node or a reader to the shards that start with this. Repeat it for several (default: those of the certificate that is renewed)."`
+	Prefix []string `sep:"none" placeholder:"PREFIX" help:"Keep a node or a reader to the shards that start with this, or the role etcd to such keys. Repeat it for several (default: those of the certificate that is renewed)."`
 	// AllShards gains one certificate for every team's shards. It is off because its owner may then take or read any of them. Turn it on for
 	// monitoring, or in a cluster that one team has to itself. See journal/teams.md.
 	AllShards bool `help:"Let a node or a reader reach every shard."`
@@ -94,7 +94,7 @@ func (c *certsInit) Run(p *program) error {
 }
 
 type certsIssue struct {
-	Role  certs.Role `arg:"" enum:"server,operator,node,reader,backup" help:"One of ${enum}."`
+	Role  certs.Role `arg:"" enum:"server,operator,node,reader,backup,etcd" help:"One of ${enum}."`
 	Names []string   `arg:"" name:"name" help:"A node may act only under the name in its certificate."`
 	scope
 }
@@ -113,7 +113,7 @@ func (c *certsIssue) Run(p *program) error {
 		return err
 	}
 	p.warnOfUnstated(wanted)
-	if len(c.Prefix) > 0 && !fenced {
+	if len(c.Prefix) > 0 && !fenced && c.Role != certs.Etcd {
 		p.warnOfOlder(flags.issuedSoFar())
 	}
 	return nil
@@ -167,6 +167,8 @@ func (o *order) confine(s scope, fenced bool) error {
 		o.Prefixes = last.Prefixes()
 	case !errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w, so its prefixes cannot be kept; %s", err, ask)
+	case o.Role == certs.Etcd:
+		return fmt.Errorf("say which keys %s %s may use: give --prefix PREFIX, or --all-shards for every key", o.Role, o.Name)
 	case fenced:
 		return fmt.Errorf("say which shards %s %s may reach: %s", o.Role, o.Name, ask)
 	default:
@@ -193,7 +195,7 @@ func (c *certsCommands) hostsFor(o order) []string {
 }
 
 func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []order, s scope) error {
-	if s.stated() {
+	if s.stated() && wanted[0].Role != certs.Etcd {
 		if err := authority.Fence(); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -30,6 +31,8 @@ type serve struct {
 	Advertise     string `placeholder:"ADDR" help:"How others reach --listen, if not as it is."`
 	RaftAdvertise string `placeholder:"ADDR" help:"How others reach --raft-listen."`
 	HTTPAdvertise string `placeholder:"ADDR" help:"How others reach --http-listen."`
+	EtcdListen    string `placeholder:"ADDR" help:"Serve the part of etcd's API that coordination uses, as gRPC and JSON (default: do not)."`
+	EtcdAdvertise string `placeholder:"ADDR" help:"How others reach --etcd-listen, for etcd's member list."`
 
 	// `majority` gains service where `strict` waits: after a power cut from which only a bare majority returns, or a reboot beside a dead
 	// server, it served within 0.5 s. It is off because one disk that was rolled back then loses acknowledged writes. Turn it on only if no
@@ -53,6 +56,14 @@ func (c *serve) Validate() error {
 	if c.ElectionTimeout < 0 || c.SnapshotRate < 0 || c.LogLimit < 0 {
 		return errors.New("--election-timeout, --snapshot-rate and --log-limit cannot be negative")
 	}
+	for flag, address := range map[string]string{"--etcd-listen": c.EtcdListen, "--etcd-advertise": c.EtcdAdvertise} {
+		if _, _, err := net.SplitHostPort(address); address != "" && (err != nil || strings.Contains(address, "/")) {
+			return fmt.Errorf("%s is %q; give one HOST:PORT, such as 127.0.0.1:2379, and not a URL", flag, address)
+		}
+	}
+	if c.EtcdAdvertise != "" && c.EtcdListen == "" {
+		return errors.New("--etcd-advertise needs --etcd-listen")
+	}
 	if c.WatchRate != 0 && c.WatchRate < 1<<20 { // One page of a list would hold up the news for seconds.
 		return fmt.Errorf("--watch-rate is %d bytes a second; give at least 1048576", c.WatchRate)
 	}
@@ -67,6 +78,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir,
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
 		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
+		EtcdListen: c.EtcdListen, EtcdAdvertise: c.EtcdAdvertise,
 		BareMajority: c.Restart == "majority", WitnessDir: c.WitnessDir, ElectionTimeout: c.ElectionTimeout,
 		SnapshotRate: c.SnapshotRate, WatchRate: c.WatchRate, LogLimit: c.LogLimit,
 		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
@@ -103,7 +115,7 @@ func (c *serve) security(p *program, log *slog.Logger) (*certs.Store, error) {
 	case p.Insecure:
 		return nil, nil
 	case p.Certs == "":
-		return nil, onlyLoopback(c.Listen, c.RaftListen, c.HTTPListen)
+		return nil, onlyLoopback(c.Listen, c.RaftListen, c.HTTPListen, c.EtcdListen)
 	}
 	store, err := certs.Load(p.Certs)
 	if err != nil {

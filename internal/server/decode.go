@@ -98,14 +98,21 @@ func decodeCall(b []byte) (*pb.Call, error) {
 	return call, decodeRequest(b, call)
 }
 
-// decodeJSON counts commas for fields. Base64 has none, and names and keys are short.
 func decodeJSON(from *callers.Conn, body []byte, into proto.Message) error {
+	if err := weighJSON(from, body); err != nil {
+		return err
+	}
+	return protojson.Unmarshal(body, into)
+}
+
+// weighJSON counts commas for fields. Base64 has none, and names and keys are short.
+func weighJSON(from *callers.Conn, body []byte) error {
 	fields := bytes.Count(body, []byte(","))
 	if fields > pb.MaxFields {
 		return errTooManyFields
 	}
 	from.Spend(jsonMarkup * (time.Duration(fields)*backpressure.FieldCost + time.Duration(len(body))*backpressure.ByteCost))
-	return protojson.Unmarshal(body, into)
+	return nil
 }
 
 // rights says who may make each request, by its number in a Call.

@@ -136,6 +136,7 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 		return 0, err
 	}
 	for _, u := range updates[:len(answers)] {
+		h.showKeyspace(u)
 		if slices.ContainsFunc(u.Writes, func(w state.Write) bool { return !w.NoRoom }) {
 			h.littered.Store(true)
 		}

@@ -68,7 +68,7 @@ func (s *server) startGRPC(listener net.Listener, poller *sessions.Poller) (stop
 	return func() { cancel(); g.Stop() }
 }
 
-func (s *server) newGRPC(handshake credentials.TransportCredentials) meteredServer {
+func (s *server) newGRPC(handshake credentials.TransportCredentials, more ...grpc.ServerOption) meteredServer {
 	options := []grpc.ServerOption{
 		grpc.Creds(handshake), grpc.InTapHandle(s.admitStream), grpc.ForceServerCodecV2(grpcCodec{}), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
@@ -77,7 +77,7 @@ func (s *server) newGRPC(handshake credentials.TransportCredentials) meteredServ
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
-	return meteredServer{grpc.NewServer(options...)}
+	return meteredServer{grpc.NewServer(append(options, more...)...)}
 }
 
 func (s *server) reportHealth(ctx context.Context, checks *health.Server) {

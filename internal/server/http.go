@@ -116,7 +116,7 @@ func (s *server) againstRebinding(at net.Addr, next http.Handler) http.Handler {
 
 // costOf takes only calls and probes to be cheap.
 func costOf(r *http.Request) time.Duration {
-	if strings.HasPrefix(r.URL.Path, "/v1/") || r.URL.Path == "/livez" || r.URL.Path == "/readyz" {
+	if strings.HasPrefix(r.URL.Path, "/v1/") || strings.HasPrefix(r.URL.Path, "/v3") || r.URL.Path == "/livez" || r.URL.Path == "/readyz" {
 		return backpressure.RequestCost
 	}
 	return backpressure.PageCost

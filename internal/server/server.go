@@ -49,6 +49,11 @@ type Options struct {
 	// Raft listens on the port after Listen's, and HTTP on the one after that.
 	Listen, RaftListen, HTTPListen          string
 	Advertise, RaftAdvertise, HTTPAdvertise string
+	// Where to serve etcd's API, if anywhere.
+	//
+	// It gains a place for Patroni, Vitess and etcd's locks to run unchanged. It is off because it is one more port to guard, and its callers
+	// may take a third of the cores. Turn it on if you have such clients. See journal/keyspace.md.
+	EtcdListen, EtcdAdvertise string
 	// Nil for plain text.
 	//
 	// Mutual TLS gains authentication, roles and privacy; a handshake costs about 0.8 ms of a core. It is off because it needs the operator's
@@ -109,6 +114,7 @@ type server struct {
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
 	bans     knownBans
+	keyspace latestKeyspace
 	inbox    inbox
 	sessions sessionTable
 	poller   *sessions.Poller
@@ -218,6 +224,11 @@ func (s *server) serve(ctx context.Context) error {
 	defer poller.Close()
 	defer s.startGRPC(ports.grpc, poller)()
 	defer s.startHTTP(ports.http)()
+	stopEtcd, err := s.startEtcd()
+	if err != nil {
+		return err
+	}
+	defer stopEtcd()
 	s.Log.Info("serving", "name", s.Name, "address", ports.grpc.Addr().String(), "stage", s.description().Stage.String())
 	for {
 		if err := s.settle(h.run(ctx)); err != nil || ctx.Err() != nil {

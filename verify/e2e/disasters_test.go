@@ -30,8 +30,9 @@ import (
 var waitOutEmbargo = flag.Bool("embargo", false, "wait the minute until a restored cluster grants again")
 
 // restoredFrom founds another cluster on a backup.
-func restoredFrom(t *testing.T, file string) *cluster {
-	c := anotherCluster(t)
+func restoredFrom(t *testing.T, file string) *cluster { return anotherCluster(t).restored(file) }
+
+func (c *cluster) restored(file string) *cluster {
 	for _, name := range []string{"s1", "s2", "s3"} {
 		c.tenure("restore", file, "--data-dir", filepath.Join(c.dir, name), "--old-servers-stopped").succeeds("is now a spare")
 	}

@@ -26,7 +26,8 @@ import (
 
 func TestEveryFlagOfServeIsTested(t *testing.T) {
 	tested := strings.Fields(`name zone listen raft-listen http-listen advertise raft-advertise http-advertise
-		restart witness-dir election-timeout snapshot-rate watch-rate log-limit log-format log-level data-dir`)
+		restart witness-dir election-timeout snapshot-rate watch-rate log-limit log-format log-level data-dir
+		etcd-listen etcd-advertise`)
 	flagsOf := func(args ...string) []string {
 		return regexp.MustCompile(`(?m)^ {6}--[a-z-]+`).FindAllString(launch(t, nil, append(args, "--help")...).succeeds().stdout.String(), -1)
 	}

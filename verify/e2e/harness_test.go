@@ -185,7 +185,8 @@ type cluster struct {
 	// authority is nil for plain text.
 	authority *certs.Authority
 	// env is added to that of the servers.
-	env []string
+	env  []string
+	etcd bool
 }
 
 // A member is a server's name, address and directory, and its latest process.
@@ -261,7 +262,11 @@ func (m *member) start() {
 }
 
 func (m *member) launch() {
-	m.process = launch(m.cluster.t, m.cluster.env, "serve", "--name", m.name, "--zone", "zone-"+m.name,
+	env := m.cluster.env
+	if m.cluster.etcd {
+		env = append(slices.Clip(env), "TENURE_ETCD_LISTEN="+m.etcdAddress())
+	}
+	m.process = launch(m.cluster.t, env, "serve", "--name", m.name, "--zone", "zone-"+m.name,
 		"--data-dir", m.dir, "--listen", m.address(), "--certs", m.certs)
 }
 

@@ -26,7 +26,8 @@ type Conn struct {
 	trusted     atomic.Bool
 	handshake   handshake
 	messages    messages
-	prepaid     atomic.Int64 // See Prepay.
+	prepaid     atomic.Int64  // See Prepay.
+	tally       *atomic.Int64 // See Tally.
 
 	mu       sync.Mutex
 	held     int
@@ -136,7 +137,15 @@ func (c *Conn) Trust() {
 }
 
 // Spend charges the caller, and does not wait. Whoever uses it must see to it that a caller InDebt is served only InTurn.
-func (c *Conn) Spend(cost time.Duration) { c.account.Load().time.spend(cost) }
+func (c *Conn) Spend(cost time.Duration) {
+	c.account.Load().time.spend(cost)
+	if c.tally != nil {
+		c.tally.Add(int64(cost))
+	}
+}
+
+// Tally has all that is charged for this connection added up there as well. No other goroutine may have used the connection yet.
+func (c *Conn) Tally(nanoseconds *atomic.Int64) { c.tally = nanoseconds }
 
 func (c *Conn) InDebt() bool { return c.account.Load().time.overdrawnFor(c.ledger) > 0 }
 

@@ -37,26 +37,31 @@ type view struct {
 	outdated chan struct{}
 }
 
-func newLookout(addresses []string, source client.Source) *lookout {
-	l := &lookout{known: map[string]bool{}, current: &view{leader: addresses[0], outdated: make(chan struct{})}}
+func newLookout(addresses []string, source client.Source, shift uint16) *lookout {
+	l := &lookout{known: map[string]bool{}, current: &view{leader: shifted(addresses[0], shift), outdated: make(chan struct{})}}
 	for _, address := range addresses {
-		l.meet(address)
+		l.meet(shifted(address, shift))
 	}
 	if source != nil {
-		go l.discover(source)
+		go l.discover(source, shift)
 	}
 	return l
 }
 
+// shifted takes an address of the lab's, which is always an IP address and a port.
+func shifted(address string, ports uint16) string {
+	return portAfter(netip.MustParseAddrPort(address), ports).String()
+}
+
 // discover turns to the outside source whenever no server is live.
-func (l *lookout) discover(source client.Source) {
+func (l *lookout) discover(source client.Source, shift uint16) {
 	for range time.Tick(listEvery * lookEvery) {
 		if len(l.view().live) > 0 {
 			continue
 		}
 		addresses, _ := source.Addresses(context.Background()) // It is asked again soon.
 		for _, address := range addresses {
-			l.meet(address)
+			l.meet(shifted(address, shift))
 		}
 	}
 }

@@ -12,6 +12,8 @@
 // (requests.go). Nodes talk straight to the leader (lookout.go, link.go), and watch for vacancies
 // (seek.go). A reshape goes one member at a time (reshape.go).
 //
+// With node-on-tenure or shard-on-tenure, the same nodes use Tenure's servers through etcd's API (tenure.go).
+//
 // What does not apply: etcd has no joint phase to aim a fault at, no batched renewals, and no way to
 // take back a member whose disk was emptied or restored without an operator.
 package main
@@ -23,4 +25,6 @@ import (
 	"tenure/verify/lab/system"
 )
 
-func main() { os.Exit(lab.Main(os.Args[1:], system.Driver{Name: "etcd", Open: open, Serve: serve})) }
+func main() {
+	os.Exit(lab.Main(os.Args[1:], system.Driver{Name: "etcd", Open: open, Serve: serveEither}))
+}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -42,15 +43,27 @@ type cluster struct {
 	changes []*change // A change's number is its place here, from 1.
 }
 
+// onTenureSuffix, after either style, puts Tenure's servers in place of etcd's.
+const onTenureSuffix = "-on-tenure"
+
 func open(settings system.Settings) (system.System, error) {
+	var tenure bool
+	settings.Style, tenure = strings.CutSuffix(settings.Style, onTenureSuffix)
 	switch {
-	case settings.Style != "" && settings.Style != leasePerNode && settings.Style != leasePerShard:
-		return nil, fmt.Errorf("etcd has no style %q: choose %s or %s", settings.Style, leasePerNode, leasePerShard)
+	case !slices.Contains([]string{"", leasePerNode, leasePerShard}, settings.Style):
+		return nil, fmt.Errorf("etcd has no style %q: choose %s or %s, with or without %s", settings.Style, leasePerNode, leasePerShard, onTenureSuffix)
 	case settings.Authority != "":
 		return nil, errors.New("etcd is run in plain text only")
+	case tenure:
+		return openOnTenure(settings)
 	case settings.Program != "":
 		return nil, errors.New("etcd is built into its driver: change its version in verify/drivers/etcd/go.mod")
 	}
+	return newCluster(settings, 0)
+}
+
+// newCluster is for servers that have etcd's API so many ports after the address that the lab knows them by.
+func newCluster(settings system.Settings, shift uint16) (*cluster, error) {
 	var source client.Source
 	var err error
 	if settings.Discovery != "" {
@@ -62,7 +75,7 @@ func open(settings system.Settings) (system.System, error) {
 	}
 	return &cluster{
 		settings: settings, grants: semaphore.NewWeighted(maxGrants),
-		lookout: sync.OnceValue(func() *lookout { return newLookout(settings.Voters, source) }),
+		lookout: sync.OnceValue(func() *lookout { return newLookout(settings.Voters, source, shift) }),
 	}, err
 }
 

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"tenure/client"
+	"tenure/internal/cli/etcdimport"
+)
+
+type etcdCommands struct {
+	Import etcdImport `cmd:"" help:"Copy the keys under a prefix from a running etcd, with their leases."`
+}
+
+type etcdImport struct {
+	Prefix string     `arg:"" help:"Which keys, as in /service/orders/. Without the last slash, /service/orders-eu/ would come too."`
+	From   etcdSource `embed:""`
+	To     string     `required:"" placeholder:"HOST:PORT" help:"The --etcd-listen address of any of Tenure's servers."`
+	// Unlike other flags this is no variable, which could answer for an import other than the one meant.
+	Overwrite bool `env:"-" help:"Also replace the keys that differ in Tenure, and delete those that etcd lacks. Never those of a live client."`
+	DryRun    bool `help:"Only say what would be done."`
+}
+
+// An etcdSource is the flags that say how to reach an etcd.
+type etcdSource struct {
+	From         string `required:"" placeholder:"URL" help:"Any member of etcd, as http://HOST:PORT or https://HOST:PORT."`
+	FromCacert   string `placeholder:"FILE" help:"The authority of etcd's certificate (default: the system's)."`
+	FromCert     string `placeholder:"FILE" and:"from-cert" help:"A certificate to show to etcd."`
+	FromKey      string `placeholder:"FILE" and:"from-cert" help:"Its key."`
+	FromUser     string `placeholder:"NAME" help:"A user of etcd, if it has passwords."`
+	FromPassword string `placeholder:"PASSWORD" help:"That user's password, which is better given as a variable."`
+}
+
+func (c *etcdImport) Run(ctx context.Context, p *program) error {
+	source, err := c.From.read(ctx, p, c.Prefix)
+	if err != nil {
+		return fmt.Errorf("read etcd at %s: %w\nCheck --from, and the flags that begin with it", c.From.From, err)
+	}
+	if len(source.Keys) == 0 {
+		return fmt.Errorf("etcd has no key that begins with %q; `etcdctl get --prefix --keys-only ''` lists them", c.Prefix)
+	}
+	to, err := c.dial(p)
+	if err != nil {
+		return err
+	}
+	defer to.Close()
+	there, err := to.Keys(ctx, []byte(c.Prefix))
+	if err != nil {
+		return fmt.Errorf("read Tenure at %s: %w\nCheck --to and --certs, and that the server has --etcd-listen", c.To, err)
+	}
+	plan := etcdimport.NewPlan(source, there)
+	if err := c.permit(plan); err != nil {
+		return err
+	}
+	if !c.DryRun {
+		if taken, err := to.Apply(ctx, plan); err != nil {
+			return fmt.Errorf("%w\nIt stopped after %d of %s. It is safe to run the same command again", err, taken, count(len(plan.Steps), "key"))
+		}
+	}
+	return p.print(plan.Tally(), c.describe(source, plan.Tally()))
+}
+
+func (c *etcdImport) dial(p *program) (_ *etcdimport.Endpoint, err error) {
+	var security *tls.Config
+	if p.Certs != "" {
+		if security, err = client.LoadTLS(p.Certs); err != nil {
+			return nil, err
+		}
+	}
+	return etcdimport.Dial(c.To, security, p.Timeout)
+}
+
+func (c *etcdImport) permit(plan *etcdimport.Plan) error {
+	if keys := plan.InUse(); len(keys) > 0 {
+		return fmt.Errorf("nothing was done: a client of Tenure holds %s on a lease of its own%s\n"+
+			"If it has moved, there is nothing left to import. Otherwise stop it, and wait for its lease to end", count(len(keys), "key"), someOf(keys))
+	}
+	if keys := plan.Overwritten(); len(keys) > 0 && !c.Overwrite {
+		return fmt.Errorf("nothing was done: Tenure has %s that etcd lacks, or has otherwise%s\n"+
+			"If nothing uses this prefix in Tenure yet, give --overwrite", count(len(keys), "key"), someOf(keys))
+	}
+	return nil
+}
+
+// someOf lists the first few keys, each on a line of its own.
+func someOf(keys []*mvccpb.KeyValue) (text string) {
+	const few = 10
+	for _, kv := range keys[:min(few, len(keys))] {
+		text += fmt.Sprintf("\n  %q", kv.Key)
+	}
+	if len(keys) > few {
+		text += fmt.Sprintf("\n  and %d more", len(keys)-few)
+	}
+	return text
+}
+
+func (c *etcdImport) describe(source etcdimport.Source, t etcdimport.Tally) string {
+	verb := "Imported"
+	if c.DryRun {
+		verb = "Would import"
+	}
+	text := fmt.Sprintf("%s %s under %q, as of etcd's revision %d: %d created, %d replaced and %d already there; %d deleted.",
+		verb, count(len(source.Keys), "key"), c.Prefix, source.Revision, t.Created, t.Replaced, t.Unchanged, t.Deleted)
+	if t.Leases > 0 {
+		text += fmt.Sprintf("\nSome are on leases (%d). Those keys end within %d s, unless their clients move here and keep them.", t.Leases, t.LongestTTL)
+	}
+	return text
+}
+
+func (s *etcdSource) read(ctx context.Context, p *program, prefix string) (source etcdimport.Source, err error) {
+	address, security, err := s.endpoint()
+	if err != nil {
+		return source, err
+	}
+	from, err := etcdimport.Dial(address, security, p.Timeout)
+	if err != nil {
+		return source, err
+	}
+	defer from.Close()
+	if s.FromUser != "" {
+		if err := from.LogIn(ctx, s.FromUser, s.FromPassword); err != nil {
+			return source, err
+		}
+	}
+	return from.Source(ctx, []byte(prefix))
+}
+
+// endpoint returns etcd's HOST:PORT, and nil for plain text.
+func (s *etcdSource) endpoint() (string, *tls.Config, error) {
+	scheme, address, _ := strings.Cut(strings.TrimSuffix(s.From, "/"), "://")
+	switch {
+	case scheme == "https":
+		security, err := s.security()
+		return address, security, err
+	case scheme != "http":
+		return "", nil, errors.New("it must begin with http:// or https://")
+	case s.FromCacert != "" || s.FromCert != "":
+		return "", nil, errors.New("certificates need https://")
+	}
+	return address, nil, nil
+}
+
+func (s *etcdSource) security() (*tls.Config, error) {
+	config := new(tls.Config)
+	if s.FromCacert != "" {
+		text, err := os.ReadFile(s.FromCacert)
+		if err != nil {
+			return nil, err
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("%s has no certificate", s.FromCacert)
+		}
+	}
+	if s.FromCert != "" {
+		cert, err := tls.LoadX509KeyPair(s.FromCert, s.FromKey)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = []tls.Certificate{cert}
+	}
+	return config, nil
+}

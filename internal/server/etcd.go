@@ -1,0 +1,146 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/bans"
+	"tenure/internal/core/keyspace"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
+	"tenure/internal/lookup"
+	"tenure/internal/server/etcd"
+)
+
+// startEtcd serves etcd's API, if it has been given an address. Its callers have accounts like any others.
+func (s *server) startEtcd() (stop func(), err error) {
+	if s.EtcdListen == "" {
+		return func() {}, nil
+	}
+	listener, err := s.listenAt(s.EtcdListen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for etcd's API: %w; stop what is there, or choose another address", err)
+	}
+	var config *tls.Config
+	if s.Certs != nil {
+		config = s.Certs.ServerConfig()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.keyspace.Store(&storedKeyspace{later: make(chan struct{})})
+	host := etcdHost{s, s.openPassage(ctx), s.openPassage(ctx)}
+	door := etcd.Open(ctx, host, ownConn(s.callers), s.budget, config != nil)
+	port := door.Listen(s.callers.Listen(listener), config, s.bans.covers)
+	g := s.newGRPC(insecure.NewCredentials(), grpc.ReadBufferSize(0)) // The port has made the handshake, and has the buffer.
+	for _, service := range etcd.Services() {
+		g.RegisterService(service, door)
+	}
+	h := &http.Server{
+		Handler:  metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), door.Gateway(host)))),
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes, ConnContext: etcd.ConnContext,
+		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+	}
+	go g.Serve(port.GRPC)
+	go h.Serve(curtListener{port.HTTP})
+	go s.reportDoor(ctx, door, cmp.Or(s.EtcdAdvertise, s.advertised(s.EtcdListen)))
+	return func() { cancel(); listener.Close(); g.Stop(); h.Close() }, nil
+}
+
+// reportDoor tells of an instant, and not of a delay, so that a report which is itself held up makes the door seem further behind.
+func (s *server) reportDoor(ctx context.Context, door *etcd.Door, address string) {
+	for tick := time.Tick(timing.Gossip); ctx.Err() == nil; <-tick {
+		through := mono.Instant(door.HeardThrough().Sub(s.started))
+		s.host.Load().post(func(r *replica.Replica, _ mono.Instant) { r.AtDoor(address, through) })
+	}
+}
+
+// A storedKeyspace is the latest that a replica's store has, for the door's watchers.
+type storedKeyspace struct {
+	of       *host
+	snapshot *keyspace.Snapshot
+	later    chan struct{}
+}
+
+// latestKeyspace is nil at a server that has no door.
+type latestKeyspace = atomic.Pointer[storedKeyspace]
+
+// showKeyspace takes an update that has been stored.
+func (h *host) showKeyspace(u *state.Update) {
+	if u.Keyspace != nil && h.keyspace.Load() != nil {
+		close(h.keyspace.Swap(&storedKeyspace{h, u.Keyspace.After(), make(chan struct{})}).later)
+	}
+}
+
+// An etcdHost is what the door needs of the server.
+type etcdHost struct {
+	*server
+	// Keep-alives have a share to themselves, which no flood of reads and writes can fill.
+	calls, keepAlives *passage
+}
+
+func (h etcdHost) View() *pb.View { return h.status.Load().View }
+
+func (h etcdHost) Submit(ctx context.Context, call *pb.Call) <-chan *pb.Answer {
+	if call.GetKeyspace().Op == pb.KeyspaceRequest_KEEP_ALIVE {
+		return h.keepAlives.submit(ctx, call)
+	}
+	return h.calls.submit(ctx, call)
+}
+
+func (h etcdHost) Stored() (*keyspace.Snapshot, <-chan struct{}) {
+	latest := h.keyspace.Load()
+	if latest.of != h.host.Load() || !h.View().GetServing() {
+		return nil, latest.later
+	}
+	return latest.snapshot, latest.later
+}
+
+func (h etcdHost) Dial(address string) (*grpc.ClientConn, error) {
+	handshake := insecure.NewCredentials()
+	if h.Certs != nil {
+		handshake = credentials.NewTLS(h.Certs.ClientConfig())
+	}
+	soon := backoff.DefaultConfig
+	soon.BaseDelay, soon.MaxDelay = 100*time.Millisecond, time.Second
+	options := []grpc.DialOption{grpc.WithTransportCredentials(handshake), grpc.WithNoProxy(), grpc.WithConnectParams(grpc.ConnectParams{Backoff: soon, MinConnectTimeout: handshakeTimeout})}
+	dial := lookup.System.Dial
+	if h.Network != nil {
+		dial = h.Network.Dial
+	}
+	return grpc.NewClient("passthrough:///"+address, append(options, grpc.WithContextDialer(dial))...)
+}
+
+func (h etcdHost) Heard(cluster string, list bans.List) { h.enforce(cluster, list) }
+
+func (etcdHost) ReadBody(ctx context.Context, body io.Reader) (text []byte, release func(), err error) {
+	holding := &holdingReader{Reader: body, conn: connOf(ctx)}
+	text, err = io.ReadAll(holding)
+	return text, func() { holding.conn.Hold(-holding.held) }, err
+}
+
+// Decode passes over the fields that it does not know, as etcd does. Patroni sends one.
+func (etcdHost) Decode(ctx context.Context, text []byte, into proto.Message) error {
+	conn := connOf(ctx)
+	return conn.InTurn(func() error {
+		if err := weighJSON(conn, text); err != nil {
+			return err
+		}
+		return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, into)
+	})
+}

@@ -1,0 +1,82 @@
+package etcd
+
+import (
+	"context"
+	"net"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
+)
+
+// version is the one whose API is served, by which clients choose their paths and their features.
+const version = "3.5.0"
+
+func (d *Door) members(ctx context.Context) (*pb.KeyspaceMembers, error) {
+	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})
+	return answer.GetMembers(), err
+}
+
+// MemberList gives no client URL for a server that does not serve this API, or that the leader has not heard from.
+func (d *Door) MemberList(ctx context.Context, _ *etcd.MemberListRequest) (*etcd.MemberListResponse, error) {
+	members, err := d.members(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &etcd.MemberListResponse{Header: d.latestHeader()}
+	for i, s := range members.Configuration.Servers {
+		member := &etcd.Member{ID: s.Id, Name: s.Name, PeerURLs: []string{d.scheme + s.RaftAddress}, IsLearner: s.Role != pb.Voter}
+		if host, port, err := net.SplitHostPort(members.Addresses[i]); err == nil {
+			if host == "" { // It listens on every interface.
+				host, _, _ = net.SplitHostPort(s.Address)
+			}
+			member.ClientURLs = []string{d.scheme + net.JoinHostPort(host, port)}
+		}
+		response.Members = append(response.Members, member)
+	}
+	return response, nil
+}
+
+// Status is the leader's, whichever server is asked.
+func (d *Door) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.StatusResponse, error) {
+	members, err := d.members(ctx)
+	if err != nil {
+		return nil, err
+	}
+	header, used := d.latestHeader(), members.Bytes
+	response := &etcd.StatusResponse{
+		Header: header, Version: version, Leader: members.Leader, RaftTerm: header.RaftTerm,
+		RaftIndex: members.AppliedIndex, RaftAppliedIndex: members.AppliedIndex,
+		DbSize: used, DbSizeInUse: used, DbSizeQuota: keyspace.MaxBytes,
+	}
+	for _, alarm := range alarms(members) {
+		response.Errors = append(response.Errors, "alarm:"+alarm.Alarm.String())
+	}
+	return response, nil
+}
+
+// Alarm only lists, which `etcdctl endpoint health` needs. There is nothing to disarm: puts resume when there is room.
+func (d *Door) Alarm(ctx context.Context, r *etcd.AlarmRequest) (*etcd.AlarmResponse, error) {
+	if r.Action != etcd.AlarmRequest_GET {
+		return nil, unimplemented("an alarm ends by itself when there is room; see `tenure cluster status`")
+	}
+	members, err := d.members(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &etcd.AlarmResponse{Header: d.latestHeader(), Alarms: alarms(members)}, nil
+}
+
+func alarms(members *pb.KeyspaceMembers) []*etcd.AlarmMember {
+	if !members.DisksFull && members.Bytes < keyspace.MaxBytes-pb.MaxTxnBytes {
+		return nil
+	}
+	return []*etcd.AlarmMember{{MemberID: members.Leader, Alarm: etcd.AlarmType_NOSPACE}}
+}
+
+// Authenticate says what etcd does when it has no passwords. Its clients then go on without one.
+func (d *Door) Authenticate(context.Context, *etcd.AuthenticateRequest) (*etcd.AuthenticateResponse, error) {
+	return nil, rpctypes.ErrGRPCAuthNotEnabled
+}

@@ -1,0 +1,272 @@
+package etcd
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
+	"tenure/internal/mailbox"
+)
+
+const (
+	// The feed keeps this much of the latest events. A watcher that is further behind reads from the window for itself.
+	feedBytes = 16 << 20
+	// When this server has stored no event for so long, it asks whether it has missed any. One that stores nothing asks more often.
+	askAfter, askSoon = 250 * time.Millisecond, 25 * time.Millisecond
+	// What it costs to pass over a revision in the window, and to decode one.
+	skipCost, decodeCost = 100 * time.Nanosecond, 2 * time.Microsecond
+)
+
+// A revision is the events that one write made. Nothing in it is ever changed.
+type revision struct {
+	events []*mvccpb.Event
+	bytes  int // In memory.
+}
+
+// A page is consecutive revisions, from the one that was asked for.
+type page struct {
+	revisions []revision
+	latest    int64 // The leader's.
+	// If the window no longer has that one, the first that it has.
+	oldest int64
+}
+
+// window returns the events from a revision on, or none if nothing has happened in a little while. Events never change, so
+// those that this server has stored need no leader's word.
+func (d *Door) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, error) {
+	wait := askAfter
+	if stored, _ := d.upstream.host.Stored(); stored == nil {
+		wait = askSoon
+	}
+	quiet, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for quiet.Err() == nil {
+		stored, later := d.upstream.host.Stored()
+		if stored != nil && from <= stored.Revision() {
+			return d.note(stored.Events(from)), nil
+		} else if stored == nil && from <= d.revision.Load() {
+			break
+		}
+		select {
+		case <-later:
+		case <-quiet.Done():
+		}
+	}
+	return d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_EVENTS, FromRevision: from})
+}
+
+// events decodes a page of the window. It may leave out the events of a revision in which no key has the stem.
+func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error) {
+	answer, err := d.window(ctx, from)
+	if answer.GetFailure() == pb.KeyspaceResponse_COMPACTED {
+		return page{latest: answer.Revision, oldest: answer.OldestRevision}, nil
+	} else if err != nil {
+		return page{}, err
+	}
+	p := page{latest: answer.Revision}
+	account := guestOf(ctx).account
+	account.Spend(time.Duration(len(answer.Events)) * skipCost)
+	for _, encoded := range answer.Events {
+		if !bytes.Contains(encoded, stem) {
+			p.revisions = append(p.revisions, revision{})
+			continue
+		}
+		account.Spend(decodeCost + time.Duration(len(encoded))*recodingCost)
+		var record etcd.WatchResponse
+		if err := proto.Unmarshal(encoded, &record); err != nil {
+			return page{}, err
+		}
+		const eventBytes = 320 // Three messages.
+		p.revisions = append(p.revisions, revision{record.Events, len(encoded) + eventBytes*len(record.Events)})
+	}
+	return p, nil
+}
+
+// A feed follows the leader's events while anybody watches, and wakes the watchers that each concerns.
+//
+// A watcher has no queue. It is only a place in the sequence of revisions, so a slow one costs no memory, and no event can
+// be dropped on the way to it.
+type feed struct {
+	wanted     mailbox.Bell
+	leaderless atomic.Bool // The last attempt to read failed.
+
+	mu        sync.Mutex
+	following bool
+	latest    int64
+	kept      []revision // Up to latest.
+	keptBytes int
+	// Thousands of watchers each want one cluster's keys. So they are found by the stems of their spans, and a key is looked
+	// up once for each length that a stem has.
+	byStem  map[string]map[*cursor]struct{}
+	lengths map[int]int
+}
+
+// A cursor is a watcher's place. Its last two fields are under the feed's lock.
+type cursor struct {
+	id   int64
+	span keyspace.Span
+	wake *mailbox.Box[int64] // Is given the id when the cursor falls due.
+
+	// The watcher needs nothing before next. Unless it is due, it needs nothing up to the feed's latest either.
+	next int64
+	due  bool
+}
+
+func newFeed() *feed {
+	return &feed{wanted: mailbox.NewBell(), byStem: map[string]map[*cursor]struct{}{}, lengths: map[int]int{}}
+}
+
+func (f *feed) run(ctx context.Context, read func(ctx context.Context, from int64, stem []byte) (page, error)) {
+	for ctx.Err() == nil {
+		from, wanted := f.wants()
+		if !wanted {
+			select {
+			case <-f.wanted:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		p, err := read(ctx, from, nil)
+		f.leaderless.Store(err != nil)
+		if err != nil {
+			_ = pause(ctx, retrySoon)
+			continue
+		}
+		f.add(p)
+	}
+}
+
+func (f *feed) wants() (from int64, wanted bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.byStem) == 0 {
+		f.following = false
+		f.leaderless.Store(false)
+		f.restart(f.latest)
+	}
+	return f.latest + 1, f.following
+}
+
+func (f *feed) restart(latest int64) { f.latest, f.kept, f.keptBytes = latest, nil, 0 }
+
+func (f *feed) add(p page) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if p.oldest != 0 || p.latest < f.latest {
+		f.skipTo(p.latest)
+	}
+	for _, r := range p.revisions {
+		f.latest++
+		f.kept = append(f.kept, r)
+		f.keptBytes += r.bytes
+		for _, e := range r.events {
+			f.wakeFor(e.Kv.Key)
+		}
+	}
+	for f.keptBytes > feedBytes {
+		f.keptBytes -= f.kept[0].bytes
+		f.kept[0] = revision{}
+		f.kept = f.kept[1:]
+	}
+}
+
+// skipTo is for a feed that has been cut off for longer than the window. Each watcher finds out for itself what it has missed.
+func (f *feed) skipTo(latest int64) {
+	for _, cursors := range f.byStem {
+		for c := range cursors {
+			c.fallDue(f.latest + 1)
+		}
+	}
+	f.restart(latest)
+}
+
+func (f *feed) wakeFor(key []byte) {
+	for length := range f.lengths {
+		if length > len(key) {
+			continue
+		}
+		for c := range f.byStem[string(key[:length])] {
+			if c.next <= f.latest && c.span.Has(key) {
+				c.fallDue(f.latest)
+			}
+		}
+	}
+}
+
+func (c *cursor) fallDue(at int64) {
+	if !c.due {
+		c.next = max(c.next, at)
+		c.due = true
+		c.wake.Put(c.id)
+	}
+}
+
+// join takes a new cursor, and a revision that the leader has reached.
+func (f *feed) join(c *cursor, from, reached int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.following {
+		f.following = true
+		f.restart(reached)
+		f.wanted.Ring()
+	}
+	stem := string(c.span.Stem())
+	if f.byStem[stem] == nil {
+		f.byStem[stem] = map[*cursor]struct{}{}
+		f.lengths[len(stem)]++
+	}
+	f.byStem[stem][c] = struct{}{}
+	f.place(c, from)
+}
+
+func (f *feed) leave(c *cursor) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	stem := string(c.span.Stem())
+	delete(f.byStem[stem], c)
+	if len(f.byStem[stem]) > 0 {
+		return
+	}
+	delete(f.byStem, stem)
+	f.lengths[len(stem)]--
+	if f.lengths[len(stem)] == 0 {
+		delete(f.lengths, len(stem))
+	}
+}
+
+// advance says that a watcher has been sent all that it needs before next.
+func (f *feed) advance(c *cursor, next int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.place(c, next)
+}
+
+func (f *feed) place(c *cursor, next int64) {
+	c.next, c.due = next, false
+	if next <= f.latest {
+		c.fallDue(next)
+	}
+}
+
+// pending returns the first revision that a watcher may need, and a page from there if the feed has one.
+func (f *feed) pending(c *cursor) (from int64, due bool, kept page) {
+	const mostAtOnce = 256
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !c.due {
+		return max(c.next, f.latest+1), false, page{}
+	}
+	if behind := f.latest + 1 - c.next; behind > 0 && behind <= int64(len(f.kept)) {
+		rest := f.kept[len(f.kept)-int(behind):]
+		kept.revisions = append(kept.revisions, rest[:min(len(rest), mostAtOnce)]...)
+	}
+	return c.next, true, kept
+}

@@ -1,0 +1,98 @@
+package etcd
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	"tenure/internal/core/backpressure"
+	"tenure/internal/server/budget"
+	"tenure/internal/server/callers"
+)
+
+// connectionCost is that of accepting one, and of starting and ending its goroutines.
+const connectionCost = 100 * time.Microsecond
+
+// A guest is one connection to the port.
+//
+// etcd's clients know nothing of credit, each of their calls is a goroutine, and to refuse one costs nearly as much as to serve it.
+// So a guest is held back before that, by not being read, and what it sends waits in its own machine. It is read again once
+//
+//   - the server's budget has paid for all that it has cost so far, which bounds the port's part of the cores; and
+//   - its calls so far have found room in the port's share of the replica, which bounds the goroutines.
+//
+// Both go round the guests a call at a time, so one that floods waits behind its own calls.
+type guest struct {
+	net.Addr // The caller's. A guest stands in for it, since that is how gRPC tells a call of its connection.
+	access
+	account *callers.Conn
+	door    *Door
+
+	owed    atomic.Int64 // Nanoseconds that the account has been charged, and the budget has not.
+	waiting sync.RWMutex // Shared by its calls that wait for room.
+	leases  carried
+}
+
+func (d *Door) newGuest(account *callers.Conn, a access) *guest {
+	g := &guest{Addr: account.RemoteAddr(), access: a, account: account, door: d}
+	account.Tally(&g.owed)
+	account.Spend(connectionCost)
+	return g
+}
+
+func guestOf(ctx context.Context) *guest {
+	p, _ := peer.FromContext(ctx)
+	return p.Addr.(*guest)
+}
+
+func (g *guest) calling(ctx context.Context) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{Addr: g, LocalAddr: g.account.LocalAddr()})
+}
+
+// pay waits for the budget, if the guest owes as much as a request costs.
+func (g *guest) pay(bytes int) error {
+	if time.Duration(g.owed.Load())+time.Duration(bytes)*backpressure.ByteCost < backpressure.RequestCost {
+		return nil
+	}
+	cost := budget.Cost{Time: time.Duration(g.owed.Swap(0)), Bytes: bytes}
+	return g.door.budget.Wait(g.account.Context(), g.account.Caller(), budget.Etcd, cost)
+}
+
+// awaitTurn returns when the guest may be read.
+func (g *guest) awaitTurn() error {
+	if time.Duration(g.owed.Load()) < backpressure.RequestCost {
+		return nil
+	}
+	began := time.Now()
+	if err := g.account.Pay(0); err != nil { // Its caller's own debt excuses nobody else's leases.
+		return err
+	}
+	defer g.door.hearing.end(g.door.hearing.begin())
+	g.waiting.Lock()
+	//lint:ignore SA2001 It only waits for those that share the lock.
+	g.waiting.Unlock()
+	err := g.pay(0)
+	if due := g.leases.leftUnread(began); len(due) > 0 {
+		go g.door.keepAllAlive(g.calling(g.account.Context()), due)
+	}
+	return err
+}
+
+// inTurns passes on what a guest has sent.
+type inTurns struct {
+	io.Reader
+	guest *guest
+}
+
+func (r inTurns) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	if n > 0 && r.guest.awaitTurn() != nil {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}

@@ -1,0 +1,163 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
+)
+
+const (
+	// In seconds. A shorter one is raised to this, as etcd does, since its clients look only twice a second for leases to keep alive.
+	minTTL = 2
+	// One stream may carry the keep-alives of thousands of leases, and each waits for a ReadIndex. So many wait together.
+	keepAlivesAtOnce = 64
+)
+
+// aboutLease makes a call in the caller's scope.
+func (d *Door) aboutLease(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
+	a := guestOf(ctx).access
+	if !a.mayLease() {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	req.Scope = a.scope
+	return d.call(ctx, req)
+}
+
+func (d *Door) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*etcd.LeaseGrantResponse, error) {
+	if r.TTL > pb.MaxKeyspaceTTL {
+		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
+	}
+	id, ttl := r.ID, max(r.TTL, minTTL)
+	if id == 0 {
+		id = 1 + rand.Int64N(math.MaxInt64)
+	}
+	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_GRANT, Lease: id, Ttl: ttl})
+	if err != nil {
+		return nil, err
+	}
+	return &etcd.LeaseGrantResponse{Header: d.header(answer.Revision), ID: id, TTL: ttl}, nil
+}
+
+func (d *Door) LeaseRevoke(ctx context.Context, r *etcd.LeaseRevokeRequest) (*etcd.LeaseRevokeResponse, error) {
+	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_REVOKE, Lease: r.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &etcd.LeaseRevokeResponse{Header: d.header(answer.Revision)}, nil
+}
+
+func (d *Door) LeaseTimeToLive(ctx context.Context, r *etcd.LeaseTimeToLiveRequest) (*etcd.LeaseTimeToLiveResponse, error) {
+	var attached *pb.KeyspaceResponse
+	times, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_TIME_TO_LIVE, Lease: r.ID})
+	if err == nil && r.Keys {
+		attached, err = d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_LEASE_KEYS, Effort: pb.KeyspaceRequest_MEDIUM, Lease: r.ID})
+	}
+	switch {
+	case errors.Is(err, rpctypes.ErrGRPCLeaseNotFound):
+		return &etcd.LeaseTimeToLiveResponse{Header: d.latestHeader(), ID: r.ID, TTL: -1}, nil
+	case err != nil:
+		return nil, err
+	}
+	a := guestOf(ctx).access // An operator may have attached keys that are not the caller's to know of.
+	keys := slices.DeleteFunc(attached.GetKeys(), func(key []byte) bool { return !a.covers(keyspace.Span{Key: key}) })
+	return &etcd.LeaseTimeToLiveResponse{Header: d.latestHeader(), ID: r.ID, TTL: times.Remaining, GrantedTTL: times.Ttl, Keys: keys}, nil
+}
+
+func (d *Door) LeaseLeases(ctx context.Context, _ *etcd.LeaseLeasesRequest) (*etcd.LeaseLeasesResponse, error) {
+	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_LEASES, Effort: pb.KeyspaceRequest_MEDIUM})
+	if err != nil {
+		return nil, err
+	}
+	response := &etcd.LeaseLeasesResponse{Header: d.header(answer.Revision)}
+	for _, id := range answer.Leases {
+		response.Leases = append(response.Leases, &etcd.LeaseStatus{ID: id})
+	}
+	return response, nil
+}
+
+// keepAlive answers with no ttl if there is no such lease.
+func (d *Door) keepAlive(ctx context.Context, id int64) (*etcd.LeaseKeepAliveResponse, error) {
+	answer, err := d.keep(ctx, id)
+	if err == nil {
+		guestOf(ctx).leases.heard(id, time.Duration(answer.Ttl)*time.Second)
+	} else if !errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		return nil, err
+	}
+	return &etcd.LeaseKeepAliveResponse{Header: d.latestHeader(), ID: id, TTL: answer.Ttl}, nil
+}
+
+func (d *Door) keep(ctx context.Context, id int64) (*pb.KeyspaceResponse, error) {
+	defer d.hearing.end(d.hearing.begin())
+	return d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_KEEP_ALIVE, Lease: id})
+}
+
+// keepAllAlive stands in for a client whose own keep-alives have yet to be read.
+func (d *Door) keepAllAlive(ctx context.Context, ids []int64) {
+	defer d.hearing.end(d.hearing.begin())
+	var all errgroup.Group
+	all.SetLimit(keepAlivesAtOnce)
+	for _, id := range ids {
+		all.Go(func() error {
+			_, err := d.keep(ctx, id)
+			return err
+		})
+	}
+	_ = all.Wait() // Nobody has been promised anything.
+}
+
+// A keeping is a keep-alive on its way, or the end of its stream.
+type keeping struct {
+	done     chan struct{}
+	response *etcd.LeaseKeepAliveResponse
+	err      error
+}
+
+// LeaseKeepAlive answers in the order of the requests.
+func (d *Door) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
+	begun := make(chan *keeping, keepAlivesAtOnce)
+	go d.beginKeepAlives(stream, begun)
+	for k := range begun {
+		<-k.done
+		if errors.Is(k.err, io.EOF) {
+			return nil
+		} else if k.err != nil {
+			return k.err
+		}
+		if err := stream.Send(k.response); err != nil {
+			return err
+		}
+	}
+	return stream.Context().Err()
+}
+
+func (d *Door) beginKeepAlives(stream etcd.Lease_LeaseKeepAliveServer, begun chan<- *keeping) {
+	defer close(begun)
+	for ctx := stream.Context(); ; {
+		r, err := stream.Recv()
+		k := &keeping{done: make(chan struct{}), err: err}
+		select {
+		case begun <- k:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			close(k.done)
+			return
+		}
+		go func() {
+			defer close(k.done)
+			k.response, k.err = d.keepAlive(ctx, r.ID)
+		}()
+	}
+}

@@ -1,0 +1,162 @@
+package etcd
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/bans"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+// A server that is no member asks this often who is, so that it can outlast any number of reshapes.
+const followEvery = 500 * time.Millisecond
+
+// upstream gets a call to the leader. A member's own replica does that, and holds the call through an election. A server
+// that is retired, stopping or installing a snapshot asks some member instead.
+type upstream struct {
+	host Host
+
+	mu    sync.Mutex
+	known *pb.Configuration // The newest that it has heard of.
+	using uint64            // The member to ask next.
+	conns map[string]*grpc.ClientConn
+}
+
+func newUpstream(host Host) *upstream {
+	return &upstream{host: host, conns: map[string]*grpc.ClientConn{}}
+}
+
+func (u *upstream) ask(ctx context.Context, call *pb.Call) *pb.Answer {
+	if u.host.View().GetServing() {
+		return u.askReplica(ctx, call)
+	}
+	config := u.configuration()
+	member, conn := u.choose()
+	if conn == nil {
+		return pb.Refuse(pb.Reason_NOT_LEADER, "this server knows no other").Answer()
+	}
+	answer, err := u.askAt(ctx, conn, config.ClusterId, call)
+	if err != nil {
+		answer = pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "%v", err).Answer()
+	}
+	if refusal := answer.GetRefusal(); refusal != nil && ctx.Err() == nil {
+		u.passOver(member)
+	}
+	return answer
+}
+
+func (u *upstream) askReplica(ctx context.Context, call *pb.Call) *pb.Answer {
+	waiting := &guestOf(ctx).waiting
+	waiting.RLock()
+	answered := u.host.Submit(ctx, call)
+	waiting.RUnlock()
+	select {
+	case answer := <-answered:
+		return answer
+	case <-ctx.Done():
+		return pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the server did not get to an answer in time").Answer()
+	}
+}
+
+// askAt opens a session for the one call. The member relays it, and tells of its configuration besides.
+func (u *upstream) askAt(ctx context.Context, conn *grpc.ClientConn, cluster string, call *pb.Call) (*pb.Answer, error) {
+	const maxAnswerBytes = 16 << 20
+	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(ctx, metadata.Pairs(pb.ClusterHeader, cluster)), timing.Promise)
+	defer cancel()
+	stream, err := pb.NewSessionServiceClient(conn).Open(ctx, grpc.MaxCallRecvMsgSize(maxAnswerBytes))
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.Send(&pb.Calls{Calls: []*pb.Call{call}}); err != nil {
+		return nil, err
+	}
+	for {
+		delivery, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		if config := delivery.View.GetConfiguration(); config.GetClusterId() == cluster {
+			u.learn(config)
+		}
+		if len(delivery.Answers) > 0 {
+			return delivery.Answers[0], nil
+		}
+	}
+}
+
+// configuration returns the newest known, or nil at a spare.
+func (u *upstream) configuration() *pb.Configuration {
+	return u.learn(u.host.View().GetConfiguration())
+}
+
+func (u *upstream) learn(config *pb.Configuration) (newest *pb.Configuration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if config == nil || config.ClusterId == u.known.GetClusterId() && config.Number <= u.known.Number {
+		return u.known
+	}
+	u.known = config
+	for address, conn := range u.conns {
+		if !slices.ContainsFunc(config.Servers, func(s *pb.Server) bool { return s.Address == address }) {
+			conn.Close()
+			delete(u.conns, address)
+		}
+	}
+	return config
+}
+
+// choose returns no connection if there is no member, or its address is of no use.
+func (u *upstream) choose() (turn uint64, conn *grpc.ClientConn) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	servers := u.known.GetServers()
+	if len(servers) == 0 {
+		return 0, nil
+	}
+	address := servers[u.using%uint64(len(servers))].Address
+	if u.conns[address] == nil {
+		conn, err := u.host.Dial(address)
+		if err != nil {
+			u.using++
+			return 0, nil
+		}
+		u.conns[address] = conn
+	}
+	return u.using, u.conns[address]
+}
+
+// passOver goes on to the next member, once for all the calls that the last has failed.
+func (u *upstream) passOver(turn uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.using = max(u.using, turn+1)
+}
+
+// follow keeps a server that has no log abreast of the members, and of the bans.
+func (u *upstream) follow(ctx context.Context) {
+	defer u.close()
+	for pause(ctx, followEvery) == nil {
+		if u.configuration() == nil || u.host.View().GetServing() {
+			continue
+		}
+		if members := u.ask(ctx, callOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})).GetKeyspace().GetMembers(); members != nil {
+			u.learn(members.Configuration)
+			u.host.Heard(members.Configuration.ClusterId, bans.List{Bans: &wire.Bans{Bans: members.Bans, Revision: members.BansRevision}})
+		}
+	}
+}
+
+func (u *upstream) close() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, conn := range u.conns {
+		conn.Close()
+	}
+}

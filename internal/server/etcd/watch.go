@@ -1,0 +1,333 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/keyspace"
+	"tenure/internal/mailbox"
+)
+
+const (
+	// A quiet watcher that asked for it is told this often how far it has got. etcd's default is ten minutes.
+	progressEvery = 5 * time.Second
+	// A response ends with the revision that takes it past this, or for a watcher that takes fragments, the event.
+	responseBytes = 512 << 10
+	watcherBytes  = 512                  // What one holds, besides its keys.
+	matchCost     = 20 * time.Nanosecond // Of an event against a watcher.
+
+	noWatcher = -1 // The id in a response that is about none, or all.
+	// The first write makes revision 2.
+	firstEvents = 2
+)
+
+// A watchStream is one caller's watchers. One goroutine does all of its work, so its responses are in order.
+type watchStream struct {
+	*Door
+	etcd.Watch_WatchServer
+	ctx   context.Context
+	guest *guest
+	// It is to end when there is no leader. Any other waits for one.
+	needsLeader bool
+
+	watchers map[int64]*watcher
+	nextID   int64
+	due      *mailbox.Box[int64]
+}
+
+type watcher struct {
+	cursor
+	*etcd.WatchCreateRequest
+	spoke bool // Since the last tick.
+}
+
+// Watch goes on after the caller has said all, for as long as it has a watcher.
+func (d *Door) Watch(stream etcd.Watch_WatchServer) error {
+	ctx := stream.Context()
+	s := &watchStream{Door: d, Watch_WatchServer: stream, ctx: ctx, guest: guestOf(ctx), watchers: map[int64]*watcher{}, due: mailbox.New[int64]()}
+	s.needsLeader = needsLeader(ctx)
+	defer s.close()
+	requests, failed := make(chan *etcd.WatchRequest), make(chan error, 1)
+	go func() { failed <- s.receive(requests) }()
+	tick := time.NewTicker(progressEvery)
+	defer tick.Stop()
+	var err error
+	for listening := true; err == nil && (listening || len(s.watchers) > 0); {
+		select {
+		case r := <-requests:
+			err = s.serve(r)
+		case err = <-failed:
+			listening = false
+		case <-s.due.Ready():
+			err = s.sendDue()
+		case <-tick.C:
+			err = s.tick()
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (s *watchStream) receive(requests chan<- *etcd.WatchRequest) error {
+	for {
+		r, err := s.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		select {
+		case requests <- r:
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
+	}
+}
+
+func (s *watchStream) close() {
+	for _, w := range s.watchers {
+		s.remove(w)
+	}
+}
+
+func (s *watchStream) serve(r *etcd.WatchRequest) error {
+	switch {
+	case r.GetCreateRequest() != nil:
+		return s.create(r.GetCreateRequest())
+	case r.GetCancelRequest() != nil:
+		return s.cancel(r.GetCancelRequest().WatchId, 0)
+	case r.GetProgressRequest() != nil:
+		return s.reportProgress()
+	}
+	return nil
+}
+
+// insist asks until there is a leader. etcd's client takes "no leader" for the end of all its watchers.
+func insist[T any](s *watchStream, ask func(context.Context) (T, error)) (T, error) {
+	for {
+		if answer, err := ask(s.ctx); s.needsLeader || !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			return answer, err
+		}
+	}
+}
+
+func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
+	if len(r.Key) == 0 {
+		r.Key = []byte{0} // The least key that there can be.
+	}
+	current, err := insist(s, s.current)
+	if err != nil {
+		return err
+	}
+	w := &watcher{WatchCreateRequest: r, cursor: cursor{id: r.WatchId, span: keyspace.Span{Key: r.Key, End: r.RangeEnd}, wake: s.due}}
+	if reason := s.refuse(w); reason != "" {
+		return s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: noWatcher, Created: true, Canceled: true, CancelReason: reason})
+	}
+	if w.id == 0 {
+		w.id = s.freeID()
+	}
+	from := max(r.StartRevision, firstEvents)
+	if r.StartRevision == 0 {
+		from = current + 1
+	}
+	s.watchers[w.id] = w
+	s.guest.account.Hold(w.bytes())
+	s.feed.join(&w.cursor, from, current)
+	return s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: w.id, Created: true})
+}
+
+// refuse gives etcd's own words, which its clients match.
+func (s *watchStream) refuse(w *watcher) (reason string) {
+	switch {
+	case !guestOf(s.ctx).access.covers(w.span):
+		return rpctypes.ErrGRPCPermissionDenied.Error()
+	case w.StartRevision < 0:
+		return rpctypes.ErrCompacted.Error()
+	case len(w.Key)+len(w.RangeEnd) > pb.MaxTxnBytes:
+		return rpctypes.ErrRequestTooLarge.Error()
+	case !w.span.Has(w.Key):
+		return "mvcc: watcher range is empty"
+	case w.id != 0 && s.watchers[w.id] != nil:
+		return "mvcc: duplicate watch ID provided on the WatchStream"
+	}
+	return ""
+}
+
+func (s *watchStream) freeID() int64 {
+	for s.watchers[s.nextID] != nil {
+		s.nextID++
+	}
+	s.nextID++
+	return s.nextID - 1
+}
+
+func (w *watcher) bytes() int {
+	return watcherBytes + 2*len(w.Key) + len(w.RangeEnd) + 4*len(w.Filters)
+}
+
+func (s *watchStream) remove(w *watcher) {
+	s.feed.leave(&w.cursor)
+	s.guest.account.Hold(-w.bytes())
+	delete(s.watchers, w.id)
+}
+
+// cancel ends a watcher at its caller's wish, or because the window now begins at that revision.
+func (s *watchStream) cancel(id, oldest int64) error {
+	w := s.watchers[id]
+	if w == nil {
+		return nil
+	}
+	s.remove(w)
+	return s.Send(&etcd.WatchResponse{Header: s.latestHeader(), WatchId: id, Canceled: true, CompactRevision: oldest})
+}
+
+// sendDue gives each watcher one page. Those that need more fall due again, so that they take turns.
+func (s *watchStream) sendDue() error {
+	for _, id := range s.due.TakeAll(nil) {
+		if w := s.watchers[id]; w != nil {
+			if from, due, kept := s.feed.pending(&w.cursor); due {
+				if err := s.sendPage(w, from, math.MaxInt64, kept); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// catchUp sends a watcher all that it needs up to a revision that the leader has reached, and no more.
+func (s *watchStream) catchUp(w *watcher, last int64) error {
+	for s.watchers[w.id] == w {
+		from, _, kept := s.feed.pending(&w.cursor)
+		if from > last {
+			break
+		}
+		if err := s.sendPage(w, from, last, kept); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendPage sends the next of a watcher's events, from the page given or else from the window.
+func (s *watchStream) sendPage(w *watcher, from, last int64, p page) (err error) {
+	if len(p.revisions) == 0 {
+		if p, err = insist(s, func(ctx context.Context) (page, error) { return s.events(ctx, from, w.span.Stem()) }); err != nil {
+			return err
+		}
+	}
+	if p.oldest != 0 {
+		return s.cancel(w.id, p.oldest)
+	}
+	var events []*mvccpb.Event
+	seen, size := 0, 0
+	for ; len(p.revisions) > 0 && from <= last && size < responseBytes; from++ {
+		for _, e := range p.revisions[0].events {
+			seen++
+			if e = w.show(e); e != nil {
+				events = append(events, e)
+				size += proto.Size(e)
+			}
+		}
+		p.revisions = p.revisions[1:]
+	}
+	if err := cmp.Or(s.guest.account.Pay(backpressure.TransferCost+time.Duration(seen)*matchCost+time.Duration(len(events))*decodeCost), s.guest.pay(size)); err != nil {
+		return err
+	}
+	s.feed.advance(&w.cursor, from)
+	return s.sendEvents(w, events, from-1)
+}
+
+// show returns an event as the watcher wants it, or nil.
+func (w *watcher) show(e *mvccpb.Event) *mvccpb.Event {
+	filter := etcd.WatchCreateRequest_NOPUT
+	if e.Type == mvccpb.Event_DELETE {
+		filter = etcd.WatchCreateRequest_NODELETE
+	}
+	switch {
+	case !w.span.Has(e.Kv.Key), slices.Contains(w.Filters, filter):
+		return nil
+	case w.PrevKv:
+		return e
+	}
+	return &mvccpb.Event{Type: e.Type, Kv: e.Kv}
+}
+
+func (s *watchStream) sendEvents(w *watcher, events []*mvccpb.Event, through int64) error {
+	for len(events) > 0 {
+		n := len(events)
+		if w.Fragment {
+			n = fragment(events)
+		}
+		w.spoke = true
+		if err := s.Send(&etcd.WatchResponse{Header: s.header(through), WatchId: w.id, Events: events[:n], Fragment: n < len(events)}); err != nil {
+			return err
+		}
+		events = events[n:]
+	}
+	return nil
+}
+
+// fragment returns how many events go in the next.
+func fragment(events []*mvccpb.Event) (n int) {
+	for size := 0; n < len(events) && size < responseBytes; n++ {
+		size += proto.Size(events[n])
+	}
+	return n
+}
+
+// reportProgress says that every watcher has been sent all up to the current revision. A caller that connects again resumes
+// from there, so none may have been sent more, or be waiting for a later start.
+func (s *watchStream) reportProgress() error {
+	current, err := insist(s, s.current)
+	if err != nil {
+		return err
+	}
+	for _, w := range s.watchers {
+		if err := s.catchUp(w, current); err != nil || w.StartRevision > current+1 {
+			return err
+		}
+	}
+	return s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: noWatcher})
+}
+
+func (s *watchStream) tick() error {
+	if s.needsLeader && s.feed.leaderless.Load() {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	var quiet []*watcher
+	for _, w := range s.watchers {
+		if w.ProgressNotify && !w.spoke {
+			quiet = append(quiet, w)
+		}
+		w.spoke = false
+	}
+	if len(quiet) == 0 {
+		return nil
+	}
+	current, err := insist(s, s.current)
+	for i := 0; i < len(quiet) && err == nil; i++ {
+		err = s.notify(quiet[i], current)
+	}
+	return err
+}
+
+func (s *watchStream) notify(w *watcher, current int64) error {
+	if err := s.catchUp(w, current); err != nil || s.watchers[w.id] != w || w.StartRevision > current+1 {
+		return err
+	}
+	return s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: w.id})
+}

@@ -9,6 +9,8 @@
 // Both systems get three coordinators, three databases with the same settings, synchronous replication and the
 // same application. The time is from just before the fault to the first commit of a new or restarted
 // primary. The run fails if a committed row is missing at the end, or if the primary changes with no fault.
+//
+// Its commands patroni-swap and patroni-move put Patroni on Tenure, through etcd's API (fleet.go).
 package main
 
 import (
@@ -47,11 +49,21 @@ type system interface {
 	ready(ctx context.Context, primary *node) (successor *node)
 }
 
+type commands struct {
+	Time        options     `cmd:"" default:"withargs" help:"Time each fault, under examples/postgres and under Patroni on etcd."`
+	PatroniSwap patroniSwap `cmd:"" help:"Keep Patroni on Tenure while its leader loses power and all its servers are replaced."`
+	PatroniMove patroniMove `cmd:"" help:"Move a running Patroni cluster from etcd to Tenure."`
+}
+
 func main() {
-	var o options
-	parsed := kong.Parse(&o)
+	parsed := kong.Parse(&commands{})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	parsed.BindTo(ctx, (*context.Context)(nil))
+	parsed.FatalIfErrorf(parsed.Run())
+}
+
+func (o *options) Run(ctx context.Context) error {
 	rows := "| system | fault | median | best | worst | faults |\n|---|---|---|---|---|---|\n"
 	var failed error
 	for _, name := range o.Systems {
@@ -68,7 +80,7 @@ func main() {
 		}
 	}
 	fmt.Print(rows)
-	parsed.FatalIfErrorf(failed)
+	return failed
 }
 
 // measure founds a cluster, and strikes whichever node is its primary, again and again.

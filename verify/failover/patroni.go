@@ -27,13 +27,14 @@ type patroniTimes struct {
 type patroni struct {
 	*site
 	times patroniTimes
+	store string // Its settings for etcd3.
 }
 
 const patroniConfig = `
 scope: postgres
 name: {name}
 restapi: {listen: "{host}:18008", connect_address: "{host}:18008"}
-etcd3: {hosts: "{etcd}"}
+etcd3: {store}
 watchdog: {mode: "off"}
 bootstrap:
   initdb: [data-checksums]
@@ -59,6 +60,7 @@ postgresql:
 
 func (p *patroni) found(context.Context) error {
 	clients, peers := p.coordinators(12379), p.coordinators(12380)
+	p.store = fmt.Sprintf("{hosts: %q}", strings.Join(clients, ","))
 	var members []string
 	for i, peer := range peers {
 		members = append(members, fmt.Sprintf("e%d=http://%s", i+1, peer))
@@ -79,7 +81,7 @@ func (p *patroni) start(n *node) error {
 	times := fmt.Sprintf("ttl: %d\n    loop_wait: %d\n    retry_timeout: %d\n    primary_start_timeout: %d",
 		p.times.TTL, p.times.LoopWait, p.times.RetryTimeout, p.times.StartTimeout)
 	config := strings.NewReplacer("{name}", n.name, "{host}", n.host, "{dir}", n.dir, "{bin}", postgresBin,
-		"{etcd}", strings.Join(p.coordinators(12379), ","), "{times}", times).Replace(patroniConfig)
+		"{store}", p.store, "{times}", times).Replace(patroniConfig)
 	if err := os.WriteFile(filepath.Join(n.dir, "patroni.yml"), []byte(config), 0o644); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,6 +26,7 @@ type site struct {
 	dir, subnet string
 	owner       syscall.Credential // PostgreSQL refuses to run as root.
 	nodes       []*node
+	env         []string // For every later command.
 }
 
 // A node is a database and what steers it. Its processes are those that work in its directory.
@@ -65,6 +67,10 @@ func (s *site) close(keep bool) {
 	}
 }
 
+func (s *site) others(n *node) []*node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(other *node) bool { return other == n })
+}
+
 // coordinators are the addresses of the three, at a port.
 func (s *site) coordinators(port int) (all []string) {
 	for i := range 3 {
@@ -76,7 +82,7 @@ func (s *site) coordinators(port int) (all []string) {
 func (s *site) command(ctx context.Context, dir string, args []string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Dir = dir
-	cmd.Env = []string{"PATH=" + s.dir + ":/usr/bin:/bin", "HOME=" + s.dir}
+	cmd.Env = append([]string{"PATH=" + s.dir + ":/usr/bin:/bin", "HOME=" + s.dir}, s.env...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &s.owner, Setsid: true}
 	return cmd
 }

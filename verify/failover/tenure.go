@@ -40,10 +40,6 @@ func (t *tenure) found(ctx context.Context) error {
 	return t.run(ctx, "sh", "-c", "tenure-postgres init --dir pg1 && cp -a pg1/. pg2 && cp -a pg1/. pg3")
 }
 
-func (t *tenure) others(n *node) []*node {
-	return slices.DeleteFunc(slices.Clone(t.nodes), func(other *node) bool { return other == n })
-}
-
 func (t *tenure) start(n *node) error {
 	peers := t.others(n)
 	return t.spawn(n.name, n.dir, t.sidecar(), "run", "--dir", n.dir, "--node", n.name, "--address", n.address(),

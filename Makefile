@@ -21,6 +21,7 @@ build:
 drivers:
 	go build -trimpath -o bin/tenure-lab-echo ./verify/drivers/echo
 	go build -C verify/drivers/etcd -trimpath -o $(CURDIR)/bin/tenure-lab-etcd
+	go build -C verify/drivers/etcd -trimpath -o $(CURDIR)/bin/etcd-load ./load
 
 # Without -short they also put etcd through a run of the lab, which it passes only on a quiet machine.
 test-drivers: drivers

@@ -3,6 +3,7 @@ package etcd
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,19 +22,23 @@ const (
 	feedBytes = 16 << 20
 	// When this server has stored no event for so long, it asks whether it has missed any. One that stores nothing asks more often.
 	askAfter, askSoon = 250 * time.Millisecond, 25 * time.Millisecond
+	// A watcher that has more revisions due than this goes through them all, which for so busy a one is little waste.
+	maxListed = 64
 	// What it costs to pass over a revision in the window, and to decode one.
 	skipCost, decodeCost = 100 * time.Nanosecond, 2 * time.Microsecond
 )
 
 // A revision is the events that one write made. Nothing in it is ever changed.
 type revision struct {
+	number int64
 	events []*mvccpb.Event
 	bytes  int // In memory.
 }
 
-// A page is consecutive revisions, from the one that was asked for.
+// A page has every revision that concerns its reader, from the one that was asked for, and perhaps others.
 type page struct {
 	revisions []revision
+	next      int64 // The first that it says nothing of.
 	latest    int64 // The leader's.
 	// If the window no longer has that one, the first that it has.
 	oldest int64
@@ -71,12 +76,11 @@ func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error
 	} else if err != nil {
 		return page{}, err
 	}
-	p := page{latest: answer.Revision}
+	p := page{next: from + int64(len(answer.Events)), latest: answer.Revision}
 	account := guestOf(ctx).account
 	account.Spend(time.Duration(len(answer.Events)) * skipCost)
-	for _, encoded := range answer.Events {
+	for i, encoded := range answer.Events {
 		if !bytes.Contains(encoded, stem) {
-			p.revisions = append(p.revisions, revision{})
 			continue
 		}
 		account.Spend(decodeCost + time.Duration(len(encoded))*recodingCost)
@@ -85,15 +89,15 @@ func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error
 			return page{}, err
 		}
 		const eventBytes = 320 // Three messages.
-		p.revisions = append(p.revisions, revision{record.Events, len(encoded) + eventBytes*len(record.Events)})
+		p.revisions = append(p.revisions, revision{from + int64(i), record.Events, len(encoded) + eventBytes*len(record.Events)})
 	}
 	return p, nil
 }
 
 // A feed follows the leader's events while anybody watches, and wakes the watchers that each concerns.
 //
-// A watcher has no queue. It is only a place in the sequence of revisions, so a slow one costs no memory, and no event can
-// be dropped on the way to it.
+// A watcher has no queue of events. It is a place in the sequence of revisions, so a slow one costs no memory, and no event can
+// be dropped on the way to it. A short list of the revisions that concern it only spares it the search.
 type feed struct {
 	wanted     mailbox.Bell
 	leaderless atomic.Bool // The last attempt to read failed.
@@ -109,7 +113,7 @@ type feed struct {
 	lengths map[int]int
 }
 
-// A cursor is a watcher's place. Its last two fields are under the feed's lock.
+// A cursor is a watcher's place. The fields after the first three are under the feed's lock.
 type cursor struct {
 	id   int64
 	span keyspace.Span
@@ -118,6 +122,9 @@ type cursor struct {
 	// The watcher needs nothing before next. Unless it is due, it needs nothing up to the feed's latest either.
 	next int64
 	due  bool
+	// Of the revisions from listedFrom on, it needs only these.
+	listed     []int64
+	listedFrom int64
 }
 
 func newFeed() *feed {
@@ -183,6 +190,7 @@ func (f *feed) skipTo(latest int64) {
 	for _, cursors := range f.byStem {
 		for c := range cursors {
 			c.fallDue(f.latest + 1)
+			c.listFrom(latest + 1)
 		}
 	}
 	f.restart(latest)
@@ -196,6 +204,7 @@ func (f *feed) wakeFor(key []byte) {
 		for c := range f.byStem[string(key[:length])] {
 			if c.next <= f.latest && c.span.Has(key) {
 				c.fallDue(f.latest)
+				c.list(f.latest)
 			}
 		}
 	}
@@ -208,6 +217,18 @@ func (c *cursor) fallDue(at int64) {
 		c.wake.Put(c.id)
 	}
 }
+
+func (c *cursor) list(revision int64) {
+	if n := len(c.listed); n > 0 && c.listed[n-1] == revision {
+		return
+	}
+	if len(c.listed) == maxListed {
+		c.listFrom(revision)
+	}
+	c.listed = append(c.listed, revision)
+}
+
+func (c *cursor) listFrom(revision int64) { c.listed, c.listedFrom = c.listed[:0], revision }
 
 // join takes a new cursor, and a revision that the leader has reached.
 func (f *feed) join(c *cursor, from, reached int64) {
@@ -224,6 +245,7 @@ func (f *feed) join(c *cursor, from, reached int64) {
 		f.lengths[len(stem)]++
 	}
 	f.byStem[stem][c] = struct{}{}
+	c.listFrom(f.latest + 1)
 	f.place(c, from)
 }
 
@@ -251,8 +273,11 @@ func (f *feed) advance(c *cursor, next int64) {
 
 func (f *feed) place(c *cursor, next int64) {
 	c.next, c.due = next, false
-	if next <= f.latest {
+	c.listed = slices.DeleteFunc(c.listed, func(revision int64) bool { return revision < next })
+	if next < c.listedFrom {
 		c.fallDue(next)
+	} else if len(c.listed) > 0 {
+		c.fallDue(c.listed[0])
 	}
 }
 
@@ -264,9 +289,18 @@ func (f *feed) pending(c *cursor) (from int64, due bool, kept page) {
 	if !c.due {
 		return max(c.next, f.latest+1), false, page{}
 	}
-	if behind := f.latest + 1 - c.next; behind > 0 && behind <= int64(len(f.kept)) {
-		rest := f.kept[len(f.kept)-int(behind):]
-		kept.revisions = append(kept.revisions, rest[:min(len(rest), mostAtOnce)]...)
+	skip := int64(len(f.kept)) - (f.latest + 1 - c.next)
+	if skip < 0 || c.next > f.latest {
+		return c.next, true, page{}
+	}
+	rest := f.kept[skip:]
+	if c.next < c.listedFrom {
+		rest = rest[:min(len(rest), mostAtOnce)]
+		return c.next, true, page{revisions: slices.Clone(rest), next: c.next + int64(len(rest))}
+	}
+	kept.next = f.latest + 1
+	for _, revision := range c.listed {
+		kept.revisions = append(kept.revisions, rest[revision-c.next])
 	}
 	return c.next, true, kept
 }

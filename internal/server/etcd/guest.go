@@ -34,6 +34,7 @@ type guest struct {
 	door    *Door
 
 	owed    atomic.Int64 // Nanoseconds that the account has been charged, and the budget has not.
+	sent    atomic.Int64 // Likewise, the bytes written.
 	waiting sync.RWMutex // Shared by its calls that wait for room.
 	leases  carried
 }
@@ -55,11 +56,11 @@ func (g *guest) calling(ctx context.Context) context.Context {
 }
 
 // pay waits for the budget, if the guest owes as much as a request costs.
-func (g *guest) pay(bytes int) error {
-	if time.Duration(g.owed.Load())+time.Duration(bytes)*backpressure.ByteCost < backpressure.RequestCost {
+func (g *guest) pay() error {
+	if time.Duration(g.owed.Load()) < backpressure.RequestCost {
 		return nil
 	}
-	cost := budget.Cost{Time: time.Duration(g.owed.Swap(0)), Bytes: bytes}
+	cost := budget.Cost{Time: time.Duration(g.owed.Swap(0)), Bytes: int(g.sent.Swap(0))}
 	return g.door.budget.Wait(g.account.Context(), g.account.Caller(), budget.Etcd, cost)
 }
 
@@ -76,7 +77,7 @@ func (g *guest) awaitTurn() error {
 	g.waiting.Lock()
 	//lint:ignore SA2001 It only waits for those that share the lock.
 	g.waiting.Unlock()
-	err := g.pay(0)
+	err := g.pay()
 	if due := g.leases.leftUnread(began); len(due) > 0 {
 		go g.door.keepAllAlive(g.calling(g.account.Context()), due)
 	}

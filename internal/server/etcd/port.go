@@ -104,6 +104,11 @@ type guestConn struct {
 func (c guestConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
 func (c guestConn) RemoteAddr() net.Addr       { return c.guest }
 
+func (c guestConn) Write(b []byte) (int, error) {
+	c.guest.sent.Add(int64(len(b)))
+	return c.Conn.Write(b)
+}
+
 // A handoff is a listener whose connections another has accepted.
 type handoff struct {
 	address net.Addr

@@ -1,7 +1,6 @@
 package etcd
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -25,8 +24,8 @@ const (
 	progressEvery = 5 * time.Second
 	// A response ends with the revision that takes it past this, or for a watcher that takes fragments, the event.
 	responseBytes = 512 << 10
-	watcherBytes  = 512                  // What one holds, besides its keys.
-	matchCost     = 20 * time.Nanosecond // Of an event against a watcher.
+	watcherBytes  = 1024                  // What one holds, besides its keys.
+	matchCost     = 100 * time.Nanosecond // Of an event against a watcher.
 
 	noWatcher = -1 // The id in a response that is about none, or all.
 	// The first write makes revision 2.
@@ -198,6 +197,9 @@ func (s *watchStream) cancel(id, oldest int64) error {
 func (s *watchStream) sendDue() error {
 	for _, id := range s.due.TakeAll(nil) {
 		if w := s.watchers[id]; w != nil {
+			if err := s.guest.pay(); err != nil { // First, so that what comes meanwhile goes in the same response.
+				return err
+			}
 			if from, due, kept := s.feed.pending(&w.cursor); due {
 				if err := s.sendPage(w, from, math.MaxInt64, kept); err != nil {
 					return err
@@ -211,6 +213,9 @@ func (s *watchStream) sendDue() error {
 // catchUp sends a watcher all that it needs up to a revision that the leader has reached, and no more.
 func (s *watchStream) catchUp(w *watcher, last int64) error {
 	for s.watchers[w.id] == w {
+		if err := s.guest.pay(); err != nil {
+			return err
+		}
 		from, _, kept := s.feed.pending(&w.cursor)
 		if from > last {
 			break
@@ -224,7 +229,7 @@ func (s *watchStream) catchUp(w *watcher, last int64) error {
 
 // sendPage sends the next of a watcher's events, from the page given or else from the window.
 func (s *watchStream) sendPage(w *watcher, from, last int64, p page) (err error) {
-	if len(p.revisions) == 0 {
+	if p.next == 0 {
 		if p, err = insist(s, func(ctx context.Context) (page, error) { return s.events(ctx, from, w.span.Stem()) }); err != nil {
 			return err
 		}
@@ -233,22 +238,25 @@ func (s *watchStream) sendPage(w *watcher, from, last int64, p page) (err error)
 		return s.cancel(w.id, p.oldest)
 	}
 	var events []*mvccpb.Event
-	seen, size := 0, 0
-	for ; len(p.revisions) > 0 && from <= last && size < responseBytes; from++ {
-		for _, e := range p.revisions[0].events {
+	seen, size, through := 0, 0, min(last, p.next-1)
+	for _, r := range p.revisions {
+		if r.number > last || size >= responseBytes {
+			through = min(last, r.number-1)
+			break
+		}
+		for _, e := range r.events {
 			seen++
 			if e = w.show(e); e != nil {
 				events = append(events, e)
 				size += proto.Size(e)
 			}
 		}
-		p.revisions = p.revisions[1:]
 	}
-	if err := cmp.Or(s.guest.account.Pay(backpressure.TransferCost+time.Duration(seen)*matchCost+time.Duration(len(events))*decodeCost), s.guest.pay(size)); err != nil {
+	if err := s.guest.account.Pay(backpressure.TransferCost + time.Duration(seen)*matchCost + time.Duration(len(events))*decodeCost); err != nil {
 		return err
 	}
-	s.feed.advance(&w.cursor, from)
-	return s.sendEvents(w, events, from-1)
+	s.feed.advance(&w.cursor, through+1)
+	return s.sendEvents(w, events, through)
 }
 
 // show returns an event as the watcher wants it, or nil.

@@ -21,7 +21,8 @@ import (
 
 // A flood has a lease kept alive on each of its own connections, and a bystander at each server that only writes now and then.
 type flood struct {
-	Addresses   []string      `arg:"" help:"Where servers of your own have etcd's API."`
+	Addresses   []string      `arg:"" optional:"" help:"Where servers of your own have etcd's API (default: start three)."`
+	Servers     serverFlags   `embed:""`
 	Kinds       []string      `default:"puts,gets,scans,large,deletes,keepalives,watched,json" help:"Some of ${default}."`
 	Each        time.Duration `default:"5s" help:"How long each kind lasts."`
 	Connections int           `default:"300" help:"To each server."`
@@ -29,7 +30,8 @@ type flood struct {
 	TTL         int64         `default:"3" help:"Of the leases, in seconds."`
 	Rounds      int           `default:"1" help:"How many times to go through the kinds."`
 
-	lost atomic.Int64
+	servers servers
+	lost    atomic.Int64
 }
 
 const floodKeys = 100_000
@@ -90,6 +92,19 @@ func (f *flood) Validate() error {
 }
 
 func (f *flood) Run(ctx context.Context) error {
+	if len(f.Addresses) > 0 {
+		return f.sendAll(ctx)
+	}
+	return f.Servers.with(ctx, func(all servers) error {
+		f.servers = all
+		for _, s := range all {
+			f.Addresses = append(f.Addresses, s.address)
+		}
+		return f.sendAll(ctx)
+	})
+}
+
+func (f *flood) sendAll(ctx context.Context) error {
 	for _, kind := range slices.Repeat(f.Kinds, f.Rounds) {
 		if err := f.send(ctx, kind); err != nil {
 			return err
@@ -125,6 +140,7 @@ func (f *flood) send(ctx context.Context, kind string) error {
 	}
 	var callers sync.WaitGroup
 	var bystanders waits
+	before, _ := f.servers.usage()
 	for i, c := range clients {
 		ctx, cancel := context.WithTimeout(ctx, f.Each)
 		defer cancel()
@@ -147,6 +163,11 @@ func (f *flood) send(ctx context.Context, kind string) error {
 	callers.Wait()
 	fmt.Printf("%s: %.0f/s, %d failed; bystanders %s; %d cut off, %d leases lost so far\n",
 		kind, float64(done.Load())/f.Each.Seconds(), failed.Load(), describe(bystanders.take()), cutOff.Load(), f.lost.Load())
+	if after, megabytes := f.servers.usage(); f.servers != nil {
+		_, term, err := f.servers.leader(ctx)
+		fmt.Printf("  %.2f cores, %d MB, term %d\n", (after-before)/f.Each.Seconds(), megabytes, term)
+		return err
+	}
 	return nil
 }
 

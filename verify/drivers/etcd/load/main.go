@@ -7,6 +7,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -23,6 +24,7 @@ type commands struct {
 }
 
 func main() {
+	debug.SetGCPercent(400) // Or the client's collector would be in every tail.
 	parsed := kong.Parse(&commands{})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -6,8 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,21 +61,14 @@ func describe(waits []time.Duration) string {
 	return fmt.Sprintf("p50 %.1f p99 %.1f max %.0f ms", at(0.5), at(0.99), at(1))
 }
 
-func (p *patroni) Run(ctx context.Context) (err error) {
-	debug.SetGCPercent(400) // The client's collector would be in every tail.
-	dir, err := os.MkdirTemp("", "etcd-load-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	f, rush := &fleet{waits: make([]waits, len(p.Servers.Cores))}, make(chan struct{})
+func (p *patroni) Run(ctx context.Context) error {
+	return p.Servers.with(ctx, func(all servers) error { return p.runOn(ctx, all) })
+}
+
+func (p *patroni) runOn(ctx context.Context, all servers) error {
+	f, rush := &fleet{servers: all, waits: make([]waits, len(all))}, make(chan struct{})
 	ctx, f.fail = context.WithCancelCause(ctx)
-	f.servers, err = p.Servers.start(ctx, dir)
-	defer f.servers.stop()
 	defer f.fail(nil)
-	if err != nil {
-		return err
-	}
 	if err := f.join(ctx, p.Clusters, rush); err != nil {
 		return err
 	}

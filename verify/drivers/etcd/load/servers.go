@@ -34,6 +34,21 @@ type server struct {
 
 type servers []server
 
+// with runs servers for as long as they are used.
+func (o serverFlags) with(ctx context.Context, use func(servers) error) error {
+	dir, err := os.MkdirTemp("", "etcd-load-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	all, err := o.start(ctx, dir)
+	defer all.stop()
+	if err != nil {
+		return err
+	}
+	return use(all)
+}
+
 // start returns what it has started even with an error. Their data and logs are in the directory.
 func (o serverFlags) start(ctx context.Context, dir string) (all servers, err error) {
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))

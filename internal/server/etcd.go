@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,8 @@ func (s *server) startEtcd() (stop func(), err error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.keyspace.Store(&storedKeyspace{later: make(chan struct{})})
-	host := etcdHost{s, s.openPassage(ctx), s.openPassage(ctx)}
+	share := policy.Share(pb.Metadata)
+	host := etcdHost{s, s.openPassage(ctx, share/2), s.openPassage(ctx, share/4), s.openPassage(ctx, share/4)}
 	door := etcd.Open(ctx, host, ownConn(s.callers), s.budget, config != nil)
 	port := door.Listen(s.callers.Listen(listener), config, s.bans.covers)
 	g := s.newGRPC(insecure.NewCredentials(), grpc.ReadBufferSize(0)) // The port has made the handshake, and has the buffer.
@@ -66,7 +68,10 @@ func (s *server) startEtcd() (stop func(), err error) {
 func (s *server) reportDoor(ctx context.Context, door *etcd.Door, address string) {
 	for tick := time.Tick(timing.Gossip); ctx.Err() == nil; <-tick {
 		through := mono.Instant(door.HeardThrough().Sub(s.started))
-		s.host.Load().post(func(r *replica.Replica, _ mono.Instant) { r.AtDoor(address, through) })
+		s.host.Load().post(func(r *replica.Replica, _ mono.Instant) {
+			r.AtDoor(address, through)
+			door.GiveWay(r.HasNodes())
+		})
 	}
 }
 
@@ -90,17 +95,25 @@ func (h *host) showKeyspace(u *state.Update) {
 // An etcdHost is what the door needs of the server.
 type etcdHost struct {
 	*server
-	// Keep-alives have a share to themselves, which no flood of reads and writes can fill.
-	calls, keepAlives *passage
+	// They divide one caller's share, so that a flood of one sort of call holds up no other.
+	light, heavy, keepAlives *passage
 }
 
 func (h etcdHost) View() *pb.View { return h.status.Load().View }
 
-func (h etcdHost) Submit(ctx context.Context, call *pb.Call) <-chan *pb.Answer {
-	if call.GetKeyspace().Op == pb.KeyspaceRequest_KEEP_ALIVE {
+// maxLightWeight is that of a call of under 16 KiB, with the least effort.
+const maxLightWeight = 16
+
+func (h etcdHost) Submit(ctx context.Context, call *pb.Call) (answered <-chan *pb.Answer) {
+	switch kind := call.Kind(); {
+	case call.GetKeyspace().Op == pb.KeyspaceRequest_KEEP_ALIVE:
 		return h.keepAlives.submit(ctx, call)
+	case kind.Weight <= maxLightWeight:
+		return h.light.submit(ctx, call)
 	}
-	return h.calls.submit(ctx, call)
+	// A call is found to be heavy only after its connection has gone on to others. So each caller lines up with one at a time.
+	connOf(ctx).WhenBelow(ctx, pb.Metadata, math.MaxInt, func() { answered = h.heavy.submit(ctx, call) })
+	return answered
 }
 
 func (h etcdHost) Stored() (*keyspace.Snapshot, <-chan struct{}) {

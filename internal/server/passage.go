@@ -10,11 +10,11 @@ import (
 	"tenure/internal/server/callers"
 )
 
-// A passage is a session that many goroutines share. To the scheduler they are one caller, with one caller's share, however
-// many connections they speak for.
+// A passage is a session that many goroutines share. To the scheduler they are one caller, however many connections they speak for.
 type passage struct {
 	server  *server
 	account *callers.Conn
+	share   int
 	wake    mailbox.Bell
 
 	mu      sync.Mutex
@@ -23,8 +23,8 @@ type passage struct {
 	waiting map[uint64]chan<- *pb.Answer
 }
 
-func (s *server) openPassage(ctx context.Context) *passage {
-	p := &passage{server: s, account: ownConn(s.callers), wake: mailbox.NewBell(), waiting: map[uint64]chan<- *pb.Answer{}}
+func (s *server) openPassage(ctx context.Context, share int) *passage {
+	p := &passage{server: s, account: ownConn(s.callers), share: share, wake: mailbox.NewBell(), waiting: map[uint64]chan<- *pb.Answer{}}
 	p.session = s.sessions.open(p.account, p.wake.Ring)
 	go func() {
 		for {
@@ -42,7 +42,7 @@ func (s *server) openPassage(ctx context.Context) *passage {
 // submit waits for room in the share. The call is not sent if the context ends first.
 func (p *passage) submit(ctx context.Context, call *pb.Call) <-chan *pb.Answer {
 	answered, class := make(chan *pb.Answer, 1), call.Kind().Class
-	p.account.WhenBelow(ctx, class, policy.Share(class), func() {
+	p.account.WhenBelow(ctx, class, p.share, func() {
 		if ctx.Err() != nil {
 			return
 		}

@@ -1,7 +1,7 @@
 # Harrowgate's steady load, for verify/compat/flood.sh to flood etcd's API beside.
 name: etcd-api-flood
 seed: 1
-duration_s: 60
+duration_s: 55
 servers: 3
 server_cores: 4
 nodes: 4000

@@ -215,6 +215,9 @@ func (r *Replica) AtDoor(address string, heardThrough mono.Instant) {
 	r.post.Door.Address, r.post.Door.HeardThrough = address, heardThrough
 }
 
+// HasNodes reports whether the cluster keeps shards' leases for anybody.
+func (r *Replica) HasNodes() bool { return r.state != nil && r.state.Leases.NodeCount() > 0 }
+
 // Fetched takes entries read from the log, or none if they have been trimmed.
 func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) { r.raft.Fetched(from, entries) }
 

@@ -42,6 +42,8 @@ const (
 	retrySoon = 20 * time.Millisecond
 	// recodingCost is that of decoding a byte of an answer that has small keys, and of encoding it again.
 	recodingCost = 4 * time.Nanosecond
+	// storingCost is that of a byte of a write, which every server copies to its log, its keys, its window and its store.
+	storingCost = 16 * time.Nanosecond
 )
 
 // A Host is the server that a door is in.
@@ -67,6 +69,7 @@ type Door struct {
 	etcd.UnimplementedAuthServer
 
 	budget   *budget.Budget
+	givesWay atomic.Bool
 	hearing  hearing
 	upstream *upstream
 	session  *session
@@ -99,7 +102,7 @@ func (d *Door) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceR
 	account.Hold(2 * len(req.Txn)) // It is there decoded too.
 	defer account.Hold(-2 * len(req.Txn))
 	for {
-		account.Spend(backpressure.CostOf(callOf(req).Kind()))
+		account.Spend(backpressure.CostOf(callOf(req).Kind()) + time.Duration(len(req.Txn))*storingCost)
 		response, err := d.attempt(ctx, req)
 		account.Spend(time.Duration(len(response.GetTxn())) * recodingCost)
 		if err != nil {

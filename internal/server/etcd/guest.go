@@ -18,6 +18,14 @@ import (
 // connectionCost is that of accepting one, and of starting and ending its goroutines.
 const connectionCost = 100 * time.Microsecond
 
+// The ledger's charges are for a node's session. By way of gRPC and a goroutine, and with its share of the collector and of
+// every server's storer, a call takes about this many times as long.
+const markup = 3
+
+// GiveWay says whether there are nodes. While there are, the port pays the markup, and so keeps to the budget's third of the cores.
+// A cluster that serves only etcd's clients lets them have nearly all.
+func (d *Door) GiveWay(toNodes bool) { d.givesWay.Store(toNodes) }
+
 // A guest is one connection to the port.
 //
 // etcd's clients know nothing of credit, each of their calls is a goroutine, and to refuse one costs nearly as much as to serve it.
@@ -61,6 +69,9 @@ func (g *guest) pay() error {
 		return nil
 	}
 	cost := budget.Cost{Time: time.Duration(g.owed.Swap(0)), Bytes: int(g.sent.Swap(0))}
+	if g.door.givesWay.Load() {
+		cost.Time *= markup
+	}
 	return g.door.budget.Wait(g.account.Context(), g.account.Caller(), budget.Etcd, cost)
 }
 

@@ -44,6 +44,7 @@ type watchStream struct {
 	watchers map[int64]*watcher
 	nextID   int64
 	due      *mailbox.Box[int64]
+	taken    []int64 // From that, last time.
 }
 
 type watcher struct {
@@ -195,7 +196,8 @@ func (s *watchStream) cancel(id, oldest int64) error {
 
 // sendDue gives each watcher one page. Those that need more fall due again, so that they take turns.
 func (s *watchStream) sendDue() error {
-	for _, id := range s.due.TakeAll(nil) {
+	s.taken = s.due.TakeAll(s.taken[:0])
+	for _, id := range s.taken {
 		if w := s.watchers[id]; w != nil {
 			if err := s.guest.pay(); err != nil { // First, so that what comes meanwhile goes in the same response.
 				return err

@@ -17,6 +17,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 )
 
 // A flood has a lease kept alive on each of its own connections, and a bystander at each server that only writes now and then.
@@ -38,6 +39,8 @@ const floodKeys = 100_000
 
 var small, large = strings.Repeat("v", 200), strings.Repeat("v", 1<<20)
 
+var lastGranted atomic.Int64
+
 func anyKey() string { return fmt.Sprintf("/flood/%05d", rand.N(floodKeys)) }
 
 func failure[T any](_ T, err error) error { return err }
@@ -58,9 +61,12 @@ var kinds = map[string]func(context.Context, *clientv3.Client) error{
 		return failure(c.Delete(ctx, anyKey()[:len("/flood/0")], clientv3.WithPrefix()))
 	},
 	"keepalives": func(ctx context.Context, c *clientv3.Client) error {
+		if id := lastGranted.Load(); id != 0 && rand.N(10) > 0 {
+			return failure(c.KeepAliveOnce(ctx, clientv3.LeaseID(id)))
+		}
 		granted, err := c.Grant(ctx, 2)
-		for i := 0; i < 9 && err == nil; i++ {
-			_, err = c.KeepAliveOnce(ctx, granted.ID)
+		if err == nil {
+			lastGranted.Store(int64(granted.ID))
 		}
 		return err
 	},
@@ -121,6 +127,8 @@ func (f *flood) send(ctx context.Context, kind string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var clients []*clientv3.Client
+	var granting errgroup.Group
+	granting.SetLimit(32)
 	var cutOff, done, failed atomic.Int64
 	for _, address := range slices.Repeat(f.Addresses, 1+f.Connections) {
 		c, err := dial(address)
@@ -128,15 +136,17 @@ func (f *flood) send(ctx context.Context, kind string) error {
 			return err
 		}
 		defer c.Close()
-		granted, err := c.Grant(ctx, f.TTL)
-		for err != nil && pause(ctx, time.Second) { // The cluster may have yet to be founded.
-			granted, err = c.Grant(ctx, f.TTL)
-		}
-		if err != nil {
-			return err
-		}
-		go func() { f.keepAlive(ctx, c, granted.ID); cutOff.Add(1) }()
 		clients = append(clients, c)
+		granting.Go(func() error {
+			granted, err := c.Grant(ctx, f.TTL)
+			if err == nil {
+				go func() { f.keepAlive(ctx, c, granted.ID); cutOff.Add(1) }()
+			}
+			return err
+		})
+	}
+	if err := granting.Wait(); err != nil {
+		return err
 	}
 	var callers sync.WaitGroup
 	var bystanders waits

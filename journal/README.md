@@ -121,6 +121,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [faults](faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](clocks.md) | judging machines whose clocks differ | stands |  |
 | [many-machines](many-machines.md) | runs on many machines that anybody can repeat | stands |  |
+| [real-machines](real-machines.md) | the large fleet, and the brief's, on machines of their own |
 | [etcd](etcd.md) | running etcd at its best | stands |  |
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [changed-tests](changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |

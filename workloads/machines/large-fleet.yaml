@@ -2,7 +2,7 @@
 # Run it with --style riding --sample 100.
 name: large-fleet
 seed: 1
-duration_s: 100
+duration_s: 105
 servers: 5
 server_cores: 8
 nodes: 20000
@@ -25,7 +25,7 @@ key_skew: 0.99
 routers: [{count: 5000, share: 0.001}, {count: 10, share: 1}]
 timeline:
   - {id: swap, at_s: 5, do: reconfigure, add: [s6], remove: [follower]}
-  - {id: dark, at_s: 50, do: kill, target: [leader, zone], how: power}
+  - {id: dark, at_s: 65, do: kill, target: [leader, zone], how: power}
   - {after: dark, delay_s: 25, do: start, target: [dark]}
 pass:
   renew_p999_ms: 500

@@ -29,6 +29,9 @@ const (
 	// Changes gather for a time in this range after a batch, since a message costs a server as much as hundreds of changes in it.
 	// The longest is well short of maxLag, since a confirmation waits for the next batch.
 	minGather, maxGather = 50 * time.Millisecond, 200 * time.Millisecond
+	// Each message is a packet and draws another, however many cores there are. A storm's 20 batches a second, for 1,700 routers, filled
+	// links that the failover needed (journal/real-machines.md). So changes gather for this long for each watcher that the last batch woke.
+	gatherPerWatcher = 120 * time.Microsecond
 	// An encoding that nobody asks for is kept for one or two of these.
 	ageEvery = 5 * time.Second
 )
@@ -102,13 +105,14 @@ func (h *Hub) Run(ctx context.Context) {
 	h.endWatches(closed, time.Now())
 }
 
-// sendBatch returns when the next may be sent, which is once news has had no more than half of the budget since this one. So a storm
-// makes larger batches, and not a queue of them at each watcher.
+// sendBatch returns when the next may be sent, which is once news has had no more than half of the budget since this one, and its packets have had their time.
+// So a storm makes larger batches, and not a queue of them at each watcher.
 func (h *Hub) sendBatch(ctx context.Context) {
 	began, used := time.Now(), h.Budget.Used(budget.News)
-	h.feed.seal(h.announce)
+	var packets time.Duration
+	h.feed.seal(func(b *batch) { packets += gatherPerWatcher * time.Duration(h.announce(b)) })
 	for wait := minGather - time.Since(began); sleep(ctx, wait); {
-		wait = min(2*(h.Budget.Used(budget.News)-used), maxGather) - time.Since(began)
+		wait = min(max(2*(h.Budget.Used(budget.News)-used), packets), maxGather) - time.Since(began)
 		if wait <= 0 {
 			return
 		}
@@ -116,7 +120,7 @@ func (h *Hub) sendBatch(ctx context.Context) {
 }
 
 // announce wakes the watchers that a batch concerns, and no others.
-func (h *Hub) announce(b *batch) {
+func (h *Hub) announce(b *batch) (woken int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for prefix, watchers := range h.watchers {
@@ -124,8 +128,10 @@ func (h *Hub) announce(b *batch) {
 			for w := range watchers {
 				w.news.Ring()
 			}
+			woken += len(watchers)
 		}
 	}
+	return woken
 }
 
 // endWatches ends those that had begun by the given time.

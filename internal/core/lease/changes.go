@@ -86,6 +86,8 @@ func (c HolderChange) Lease() *pb.Lease {
 func (t *Table) TakeChanges() Changes {
 	c := t.changes
 	c.Shards = make([]ShardRecord, 0, len(t.touched))
+	var holder NodeID // Those of one accept come together.
+	var holderName string
 	c.Nodes = t.takeNodes()
 	for i, touch := range t.touched {
 		if i%Batch == 0 {
@@ -97,6 +99,12 @@ func (t *Table) TakeChanges() Changes {
 			c.Removed = append(c.Removed, s.Name)
 			t.history.Departed(s.Name, s.failover)
 			t.removeShard(touch.Shard)
+		case s.dirty && s.plain():
+			if s.Holder != holder {
+				holder, holderName = s.Holder, t.name(s.Holder)
+			}
+			c.Shards = c.Shards[:len(c.Shards)+1]
+			c.Shards[len(c.Shards)-1].set(s, holderName)
 		case s.dirty, s.unused():
 			t.record(touch.Shard, &t.scratch)
 			c.Shards = append(c.Shards, RecordOf(&t.scratch))
@@ -106,8 +114,8 @@ func (t *Table) TakeChanges() Changes {
 	}
 	c.Pages = append(c.Pages, t.takePages()...)
 	c.Touched = slices.Clone(t.touched)
-	t.changes = Changes{Holders: c.Holders[:0]} // Growing a new slice for each update would copy every change several times.
-	c.Holders = append([]HolderChange(nil), c.Holders...)
+	t.changes = Changes{Holders: c.Holders[len(c.Holders):]} // The next update has the rest of the block.
+	c.Holders = slices.Clip(c.Holders)
 	t.touched = t.touched[:0]
 	return c
 }
@@ -115,10 +123,38 @@ func (t *Table) TakeChanges() Changes {
 // record sets every field of r.
 func (t *Table) record(id ShardID, r *wire.Shard) {
 	s := t.Shard(id)
-	*r = wire.Shard{
-		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
-		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
-		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id), OnlyKept: s.unused() && s.kept > 0,
-		PinnedTo: t.pinnedName(id), Retired: s.Retired,
+	*r = wire.Shard{}
+	if !s.plain() {
+		*r = wire.Shard{
+			Successor: t.name(s.Successor), Revoked: s.revoked, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
+			OnlyKept: s.unused() && s.kept > 0, PinnedTo: t.pinnedName(id), Retired: s.Retired,
+		}
+	}
+	var common ShardRecord
+	common.set(s, t.name(s.Holder))
+	common.Expand(r)
+}
+
+// plain reports whether the shard's record has only the fields of a ShardRecord.
+func (s *Shard) plain() bool {
+	return s.Successor == 0 && !s.revoked && !s.deserted && s.LeftBy == 0 && !s.known && !s.unused() && !s.pinned && !s.Retired
+}
+
+func (r *ShardRecord) set(s *Shard, holder string) {
+	r.Name, r.holder, r.address = s.Name, holder, s.address
+	r.token, r.incarnation, r.request, r.movedAt, r.ttl = uint64(s.Token), uint64(s.incarnation), s.request, s.movedAt, int64(s.ttl)
+}
+
+// announce notes a change of holder. It grows the list by blocks that several updates share, so that few changes are ever copied.
+func (t *Table) announce(s *Shard) {
+	all := t.changes.Holders
+	if len(all) == cap(all) {
+		all = slices.Grow(all, len(all)+min(int(t.lastID), 16*Batch))
+	}
+	t.changes.Holders = all[:len(all)+1]
+	c := &t.changes.Holders[len(all)]
+	c.Revision, c.Shard = t.Revision(), s.Name
+	if s.Token != 0 {
+		c.Token, c.TTL, c.Holder, c.Address = uint64(s.Token), s.ttl, t.name(s.Holder), s.address
 	}
 }

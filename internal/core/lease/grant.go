@@ -162,12 +162,6 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	t.announce(s)
 }
 
-func (t *Table) announce(s *Shard) {
-	t.changes.Holders = append(t.changes.Holders, HolderChange{
-		Revision: t.Revision(), Token: uint64(s.Token), TTL: s.ttl, Shard: s.Name, Holder: t.name(s.Holder), Address: s.address,
-	})
-}
-
 // hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
 func (t *Table) hold(id ShardID, n *Node, token Token) {
 	s := t.Shard(id)

@@ -73,7 +73,7 @@ func (o *Office) Repeats(call *pb.Call) bool {
 	case o.backlog.bulk[id] > 0:
 		return true
 	case len(shards) > 0:
-		return slices.ContainsFunc(o.ShardsNamed(shards), func(shard ShardID) bool {
+		return id.accept <= n.request && slices.ContainsFunc(o.ShardsNamed(shards), func(shard ShardID) bool {
 			s := o.Shard(shard)
 			return s.grantedTo(n) && s.request >= id.accept // An acquire may have renewed it since, under a later id.
 		})

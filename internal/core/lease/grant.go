@@ -59,6 +59,7 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	s := t.Shard(t.ShardNamed(r.Shard))
 	if t.Unrecorded(r) {
 		t.editShard(t.ShardNamed(r.Shard)).request = r.RequestId
+		n.request = max(n.request, r.RequestId)
 	}
 	if refusal := t.refuseAcquire(n, s, r); refusal != nil {
 		return refusal.Answer()
@@ -202,6 +203,7 @@ func (t *Table) enrol(n *Node, s *Shard) {
 		n.tokenSum += uint64(s.Token)
 		n.usable++
 	}
+	n.request = max(n.request, s.request)
 	t.include(n, s)
 }
 

@@ -78,9 +78,8 @@ func (t *Table) reschedule(n *Node) {
 	switch at := n.nextVisit(); {
 	case t.office == nil:
 	case !n.visit.booked:
-		n.visit.at = at
-		heap.Push(&t.office.agenda, n)
-	case at < n.visit.at:
+		heap.Push(&t.office.agenda, appointment{at, n})
+	case at < t.office.agenda[n.visit.index].at:
 		t.office.agenda.move(n, at)
 	}
 }
@@ -92,7 +91,7 @@ func (t *Table) reschedule(n *Node) {
 // suspected cannot renew until two entries have committed. Suspicion only saves time, so it can wait.
 func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	for swept := 0; swept < maxSwept && o.expiringLeases < maxExpiring && o.agenda.due(now); {
-		n := o.agenda[0]
+		n := o.agenda[0].node
 		heard := o.heardThrough(now, n)
 		if heard > n.nextLook() && o.expiring[n.Name] == nil {
 			o.proposeExpiry(heard, n)
@@ -180,36 +179,41 @@ func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 
 // A visit is a node's place in the agenda of the present Office.
 type visit struct {
-	at, lookedAt    mono.Instant
+	lookedAt        mono.Instant
 	index           int
 	booked          bool
 	remind, awaited bool // See Office.Remind.
 }
 
-// An agenda is a heap of all the nodes, the next to be visited first.
-type agenda []*Node
+// An agenda is a heap of all the nodes, the next to be visited first. It has their times, so that to compare two misses no cache.
+type agenda []appointment
 
-func (a agenda) due(now mono.Instant) bool { return len(a) > 0 && a[0].visit.at < now }
+type appointment struct {
+	at   mono.Instant
+	node *Node
+}
+
+func (a agenda) due(now mono.Instant) bool { return len(a) > 0 && a[0].at < now }
 
 func (a *agenda) move(n *Node, to mono.Instant) {
-	n.visit.at = to
+	(*a)[n.visit.index].at = to
 	heap.Fix(a, n.visit.index)
 }
 
 func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].visit.at < a[j].visit.at }
+func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at }
 
 func (a agenda) Swap(i, j int) {
 	a[i], a[j] = a[j], a[i]
-	a[i].visit.index = i
-	a[j].visit.index = j
+	a[i].node.visit.index = i
+	a[j].node.visit.index = j
 }
 
-func (a *agenda) Push(node any) {
-	n := node.(*Node)
-	n.visit.index = len(*a)
-	n.visit.booked = true
-	*a = append(*a, n)
+func (a *agenda) Push(booked any) {
+	b := booked.(appointment)
+	b.node.visit.index = len(*a)
+	b.node.visit.booked = true
+	*a = append(*a, b)
 }
 
 func (a *agenda) Pop() any { panic("a node leaves the agenda") }

@@ -67,6 +67,7 @@ type Node struct {
 
 	tokenSum uint64   // Of the current incarnation's leases.
 	usable   int      // How many those are.
+	request  uint64   // No lease that it holds was granted or renewed under a later id. It may differ between servers.
 	revoked  tokenSet // Those of Held that are.
 	left     map[ShardID]bool
 	knows    map[ShardID]bool // The shards whose known position it gave.

@@ -17,14 +17,24 @@ func (s tokenSet) with(token Token) tokenSet {
 // liveTokens finds the shard that each live token is of. An accept's tokens are consecutive, and they tend to expire
 // together too, so they are kept in runs: one cache miss then serves several.
 type liveTokens struct {
-	runs  map[Token][tokensInRun]ShardID // By token/tokensInRun. None is all zeros.
+	runs  map[Token]run // By token/tokensInRun. None is all zeros.
 	count int
+	// The run that was changed last is here, and what the map has of it is out of date.
+	open   run
+	openAt Token
 }
 
-func newLiveTokens() liveTokens { return liveTokens{runs: map[Token][tokensInRun]ShardID{}} }
+type run [tokensInRun]ShardID
+
+func newLiveTokens() liveTokens { return liveTokens{runs: map[Token]run{}} }
 
 // shard returns zero unless the token is live.
-func (l *liveTokens) shard(token Token) ShardID { return l.runs[token/tokensInRun][token%tokensInRun] }
+func (l *liveTokens) shard(token Token) ShardID {
+	if token/tokensInRun == l.openAt {
+		return l.open[token%tokensInRun]
+	}
+	return l.runs[token/tokensInRun][token%tokensInRun]
+}
 
 func (l *liveTokens) add(token Token, id ShardID) {
 	l.count++
@@ -37,11 +47,13 @@ func (l *liveTokens) remove(token Token) {
 }
 
 func (l *liveTokens) set(token Token, id ShardID) {
-	run := l.runs[token/tokensInRun]
-	run[token%tokensInRun] = id
-	if run == [tokensInRun]ShardID{} {
-		delete(l.runs, token/tokensInRun)
-	} else {
-		l.runs[token/tokensInRun] = run
+	if at := token / tokensInRun; at != l.openAt {
+		if l.open == (run{}) {
+			delete(l.runs, l.openAt)
+		} else {
+			l.runs[l.openAt] = l.open
+		}
+		l.open, l.openAt = l.runs[at], at
 	}
+	l.open[token%tokensInRun] = id
 }

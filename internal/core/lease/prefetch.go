@@ -71,12 +71,14 @@ func (t *Table) PrefetchFences(commands []*wire.Command) {
 	t.fenced = shards
 }
 
-// PrefetchCandidates fetches the shards, and the Glance of each of their candidates. It appends those to nodes.
+// PrefetchCandidates fetches the shards, and the Glance of each candidate of those that are vacant. It appends the candidates to nodes.
 func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
 	t.prefetch(ids)
 	for _, id := range ids {
-		for _, c := range t.Shard(id).Candidates {
-			nodes = append(nodes, c.Node)
+		if s := t.Shard(id); s.Token == 0 {
+			for _, c := range s.Candidates {
+				nodes = append(nodes, c.Node)
+			}
 		}
 	}
 	sum := 0

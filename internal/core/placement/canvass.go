@@ -28,10 +28,11 @@ type vacancy struct {
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned  bool
+	rested   bool         // Some canvass has led to no invitation.
 	obstacle obstacle     // Why its last canvass led to no invitation.
 	begunAt  mono.Instant // The present canvass. A decline may be as old as that.
 
-	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines.
+	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines, of which a canvass of two needs two.
 
 	lastBids *[]bid // Those of the last canvass that led to no invitation. They are kept only to be shown.
 	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.
@@ -309,7 +310,7 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 		c.enter(now, v, v.bid(best.node), invited)
 		return
 	}
-	v.lastBids = new(slices.Clone(v.bids))
+	v.rested, v.lastBids = true, new(slices.Clone(v.bids))
 	c.dismiss(v)
 	v.waitIn(&c.resting, now.Add(retryAfter))
 }
@@ -336,7 +337,7 @@ func (c *Chooser) askAgain(now mono.Instant, v *vacancy) {
 
 // firstAsking reports whether the candidates have been asked only once since the shard fell vacant.
 func (v *vacancy) firstAsking() bool {
-	return v.lastBids == nil && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.missedOnce })
+	return !v.rested && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.missedOnce })
 }
 
 // mayHaveStumbled reports whether a standby that is not known to be ill has declined, as it does if one look at its position fails or is slow.
@@ -349,7 +350,8 @@ func (c *Chooser) mayHaveStumbled(now mono.Instant, v *vacancy, s *lease.Shard, 
 // offersFor returns what the rule of choice needs to know of each bid that stands. That is good until the next call.
 func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *trouble) []offer {
 	c.scratch.offers = c.scratch.offers[:0]
-	for _, b := range v.bids {
+	for i := range v.bids {
+		b := &v.bids[i]
 		if b.stage != offered {
 			continue
 		}

@@ -34,8 +34,8 @@ const (
 // choose returns the best of the offers that the bound allows, or nil if there is none.
 func choose(offers []offer, bound lease.Bound) (best *offer) {
 	known := bound.Position
-	for _, o := range offers {
-		known = max(known, o.position)
+	for i := range offers {
+		known = max(known, offers[i].position)
 	}
 	for i := range offers {
 		o := &offers[i]

@@ -14,6 +14,8 @@ const (
 	maxNamed = 1024
 	// A live node is passed over when it has left this many notices of a shard unanswered.
 	timesTold = 3
+
+	nodesInBlock = 32
 )
 
 // A node is what the Chooser has to say to one, and expects of it.
@@ -50,18 +52,22 @@ type question struct {
 }
 
 func (c *Chooser) node(id lease.NodeID) *node {
-	if missing := int(id) + 1 - len(c.nodes); missing > 0 {
-		c.nodes = append(c.nodes, make([]*node, missing)...)
+	for int(id) >= len(c.nodes)*nodesInBlock {
+		c.addNodes()
 	}
-	if c.nodes[id] == nil {
-		stands := func(n *lease.Node) []lease.ShardID { return n.Stands }
-		n := &node{id: id}
-		n.recheck = walk{node: n, over: stands, visit: (*Chooser).recheck}
-		n.retell = walk{node: n, over: stands, visit: (*Chooser).retell}
-		n.wake = walk{node: n, over: stands, visit: (*Chooser).wake}
-		c.nodes[id] = n
+	return &c.nodes[uint32(id)/nodesInBlock][uint32(id)%nodesInBlock]
+}
+
+func (c *Chooser) addNodes() {
+	block := make([]node, nodesInBlock)
+	for i := range block {
+		n := &block[i]
+		n.id = lease.NodeID(len(c.nodes)*nodesInBlock + i)
+		n.recheck = walk{node: n, visit: (*Chooser).recheck}
+		n.retell = walk{node: n, visit: (*Chooser).retell}
+		n.wake = walk{node: n, visit: (*Chooser).wake}
 	}
-	return c.nodes[id]
+	c.nodes = append(c.nodes, block)
 }
 
 // tell has the bid's question put to its node, in the node's next turn.

@@ -53,8 +53,8 @@ type Chooser struct {
 	paused             paused
 	scratch            scratch
 
-	nodes    []*node // By NodeID.
-	lastSeen int     // The node at which the last tick stopped.
+	nodes    [][]node // By NodeID, in blocks.
+	lastSeen int      // The node at which the last tick stopped.
 	turns    queue[*node]
 	window   window
 	pace     pace
@@ -95,12 +95,7 @@ func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 		c.dropBids(now, id)
 	}
 	for batch := range slices.Chunk(changes.Touched, lease.Batch) {
-		c.scratch.shards = c.scratch.shards[:0]
-		for _, touch := range batch {
-			c.scratch.shards = append(c.scratch.shards, touch.Shard)
-		}
-		c.vacanciesOf(c.scratch.shards)
-		c.prefetchCandidates(slices.DeleteFunc(c.scratch.shards, func(id lease.ShardID) bool { return c.office.Shard(id).Token != 0 }))
+		c.prefetchTouched(batch)
 		for _, touch := range batch {
 			c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
 		}
@@ -205,11 +200,10 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 	}
 }
 
-// A walk does something for each of a node's candidacies or leases, a slice at a time. It goes from the last
+// A walk does something for each of a node's candidacies, a slice at a time. It goes from the last
 // to the first, because when one is removed the last takes its place.
 type walk struct {
 	node   *node
-	over   func(*lease.Node) []lease.ShardID
 	visit  func(*Chooser, mono.Instant, *node, lease.ShardID)
 	left   int
 	queued bool
@@ -227,7 +221,7 @@ func (c *Chooser) startWalk(w *walk, shards int) {
 func (c *Chooser) continueWalks(now mono.Instant) {
 	for budget := sliceSize; budget > 0 && c.walks.len() > 0; budget-- {
 		w := c.walks.pop()
-		shards := w.over(c.office.Node(w.node.id))
+		shards := c.office.Node(w.node.id).Stands
 		w.left = min(w.left, len(shards))
 		c.vacanciesOf(shards[max(0, w.left-budget):w.left])
 		for ; w.left > 0 && budget > 0; budget-- {

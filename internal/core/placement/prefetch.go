@@ -26,7 +26,7 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 	sum := 0
 	for _, v := range found {
 		if v != nil {
-			sum += len(v.bids) + int(v.room[0].position) + int(v.room[2].position)
+			sum += len(v.bids) + int(v.room[0].position)
 		}
 	}
 	c.scratch.found, c.scratch.sum = found, sum
@@ -51,19 +51,22 @@ func (c *Chooser) vacanciesNamed(names []string) ([]lease.ShardID, []*vacancy) {
 	return ids, found
 }
 
+// prefetchTouched fetches the vacancies that have been filled, and the candidates of those that have just come about.
+func (c *Chooser) prefetchTouched(batch []lease.Touch) {
+	c.scratch.shards = c.scratch.shards[:0]
+	for _, touch := range batch {
+		c.scratch.shards = append(c.scratch.shards, touch.Shard)
+	}
+	c.vacanciesOf(c.scratch.shards)
+	c.prefetchCandidates(c.scratch.shards)
+}
+
 func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {
 	c.scratch.nodes = c.office.PrefetchCandidates(shards, c.scratch.nodes[:0])
 	sum := 0
-	known := c.nodes
 	for _, id := range c.scratch.nodes {
-		if int(id) < len(known) && known[id] != nil {
-			sum += len(known[id].due)
-		}
-	}
-	for _, id := range c.scratch.nodes {
-		if int(id) < len(known) && known[id] != nil && len(known[id].due) > 0 {
-			sum += int(known[id].due[len(known[id].due)-1])
-		}
+		n := c.node(id)
+		sum += int(n.awaited) + cap(n.due)
 	}
 	c.scratch.sum = sum
 }

@@ -31,8 +31,9 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		return false // No other may have it.
 	}
 	allBackBy, allWereAway, gap, company := mono.Instant(0), true, returnGap, 0
-	for _, o := range offers {
-		if o.tookLastWrites(s) {
+	for i := range offers {
+		o := &offers[i]
+		if o.tookLastWrites(s) || c.wasThere(now, s, o.node) {
 			return false
 		}
 		n := c.office.Glance(now, o.node)
@@ -46,7 +47,7 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		}
 	}
 	outage := c.office.Outage()
-	if !allWereAway && !justOver(now, outage) || now.Sub(max(allBackBy, outage.Ended, c.office.CrowdReturnedAt())) >= gap {
+	if now.Sub(max(allBackBy, outage.Ended, c.office.CrowdReturnedAt())) >= gap {
 		return false
 	}
 	if allWereAway && len(s.Candidates) < company {
@@ -78,13 +79,19 @@ func (c *Chooser) tooSoonToAsk(now mono.Instant, s *lease.Shard) bool {
 		if !c.eligible(now, s, &s.Candidates[i]) {
 			continue
 		}
-		if !c.node(candidate.Node).positioned {
+		if !c.node(candidate.Node).positioned || c.wasThere(now, s, candidate.Node) {
 			return false
 		}
 		offers = append(offers, offer{node: candidate.Node})
 	}
 	c.scratch.offers = offers
 	return len(offers) > 0 && c.awaitsReturn(now, s, offers)
+}
+
+// wasThere reports whether neither a candidate nor the cluster has just come back. Nobody is waited for beside such a one.
+func (c *Chooser) wasThere(now mono.Instant, s *lease.Shard, id lease.NodeID) bool {
+	n := c.office.Glance(now, id)
+	return !justOver(now, n.Absence) && !restartedSinceVacancy(now, s, n.Restart) && !justOver(now, c.office.Outage())
 }
 
 // tookLastWrites is true of the very process that held the shard last. No other is ahead of that.

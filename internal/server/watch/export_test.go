@@ -12,4 +12,4 @@ func (h *Hub) BellOf(prefix string) mailbox.Bell {
 }
 
 // Seal ends a batch before its time.
-func (h *Hub) Seal() { h.feed.seal(h.announce) }
+func (h *Hub) Seal() { h.feed.seal(func(b *batch) { h.announce(b) }) }

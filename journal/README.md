@@ -163,7 +163,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
-| [writes-stay-with-a-deposed-leader](bug-writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | open |
+| [writes-stay-with-a-deposed-leader](bug-writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | fixed |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | fixed |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
 | [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |

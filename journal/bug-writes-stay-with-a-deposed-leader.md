@@ -1,16 +1,26 @@
-# writes-stay-with-a-deposed-leader: one node's writes waited 3.2 s after a lossy leader was replaced
+# writes-stay-with-a-deposed-leader: calls waited 3.2 s after a lossy leader was replaced
 
-**Open, and untraced.** `make audit` (seed 1) broke its limit of 2 s in two of four runs, both just after the same fault. No answer was wrong.
+**Fixed.** `make audit` (seed 1) broke its limit of 2 s in two of four runs, both just after the leader's large packets were dropped and it was replaced. No answer was wrong.
+Once a node's writes waited 3.2 s, until the fault was lifted. Once three nodes each gave up a read after 1.9 s, while their writes took milliseconds.
 
-**What was seen.** From 76.9 s the leader's large packets to the other servers were dropped. Its successor took office at 77.799 s, and served every other caller at once. One Go node sent a write in that
-very millisecond, and another 50 ms later. Both ended at 81.017 s, about when the fault was lifted. A read that it began at 77.800 s failed at 79.706 s for want of credit, and its next took 1.2 s.
+**Cause.** The deposed leader is a follower, so a third of the nodes move their calls to it. It relays on three connections: renewals, grants, and reads and writes. A packet that is always lost jams
+one of them for good, and the calls that it had as leader make such a packet. But a node's pings travel in only two: a heartbeat with the renewals, and a probe with the writes.
+Bids, accepts and a follower's questions about reads go with the grants. So a late call drew a ping, the ping came back in a millisecond, and the node concluded that a disk was slow.
+After 1.5 s the server refused the call, and the node sent it there again.
 
-In the other run, three nodes each began a read within 25 ms of the change of leader, and gave it up 1.9 s later, in `calls.refuseBacklog`. The one whose record we read had its later writes answered in milliseconds.
-So the reads were probably sent to the deposed leader, and never moved when the node's other calls did, or were relayed on a connection that a large packet had blocked.
+A trace of the reads shows all of that. The writes' 3.2 s did not come again. Writes did wait 1.4 s, after a probe had vouched for them while their server still led.
 
-**Guesses, none of them tested.** The node probably moved to the deposed leader, which was now its follower, and whose link to the new leader still lost large packets. It should then have moved its writes again within half a second.
+**The fix.** Servers already probe each link with a large packet. A follower that loses those to or from its leader now refuses all but renewals with `NOT_LEADER`, and ends the calls that it has relayed
+(`requests/jam.go`). Every node knows what to do with that, whatever its language or age. If the leader is the one that is cut off from a majority, nothing is refused, since it is about to be replaced.
 
-- Writes do not move to a leader that asks for a gap (`routing.beatenAt`), and the new leader may have asked for one.
-- The deposed leader may have kept the narrow window of its last moments, which would explain the read.
+| other ways, none of them built | why not |
+|---|---|
+| a third lane in the node, with pings of its own | a read crosses two lanes, and in a failover pings would wait behind megabytes of bids, and move them all |
+| send any call again by the other session after 600 ms | it doubles a storm, and every call goes on waiting that long |
+| the leader gossips the last ticket that it has had in each lane | it would notice in a quarter of the time, but is a second detector for the same fault |
 
-**Test.** None shows it at will. The place to begin is a story in `verify/sim/world` in which a node's two sessions are to the lossy leader and its successor.
+**Wrong guesses.** That the new leader asked for a gap, that the old one kept a narrow window, and that a follower lagged. In the traces no server had set any limit.
+
+**What is left.** The probes take up to 1.1 s from the fault, and calls wait for that.
+
+**Test.** `TestCallsLeaveADeposedLeaderWhoseLaneIsJammed` in `verify/sim/world` failed in 9 of its 16 stories without the fix. The simulator had missed the bug because its links lose a large envelope and pass the next.

@@ -26,6 +26,7 @@ type relay struct {
 	calls   map[uint64]*Call // By ticket.
 	term    uint64           // All of them went to the leader of this term.
 	retryAt mono.Instant
+	jammed  uint64 // The leader, if the way there loses large packets. See jam.go.
 	// How far the leader's clock is ahead of ours, less the time that its last heartbeat took to come.
 	ahead   time.Duration
 	aheadIn uint64 // The term in which that was found.

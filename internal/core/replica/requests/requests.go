@@ -218,6 +218,9 @@ func (t *Table) route(c *Call) {
 		t.Refuse(c, t.notLeader())
 	case t.role.Leader == raft.None:
 		t.parked = append(t.parked, c)
+	case t.wouldJam(c):
+		c.anotherCopy()
+		t.Refuse(c, t.notLeader())
 	default:
 		c.anotherCopy()
 		t.forward(c)
@@ -295,6 +298,7 @@ func (t *Table) Tick() {
 		queue.Shift(&t.parked)
 	}
 	t.tickRelay()
+	t.tickJam()
 	t.tickReads()
 	t.tickLoad()
 }

@@ -104,9 +104,14 @@ type guestConn struct {
 func (c guestConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
 func (c guestConn) RemoteAddr() net.Addr       { return c.guest }
 
+// Write closes a connection whose caller has gone. gRPC would first serve all that it had sent.
 func (c guestConn) Write(b []byte) (int, error) {
 	c.guest.sent.Add(int64(len(b)))
-	return c.Conn.Write(b)
+	n, err := c.Conn.Write(b)
+	if err != nil {
+		c.guest.account.Close()
+	}
+	return n, err
 }
 
 // A handoff is a listener whose connections another has accepted.

@@ -47,13 +47,14 @@ const (
 	lookEvery = 200 * time.Millisecond
 	// A lease is forgotten when its connection has been listened to for its ttl without a word of it, or at most for this long.
 	longestMemory = time.Minute
+	// A client has one lease, or a few. With no bound, one that kept granting more would have the door flood the leader for it.
+	maxCarried = 16
 )
 
 // carried has the leases that one connection keeps alive.
 type carried struct {
 	mu       sync.Mutex
 	leases   map[int64]*carriedLease
-	pruned   int           // How many were left after the last look.
 	unread   time.Duration // In all.
 	lookedAt time.Duration // By that count.
 }
@@ -64,7 +65,7 @@ type carriedLease struct {
 	unread          time.Duration // The connection's, at heardAt.
 }
 
-// heard takes a keep-alive that has succeeded.
+// heard takes a grant or a keep-alive that has succeeded.
 func (c *carried) heard(id int64, ttl time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -72,10 +73,16 @@ func (c *carried) heard(id int64, ttl time.Duration) {
 		c.leases = map[int64]*carriedLease{}
 	}
 	now := time.Now()
-	c.leases[id] = &carriedLease{ttl, now, now, c.unread}
-	if len(c.leases) > 2*c.pruned {
-		c.prune(now)
+	if c.prune(now); len(c.leases) < maxCarried || c.leases[id] != nil {
+		c.leases[id] = &carriedLease{ttl, now, now, c.unread}
 	}
+}
+
+// ended takes a lease that is known to be gone.
+func (c *carried) ended(id int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.leases, id)
 }
 
 func (c *carried) listened(l *carriedLease, now time.Time) time.Duration {
@@ -84,7 +91,6 @@ func (c *carried) listened(l *carriedLease, now time.Time) time.Duration {
 
 func (c *carried) prune(now time.Time) {
 	maps.DeleteFunc(c.leases, func(_ int64, l *carriedLease) bool { return c.listened(l, now) > min(l.ttl, longestMemory) })
-	c.pruned = len(c.leases)
 }
 
 // leftUnread takes a wait that has just ended. It returns the leases that have used half of their time, most of it while we were not listening.

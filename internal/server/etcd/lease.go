@@ -7,13 +7,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/errgroup"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/keyspace"
 )
 
@@ -46,6 +47,7 @@ func (d *Door) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*etcd
 	if err != nil {
 		return nil, err
 	}
+	guestOf(ctx).leases.heard(id, time.Duration(ttl)*time.Second)
 	return &etcd.LeaseGrantResponse{Header: d.header(answer.Revision), ID: id, TTL: ttl}, nil
 }
 
@@ -54,6 +56,7 @@ func (d *Door) LeaseRevoke(ctx context.Context, r *etcd.LeaseRevokeRequest) (*et
 	if err != nil {
 		return nil, err
 	}
+	guestOf(ctx).leases.ended(r.ID)
 	return &etcd.LeaseRevokeResponse{Header: d.header(answer.Revision)}, nil
 }
 
@@ -105,15 +108,12 @@ func (d *Door) keep(ctx context.Context, id int64) (*pb.KeyspaceResponse, error)
 // keepAllAlive stands in for a client whose own keep-alives have yet to be read.
 func (d *Door) keepAllAlive(ctx context.Context, ids []int64) {
 	defer d.hearing.end(d.hearing.begin())
-	var all errgroup.Group
-	all.SetLimit(keepAlivesAtOnce)
+	guestOf(ctx).account.Spend(time.Duration(len(ids)) * backpressure.RequestCost)
+	var all sync.WaitGroup
 	for _, id := range ids {
-		all.Go(func() error {
-			_, err := d.keep(ctx, id)
-			return err
-		})
+		all.Go(func() { _, _ = d.keep(ctx, id) }) // Nobody has been promised anything.
 	}
-	_ = all.Wait() // Nobody has been promised anything.
+	all.Wait()
 }
 
 // A keeping is a keep-alive on its way, or the end of its stream.

@@ -25,8 +25,8 @@ import (
 type Reading struct {
 	*replica.Status
 	Sessions, Watchers int
-	// How much of the budget for watchers, lists and backups has gone on news, and how much on the rest.
-	NewsTime, BulkTime time.Duration
+	// How much of the budget for watchers, lists and backups has gone on news, on bulk and on etcd's API.
+	NewsTime, BulkTime, EtcdTime time.Duration
 	// When its certificate expires; zero for plain text.
 	Expires time.Time
 }
@@ -155,8 +155,8 @@ func (s scrape) server(r Reading) {
 	s.gauge("configuration", "The number of the newest configuration that this server has heard of.", float64(d.Configuration.GetNumber()))
 	s.gauge("sessions", "Open sessions, and unary calls that are waiting for an answer.", float64(r.Sessions))
 	s.gauge("watchers", "Open watches, those of routers included.", float64(r.Watchers))
-	for class, used := range map[string]time.Duration{"news": r.NewsTime, "bulk": r.BulkTime} {
-		s.seconds("watch_budget_seconds_total", "Use of the budget for watchers, lists and backups, which is one a second.", used, "class", class)
+	for class, used := range map[string]time.Duration{"news": r.NewsTime, "bulk": r.BulkTime, "etcd": r.EtcdTime} {
+		s.seconds("watch_budget_seconds_total", "Use of the budget for watchers, lists, backups and etcd's API, which is one a second.", used, "class", class)
 	}
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused because their nodes were told of history that the cluster lacks.", r.Counts.Ahead)

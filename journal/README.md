@@ -140,6 +140,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
+| [resumed-server-forgets-renewals](bug-resumed-server-forgets-renewals.md) | a new leader believed a server that had been put back, and ended a lease early | fixed, but for an image under half a second old |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
 | [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |

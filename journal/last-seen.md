@@ -35,6 +35,8 @@ Neither the interim nor a leader then needs to tell anybody anything. The price 
 
 The count is shortened only by way of a suspicion, and a node always has one heartbeat's time to reach the new leader first. `4ef5ed0` gave it two, which would have put the suspicions of a whole zone just where the expiries are.
 
+A record counts only for as long as its server and the new leader have heard each other without a break, since [it might have been put back](bug-resumed-server-forgets-renewals.md).
+
 ## The model
 
 `verify/models/lastseen.go` has three servers and a fourth that takes a seat, any order of elections, restarts and lost names. CI searches three terms, and two with the change of seats. We searched four and three once, in

@@ -6,6 +6,9 @@ package models
 // A leads at first. Any server may be elected in any later term, and of the log there is only what the rule looks at: the last committed
 // entry's term, whether that entry is settled, and one change of seats that gives C's to D, which stands for a reshape too.
 // C does nothing from then on. The other servers learn of that change at once, and the leader that made it only later. A renewal is sent, confirmed and answered in one step.
+//
+// One server's record may be put back once, as from an image of its memory that is at least a tick old. Its term and its log are
+// left alone, since to lose those is another harm.
 
 // A CountFlaw leaves out one part of the rule.
 type CountFlaw int
@@ -21,12 +24,15 @@ const (
 	SkippedTermInherits
 	InterimIsSettled
 	ChangeIsSettled
+	ResumedReporterBelieved
+	ResumedLeaderBelieved
 )
 
 // A CountModel is the bounds of one search.
 type CountModel struct {
 	Terms  int8
 	Change bool // The seats may change. Otherwise there is no D.
+	Image  bool // A server may be resumed from one.
 	Flaw   CountFlaw
 }
 
@@ -53,6 +59,25 @@ type countWorld struct {
 	settled   int8 // The age of the last entry that followed such a one.
 	changedIn int8 // The term, if the seats have changed.
 	expired   bool
+	image     image
+}
+
+// An image is of one server's memory. Nothing in it grows older.
+type image struct {
+	of      set
+	age     int8 // The witness's.
+	old     bool // Time has passed since it was taken.
+	resumed bool
+	hole    int8 // How long ago it was resumed.
+}
+
+// company is for how long a leader and a reporter have heard each other's clocks without a hole.
+func (m CountModel) company(w *countWorld, leader, reporter int) int8 {
+	noticed := w.image.of.has(reporter) && m.Flaw != ResumedReporterBelieved || w.image.of.has(leader) && m.Flaw != ResumedLeaderBelieved
+	if w.image.resumed && noticed {
+		return w.image.hole
+	}
+	return ttl
 }
 
 func (s *witness) seats(w *countWorld) set {
@@ -86,6 +111,7 @@ func (m CountModel) next(w countWorld, out func(countWorld, step)) {
 	out(m.tick(w), step{-1, "time passes", nil})
 	for i := range m.size() {
 		m.follow(w, i, out)
+		m.putBack(w, i, out)
 		for j := range m.size() {
 			if pair := set(1<<i | 1<<j); j != i && (w.changedIn == 0 || !pair.has(2)) && pair.majorityOf(w.servers[i].seats(&w)) {
 				m.lead(w, i, j, out)
@@ -98,6 +124,11 @@ func (m CountModel) tick(w countWorld) countWorld {
 	older := func(age *int8) { *age = min(*age+1, ttl) }
 	w.holder = max(w.holder-1, 0)
 	older(&w.settled)
+	if w.image.resumed {
+		older(&w.image.hole)
+	} else {
+		w.image.old = w.image.of != 0
+	}
 	for i := range m.size() {
 		s := &w.servers[i]
 		older(&s.age)
@@ -137,6 +168,19 @@ func (m CountModel) follow(w countWorld, i int, out func(countWorld, step)) {
 	})
 }
 
+// putBack has what may be done to a follower's machine.
+func (m CountModel) putBack(w countWorld, i int, out func(countWorld, step)) {
+	switch s := &w.servers[i]; {
+	case !m.Image || s.leads:
+	case w.image.of == 0:
+		w.image = image{of: 1 << i, age: s.age}
+		out(w, step{i, "is imaged", nil})
+	case w.image.of.has(i) && w.image.old:
+		s.age, w.image = w.image.age, image{of: 1 << i, resumed: true}
+		out(w, step{i, "is resumed from its image", nil})
+	}
+}
+
 // lead has what server i may do with the help of j, with whom it makes a majority.
 func (m CountModel) lead(w countWorld, i, j int, out func(countWorld, step)) {
 	try := func(does string, change func(w *countWorld, s, other *witness)) {
@@ -158,7 +202,7 @@ func (m CountModel) lead(w countWorld, i, j int, out func(countWorld, step)) {
 	m.renew(s, try)
 	if other.stored == s.term {
 		try("has a report from", func(_ *countWorld, s, other *witness) {
-			s.reports, s.reported = s.reports|1<<j, min(s.reported, other.age)
+			s.reports, s.reported = s.reports|1<<j, min(s.reported, other.age, m.company(&w, i, j))
 		})
 	}
 	if s.inherits && ((s.reports | 1<<i).majorityOf(s.seats(&w)) || m.Flaw == MinorityOfReports) {

@@ -4,7 +4,7 @@ import "testing"
 
 func TestNoInterleavingCutsACountShort(t *testing.T) {
 	t.Parallel()
-	for _, m := range []CountModel{{Terms: 3}, {Terms: 2, Change: true}} {
+	for _, m := range []CountModel{{Terms: 3}, {Terms: 2, Change: true}, {Terms: 2, Image: true}} {
 		m.Terms += int8(*terms - 3)
 		if states, story := m.Search(); story != "" {
 			t.Error(story)
@@ -26,10 +26,16 @@ func TestEachPartOfACountsInheritanceIsNeeded(t *testing.T) {
 		"no term was skipped":                        SkippedTermInherits,
 		"the last leader's interim is accounted for": InterimIsSettled,
 		"so is a change of the majorities":           ChangeIsSettled,
+		"a reporter that was resumed is noticed":     ResumedReporterBelieved,
+		"so is a leader that was":                    ResumedLeaderBelieved,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if _, story := (CountModel{Terms: 3, Change: flaw == ChangeIsSettled, Flaw: flaw}).Search(); story == "" {
+			m := CountModel{Terms: 3, Change: flaw == ChangeIsSettled, Flaw: flaw}
+			if flaw == ResumedReporterBelieved || flaw == ResumedLeaderBelieved {
+				m.Terms, m.Image = 2, true
+			}
+			if _, story := m.Search(); story == "" {
 				t.Error("the search finds nothing without this")
 			} else {
 				t.Log(story)

@@ -49,6 +49,9 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	if restarted {
 		r.life.PeerRestarted()
 	}
+	if r.lastSeen != nil {
+		r.lastSeen.KeepCompany(e)
+	}
 	if e.Gossip != nil && e.Gossip == p.Gossip { // Otherwise it has been overtaken.
 		r.hearGossip(p, e)
 	}

@@ -104,7 +104,7 @@ type Envelope struct {
 	// All that a probe has.
 	Padding []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
 	Lane    uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
-	// The sender's monotonic clock, in nanoseconds. It only times relayed calls, and nothing safe depends on it.
+	// The sender's monotonic clock, in nanoseconds. It times relayed calls, and shows that a server has been resumed from an image.
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
 	Window uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`

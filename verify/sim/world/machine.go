@@ -48,6 +48,9 @@ func (m *Machine) SetDrift(ppm int64) {
 	m.origin += reading - m.Clock()
 }
 
+// SetClockBack is for a machine that is resumed from an image of its memory, which has the clock in it.
+func (m *Machine) SetClockBack(by time.Duration) { m.origin = m.origin.Add(-by) }
+
 // until returns the true time that must pass before the clock reads t.
 func (m *Machine) until(t mono.Instant) time.Duration {
 	return (t.Sub(m.Clock())*1e6 + time.Duration(1e6+m.drift-1)) / time.Duration(1e6+m.drift)

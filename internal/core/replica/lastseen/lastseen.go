@@ -9,6 +9,7 @@
 //
 // That holds for one leader in office, with one set of majorities. So nobody is taken to have been silent since before the log showed that
 // to be the case (Applied), and nothing is handed down if a term was skipped, since somebody might have led it.
+// Nor is a record believed across a time in which it might have been put back (KeepCompany).
 //
 // It is all in memory, and every doubt has the same answer: that anybody may have been seen just now. The ttl then starts again.
 // Every instant is a reading of this server's lease.Clock, so an outage ages nobody. verify/models has searched this, in the small.
@@ -61,6 +62,7 @@ type Record struct {
 
 	seen       Sightings // Of the renewals that this server may have helped to confirm.
 	heard      cursor
+	companies  map[uint64]*company // By server.
 	reportedIn uint64
 
 	named  uint64   // How many names this replica has given in earlier flushes...
@@ -88,7 +90,7 @@ type tally struct {
 func New(env *effects.Env, others *peers.Table, node *consensus.Node, state *applier.Applier) *Record {
 	return &Record{
 		env: env, peers: others, raft: node, state: state,
-		seen: sightingsFrom(state.LeaseTime()), lastTerm: state.Applied.Term, unsettled: true,
+		seen: sightingsFrom(state.LeaseTime()), lastTerm: state.Applied.Term, unsettled: true, companies: map[uint64]*company{},
 	}
 }
 
@@ -180,7 +182,8 @@ func (r *Record) Report() {
 	}
 	r.reportedIn = role.Term
 	age := func(at mono.Instant) uint64 { return uint64(r.state.LeaseTime().Sub(at).Milliseconds()) } // Rounding down errs towards later.
-	report := &wire.LastSeen{Term: role.Term, Run: r.env.Run, AnyoneMs: age(r.seen.anyone), Incarnations: slices.Sorted(maps.Keys(r.seen.named))}
+	anyone := max(r.seen.anyone, r.companyOf(role.Leader).since)
+	report := &wire.LastSeen{Term: role.Term, Run: r.env.Run, AnyoneMs: age(anyone), Incarnations: slices.Sorted(maps.Keys(r.seen.named))}
 	for _, incarnation := range report.Incarnations {
 		report.AgesMs = append(report.AgesMs, age(r.seen.named[incarnation]))
 	}
@@ -194,6 +197,7 @@ func (r *Record) TakeReport(from uint64, report *wire.LastSeen) {
 	}
 	ago := func(ms uint64) mono.Instant { return r.state.LeaseTime().Add(-time.Duration(ms) * time.Millisecond) }
 	r.tally.anyone = max(r.tally.anyone, ago(report.AnyoneMs))
+	r.tally.anyone = max(r.tally.anyone, r.companyOf(from).since)
 	for i, incarnation := range report.Incarnations {
 		r.tally.add(incarnation, ago(report.AgesMs[i]))
 	}

@@ -30,7 +30,8 @@ type leaseCommands struct {
 }
 
 type leaseGet struct {
-	Shard string `arg:""`
+	Shard     string `arg:""`
+	MustExist bool   `help:"Fail if no shard of that name is known. Without this it is shown as vacant, since it may yet be acquired."`
 }
 
 func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -48,6 +49,9 @@ func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) er
 	why, err := explainVacancy(ctx, o, lease)
 	if err != nil {
 		return err
+	}
+	if lease.Unknown && c.MustExist {
+		return unknownShard(c.Shard)
 	}
 	return p.print(lease, append(lines, why...)...)
 }

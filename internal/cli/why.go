@@ -132,9 +132,13 @@ func requireShard(ctx context.Context, o *operator.Operator, shard string) error
 		_, err = explainVacancy(ctx, o, lease)
 	}
 	if err == nil && lease.Unknown {
-		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder, no candidate and no metadata; check its name", shard)
+		return unknownShard(shard)
 	}
 	return err
+}
+
+func unknownShard(shard string) error {
+	return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder, no candidate and no metadata; check its name", shard)
 }
 
 func failoverTable(failovers []*pb.Failover, ofOneShard bool) *table {

@@ -223,6 +223,8 @@ func TestAnOperatorIsToldWhatBecameOfAShard(t *testing.T) {
 	c.tenure("lease", "get", "only-a").succeeds(`last holder was a, until 20.*stopped renewing`, "Unled: every candidate is silent")
 	c.tenure("lease", "get", "acquired").succeeds(`last holder was acquired, .*released`)
 	c.tenure("lease", "get", "onyl-a").succeeds("Unknown: .*Check the name")
+	c.tenure("lease", "get", "onyl-a", "--must-exist").fails("check its name")
+	c.tenure("lease", "get", "acquired", "--must-exist").succeeds()
 	equal(t, []bool{c.lease("onyl-a").Unknown, c.lease("acquired").Unknown}, []bool{true, false})
 	c.tenure("lease", "list", "--unled").succeeds(`^SHARD.*\nonly-a +a +20\S+ +every candidate is silent.*\n$`)
 	c.tenure("lease", "failovers").succeeds(`\n20\S+ +expired +a +east +\S+ +[12] +1 +2s +\d`)

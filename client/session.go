@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/credentials"
 
@@ -14,16 +15,18 @@ import (
 	"tenure/internal/core/codec"
 	"tenure/internal/core/holder"
 	"tenure/internal/frame"
-	"tenure/internal/mailbox"
+	"tenure/internal/spool"
 )
 
 // A node's messages are a few dozen bytes. A large one gets a buffer of its own.
 const sessionBuffer = 4 << 10
 
-// A session is a connection of its own, with one goroutine for each direction.
+// A session is a connection of its own, and a goroutine that reads it. Whoever has the Node's lock writes to it.
 type session struct {
 	hangUp context.CancelFunc
-	outbox *mailbox.Box[*pb.Calls] // Bounded by the core, which hangs up on a session that does not answer.
+	// conn never keeps a writer waiting. Its backlog is bounded by the core, which hangs up on a session that does not answer.
+	conn  net.Conn
+	early []*pb.Calls // What was sent while conn was nil.
 }
 
 func (n *Node) driveSessions(out *holder.Effects) {
@@ -33,7 +36,7 @@ func (n *Node) driveSessions(out *holder.Effects) {
 	}
 	for _, dial := range out.Dials {
 		ctx, cancel := context.WithCancel(n.life)
-		s := &session{hangUp: cancel, outbox: mailbox.New[*pb.Calls]()}
+		s := &session{hangUp: cancel}
 		n.sessions[dial.Session] = s
 		go func() {
 			err := n.runSession(ctx, dial, s)
@@ -41,7 +44,7 @@ func (n *Node) driveSessions(out *holder.Effects) {
 		}()
 	}
 	for _, send := range out.Sends {
-		n.sessions[send.Session].outbox.Put(send.Calls)
+		n.sessions[send.Session].send(send.Calls)
 	}
 }
 
@@ -54,11 +57,13 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	defer context.AfterFunc(ctx, closer(conn))()
 	n.step(func(now Instant) { n.core.Reached(now, dial.Session) })
 
-	conn, err = n.cfg.Cluster.greet(ctx, dial.Address, conn)
+	conn, err = n.cfg.Cluster.greet(ctx, dial.Address, spool.Over(conn))
 	if err != nil {
 		return err
 	}
-	go s.sendAll(ctx, conn)
+	n.mu.Lock()
+	s.open(conn)
+	n.mu.Unlock()
 	in := bufio.NewReaderSize(conn, sessionBuffer)
 	buf := make([]byte, 0, sessionBuffer)
 	for greeted := false; ; greeted = true {
@@ -114,23 +119,30 @@ func readDelivery(in *bufio.Reader, buf []byte) (*pb.Delivery, error) {
 
 func closer(conn net.Conn) func() { return func() { conn.Close() } }
 
-func (s *session) sendAll(ctx context.Context, conn net.Conn) {
-	defer s.hangUp() // The reading side reports it.
-	var batch []*pb.Calls
-	buf := make([]byte, 0, sessionBuffer)
-	for await(ctx, s.outbox.Ready()) == nil {
-		batch = s.outbox.TakeAll(batch[:0])
-		frames := buf
-		var err error
-		for i := 0; i < len(batch) && err == nil; i++ {
-			frames, err = frame.AppendMessage(frames, batch[i])
-		}
-		clear(batch)
-		if err == nil && len(frames) > 0 {
-			_, err = conn.Write(frames)
-		}
-		if err != nil {
-			return
-		}
+// frames are shared by all sessions, so that they stay in the processor's cache.
+var frames = sync.Pool{New: func() any { return new([]byte) }}
+
+// open sends what has waited for the handshake.
+func (s *session) open(conn net.Conn) {
+	s.conn = conn
+	for _, calls := range s.early {
+		s.send(calls)
+	}
+	s.early = nil
+}
+
+func (s *session) send(calls *pb.Calls) {
+	if s.conn == nil {
+		s.early = append(s.early, calls)
+		return
+	}
+	buf := frames.Get().(*[]byte)
+	defer frames.Put(buf)
+	var err error
+	if *buf, err = frame.AppendMessage((*buf)[:0], calls); err == nil {
+		_, err = s.conn.Write(*buf)
+	}
+	if err != nil {
+		s.hangUp() // The reading side reports it.
 	}
 }

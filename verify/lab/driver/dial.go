@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"tenure/internal/spool"
 )
 
 type dialFunc = func(context.Context, string) (net.Conn, error)
@@ -33,7 +35,7 @@ func (t *tenure) throughGate(dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return &gated{Conn: conn, gate: &t.gate, redial: connected.Swap(true) && t.authority != nil}, nil
+		return &gated{Conn: spool.Over(conn), gate: &t.gate, redial: connected.Swap(true) && t.authority != nil}, nil
 	}
 }
 
@@ -95,7 +97,7 @@ func (g *gate) leave() {
 const costlyBytes = 320
 
 type gated struct {
-	net.Conn
+	spool.Conn
 	gate   *gate
 	redial bool // It has yet to begin a handshake, which is not the node's first.
 }

@@ -98,7 +98,9 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 		cfg.Cluster.Servers = append(knownServers(lists), t.Voters...)
 		cfg.Name, cfg.Cluster.Log = "reader-"+rand.Text(), slog.New(slog.DiscardHandler) // It runs in the process that speaks to the user.
 	}
-	cfg.Cluster.StateFile = filepath.Join(lists, cfg.Name)
+	// A directory has one lock, for which a whole fleet that saves a new list would spin.
+	own := filepath.Join(lists, cfg.Name)
+	cfg.Cluster.StateFile = filepath.Join(own, listName)
 	if w.HasCoroner(int(self)) {
 		cfg.Work = client.DiesWithProcess
 		cfg.Coroner.SkipDialer = true
@@ -108,14 +110,16 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	} else {
 		cfg.Cluster.TLS, err = t.clientTLS(certs.Node, cfg.Name)
 	}
-	return cfg, errors.Join(err, os.MkdirAll(lists, 0o755))
+	return cfg, errors.Join(err, os.MkdirAll(own, 0o755))
 }
+
+const listName = "servers"
 
 // knownServers returns those of the newest configuration that any node has saved in dir. A reader
 // comes when the first voters may all be gone, and there may be no outside source.
 func knownServers(dir string) []string {
 	newest := new(pb.Configuration)
-	paths, _ := filepath.Glob(filepath.Join(dir, nodePrefix+"*"))
+	paths, _ := filepath.Glob(filepath.Join(dir, nodePrefix+"*", listName))
 	for _, path := range paths {
 		saved := new(pb.Configuration)
 		if text, err := os.ReadFile(path); err == nil && protojson.Unmarshal(text, saved) == nil && saved.Number > newest.Number {

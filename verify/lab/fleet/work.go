@@ -79,11 +79,7 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	if err := input.Decode(&a); err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
-	threads := workerThreads
-	if a.Nodes.Len()+a.Routers.Len() >= 1000 { // There is then a worker for each core, and idle threads would spin on the others' time.
-		threads /= 2
-	}
-	runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)))
+	runtime.GOMAXPROCS(min(workerThreads, runtime.GOMAXPROCS(0)))
 	hugepages.Use(min(workerHugeHeap, hugeHeapEach*(a.Nodes.Len()+a.Routers.Len())))
 	c, err := newCrew(a, open)
 	if err != nil {
@@ -91,7 +87,10 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	failed := make(chan error, len(c.nodes)+c.Routers.Len())
+	failed := make(chan error, len(c.nodes)+c.Routers.Len()+1)
+	if len(c.nodes)+c.Routers.Len() >= largeWorker {
+		go func() { failed <- workInRounds(runtime.GOMAXPROCS(0)) }()
+	}
 	for _, n := range c.nodes {
 		go func() {
 			if err := n.prepare(ctx); err != nil {

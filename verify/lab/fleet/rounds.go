@@ -1,0 +1,56 @@
+package fleet
+
+import (
+	"os"
+	"runtime"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A worker with this many nodes or routers works in rounds. There is then about one for each core.
+	largeWorker = 1000
+	// A round begins this often. So a request may leave this late, and its answer be read as late again. Both count against the servers.
+	roundEvery = 2 * time.Millisecond
+	// A round that has lasted this long gets more threads, and they stay for at least helpFor.
+	helpAfter, helpFor = 15 * time.Millisecond, 100 * time.Millisecond
+)
+
+// workInRounds has the whole process do what has gathered, on one thread, and then sleep until the next round. Left to itself the runtime wakes a
+// thread for each packet and each timer, and another to look for more, which costs as much as the work. It has no setting for that,
+// so this goroutine sleeps without giving up the only processor. It returns only if it fails.
+func workInRounds(threads int) error {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	bell, err := os.NewFile(uintptr(fd), "bell").SyscallConn()
+	// The runtime polls the network when nothing is ready to run, and only then does it find that the bell has rung.
+	one := []byte{1, 0, 0, 0, 0, 0, 0, 0}
+	rung := false
+	ringAndWait := func(fd uintptr) (done bool) {
+		if rung = !rung; rung {
+			_, _ = unix.Write(int(fd), one) // Its count cannot overflow.
+		}
+		return !rung
+	}
+	runtime.GOMAXPROCS(1)
+	help := time.AfterFunc(helpAfter, func() { runtime.GOMAXPROCS(threads) })
+	for err == nil {
+		began := time.Now()
+		help.Reset(helpAfter)
+		for range 2 { // Once for the timers, and once for the packets.
+			err = bell.Read(ringAndWait)
+		}
+		if !help.Stop() {
+			time.Sleep(helpFor)
+			runtime.GOMAXPROCS(1)
+		} else if left := roundEvery - time.Since(began); left > 0 {
+			nap := unix.NsecToTimespec(int64(left))
+			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&nap)), 0, 0) // A signal may cut it short.
+		}
+	}
+	return err
+}

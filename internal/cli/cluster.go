@@ -22,6 +22,8 @@ type clusterCommands struct {
 	Cancel     clusterCancel     `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
 	History    clusterHistory    `cmd:"" help:"List the latest changes."`
 	Transfer   clusterTransfer   `cmd:"" help:"Hand leadership to another voter."`
+	Spares     clusterSpares     `cmd:"" help:"Name or list the spares that replace a dead voter unasked."`
+	Upgrade    clusterUpgrade    `cmd:"" help:"Turn on the version that every server's build now knows. There is no way back."`
 	AcceptRisk clusterAcceptRisk `cmd:"" help:"Have restarted servers stop waiting for those that will not return. Data is lost if one of their disks is old."`
 	AcceptLoss clusterAcceptLoss `cmd:"" help:"Give up history that nodes were told of and the cluster lacks, and let those nodes back in."`
 	Publish    clusterPublish    `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
@@ -135,7 +137,7 @@ func statusSummary(s *pb.StatusResponse) string {
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
 	}
-	return summary + describeLoss(s.LostHistory)
+	return summary + describeVersions(s) + describeHealing(s) + describeLoss(s.LostHistory)
 }
 
 // stateOf puts the leader's view of a server into words.
@@ -237,7 +239,9 @@ func (clusterHistory) Run(ctx context.Context, p *program, o *operator.Operator)
 
 func describeChange(c *pb.Change) string {
 	text := names(c.GetFrom()) + " -> " + names(c.GetTo())
-	if c.GetRepair() {
+	if len(c.GetSpares()) > 0 {
+		text += " (a spare for a dead voter)"
+	} else if c.GetRepair() {
 		text += " (a repair)"
 	}
 	return text

@@ -118,9 +118,6 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 	if found == nil {
 		return nil
 	}
-	if own := s.description().Version; seen.Found.Version != own {
-		return pb.Refuse(pb.Reason_INVALID, "%s runs format %s of Tenure and this cluster format %s, which cannot be mixed", seen.Address, seen.Found.Version, own)
-	}
 	member := config.Server(found.Id)
 	recorded := cmp.Or(member, found.ReachedAt(seen.Address)).Address
 	if err := s.lookUpNewcomer(ctx, recorded, config.Servers); pb.RefusalOf(err).GetReason() == pb.Reason_OVERLOADED {

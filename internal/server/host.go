@@ -107,7 +107,7 @@ func (s *server) nextHost() (*host, error) {
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
-		Self: s.self, ElectionTimeout: s.ElectionTimeout, BareMajority: s.BareMajority, Linger: s.Linger, LogCache: s.LogCache,
+		Self: s.self, Build: s.build(), ElectionTimeout: s.ElectionTimeout, BareMajority: s.BareMajority, Linger: s.Linger, LogCache: s.LogCache,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
 	}, image)
 	h.replica.Measured(h.room())
@@ -347,11 +347,17 @@ func (h *host) carryOut(out replica.Effects) {
 	for _, from := range out.Fetches {
 		h.workers.Go(func() { h.fetch(from) })
 	}
+	for _, address := range out.Sights {
+		h.workers.Go(func() { h.lookAtSpare(address) })
+	}
 	if out.Identity != nil {
 		h.identities.Put(out.Identity)
 	}
 	if out.Snapshot != nil && h.ending == nil {
 		h.order(out.Snapshot)
+	}
+	if out.Halt != nil {
+		h.ending = &ending{fault: out.Halt}
 	}
 	if out.End != nil {
 		h.ending = &ending{End: out.End} // It outranks any other.

@@ -229,7 +229,7 @@ func callContext(r *http.Request) context.Context {
 		p.AuthInfo = credentials.TLSInfo{State: *r.TLS}
 	}
 	headers := metadata.MD{}
-	for _, name := range []string{pb.ClusterHeader, pb.StampHeader, pb.AnyServerHeader} {
+	for _, name := range []string{pb.ClusterHeader, pb.StampHeader, pb.AnyServerHeader, pb.VersionHeader} {
 		if value := r.Header.Get(name); value != "" {
 			headers.Set(name, value)
 		}

@@ -46,6 +46,8 @@ import (
 type Options struct {
 	Name, Zone string
 	DataDir    string
+	// What the status calls this program.
+	Release string
 	// Raft listens on the port after Listen's, and HTTP on the one after that.
 	Listen, RaftListen, HTTPListen          string
 	Advertise, RaftAdvertise, HTTPAdvertise string
@@ -274,7 +276,7 @@ func (s *server) description() *pb.Description {
 	return &pb.Description{
 		Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term,
 		CommitIndex: d.CommitIndex, AppliedIndex: d.AppliedIndex, Revision: d.Revision, Download: d.Download, Awaits: d.Awaits,
-		Backup: s.dir.Backup(), Asides: s.dir.Asides(), Version: strconv.Itoa(wire.Version),
+		Backup: s.dir.Backup(), Asides: s.dir.Asides(), Version: strconv.Itoa(wire.Version), Build: d.Build,
 	}
 }
 

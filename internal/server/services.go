@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/metadata"
@@ -21,7 +22,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal != nil {
 		return nil, s.refusedAt(connOf(ctx), refusal)
 	}
-	if refusal := takeStamp(ctx, request.Call); refusal != nil {
+	if refusal := cmp.Or(takeStamp(ctx, request.Call), takeVersion(ctx, request.Call)); refusal != nil {
 		return nil, s.refused(refusal)
 	}
 	request.Unary = true

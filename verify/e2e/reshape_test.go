@@ -163,7 +163,7 @@ func TestANewcomerOfAnotherFormatIsRefused(t *testing.T) {
 	pb.RegisterClusterServiceServer(old, stranger{})
 	go old.Serve(must(net.Listen("tcp", address)))
 	defer old.Stop()
-	c.tenure("cluster", "replace", "s1", address, "--dry-run").fails("runs format 4 of Tenure")
+	c.tenure("cluster", "replace", "s1", address, "--dry-run").fails("knows versions before 8, and the cluster is at version")
 }
 
 func TestATargetWithoutALiveMajorityIsRefused(t *testing.T) {

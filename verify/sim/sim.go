@@ -73,6 +73,14 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 		again, err = play(seed, keyed, trace, verbose)
 		tally.Checked["keyspace"] += again.Checked["keyspace"]
 	}
+	if v, kept := map[uint64]variant{2: healing, 12: healing, 16: upgrading}[seed%20]; err == nil && kept {
+		var again Tally
+		again, err = play(seed, v, trace, verbose)
+		tally.Healed += again.Healed
+		for _, call := range []string{"upgrade", "set_spares"} {
+			tally.Checked[call] += again.Checked[call]
+		}
+	}
 	if err == nil && seed%10 == 9 {
 		err = try(seed, mishaps[seed/10%uint64(len(mishaps))], trace, verbose)
 	}
@@ -102,6 +110,8 @@ const (
 	tended            // See tended.go.
 	lopsided          // See lopsided.go.
 	keyed             // See keyed.go.
+	upgrading         // See upkeep.go.
+	healing           // Likewise.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -133,6 +143,12 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	if v == lopsided {
 		r.drawLopsidedness()
 	}
+	if v == upgrading {
+		r.drawUpgrade()
+	}
+	if v == healing {
+		r.drawHealing()
+	}
 	if v == lagging {
 		r.drawLaggards()
 	}
@@ -155,7 +171,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	if v == keyed {
 		r.startDoors()
 	}
-	r.startOperator()
+	if v != healing {
+		r.startOperator()
+	}
 	r.startTrouble()
 	r.RunUntil(r.turmoil, func() bool { return r.over })
 

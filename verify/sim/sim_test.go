@@ -14,7 +14,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	for _, f := range failures {
 		t.Errorf("tenure-lab sim --seed %d: %v", f.Seed, f.Err)
 	}
-	if tally.Done < tally.Runs || tally.Swaps == 0 || tally.Repairs == 0 || tally.Cancelled == 0 || tally.Grants < tally.Runs {
+	if tally.Done < tally.Runs || tally.Swaps == 0 || tally.Repairs == 0 || tally.Healed == 0 || tally.Cancelled == 0 || tally.Grants < tally.Runs {
 		t.Errorf("the seeds covered too little: %+v", tally)
 	}
 	for i, requests := 0, world.Requests.Fields(); i < requests.Len(); i++ {

@@ -23,6 +23,8 @@ type Tally struct {
 	Rollbacks, Excused int
 	// Changes that have ended. Those done include the repairs and the full swaps.
 	Done, Repairs, Swaps, Cancelled int
+	// Healed counts the repairs that began by replacing a dead voter with a named spare.
+	Healed int
 	// Shapes counts those done by their number of voters, before and after.
 	Shapes [pb.MaxVoters + 1][pb.MaxVoters + 1]int
 	// Evicted counts the dead nodes that were.
@@ -66,6 +68,9 @@ func (r *run) count() {
 		}
 		t.Done++
 		t.Shapes[len(c.From)][len(c.To)]++
+		if len(c.Spares) > 0 {
+			t.Healed++
+		}
 		if c.Repair {
 			t.Repairs++
 		}
@@ -78,6 +83,7 @@ func (r *run) count() {
 func (t *Tally) add(o Tally) {
 	t.Runs, t.Simulated, t.Answers, t.Grants = t.Runs+o.Runs, t.Simulated+o.Simulated, t.Answers+o.Answers, t.Grants+o.Grants
 	t.Done, t.Repairs, t.Swaps, t.Cancelled = t.Done+o.Done, t.Repairs+o.Repairs, t.Swaps+o.Swaps, t.Cancelled+o.Cancelled
+	t.Healed += o.Healed
 	t.Excused += o.Excused
 	t.Evicted += o.Evicted
 	t.Confirmed += o.Confirmed
@@ -141,7 +147,7 @@ func (t *Tally) Print(out io.Writer) {
 	fmt.Fprintln(table)
 	table.Flush()
 	fmt.Fprintf(out, "%d seeds, %v simulated; %d pairs of fault and phase never met\n", t.Runs, t.Simulated.Round(time.Second), holes)
-	fmt.Fprintf(out, "%d reshapes done (%d full swaps, %d repairs) and %d cancelled\n", t.Done, t.Swaps, t.Repairs, t.Cancelled)
+	fmt.Fprintf(out, "%d reshapes done (%d full swaps, %d repairs, %d of them by named spares) and %d cancelled\n", t.Done, t.Swaps, t.Repairs, t.Healed, t.Cancelled)
 	fmt.Fprintf(out, "%d disks rolled back; in %d runs that did harm while every other holder was away\n", t.Rollbacks, t.Excused)
 	fmt.Fprintf(out, "%d leases granted, %d answers judged; service at most %v after healing\n", t.Grants, t.Answers, t.Slowest.Round(time.Millisecond))
 }

@@ -149,6 +149,10 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 		return r.Ban.validate()
 	case *Call_Keyspace:
 		return r.Keyspace.validate()
+	case *Call_Upgrade:
+		return r.Upgrade.validate()
+	case *Call_SetSpares:
+		return r.SetSpares.validate()
 	case *Call_Reshape:
 		if n := len(r.Reshape.GetVoters()); n < MinVoters || n > MaxVoters {
 			return Refuse(Reason_INVALID, "a cluster has %d to %d voters, and this would make %d", MinVoters, MaxVoters, n)

@@ -56,6 +56,8 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 			}
 		case field.FullName() == "tenure.v1.ReleaseManyRequest.tokens":
 			m.Interface().(*ReleaseManyRequest).Tokens = make([]uint64, MinVoters)
+		case field.FullName() == "tenure.v1.UpgradeRequest.version":
+			m.Set(field, protoreflect.ValueOfUint32(1))
 		case field.Name() == "mode":
 			m.Set(field, protoreflect.ValueOfEnum(1))
 		case kind == protoreflect.StringKind:

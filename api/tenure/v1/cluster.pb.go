@@ -146,7 +146,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Server struct {
@@ -271,7 +271,9 @@ type Configuration struct {
 	Joint bool `protobuf:"varint,4,opt,name=joint,proto3" json:"joint,omitempty"`
 	// It is the first of a cluster that was founded on a backup. Its number is then drawn at random, and is not 1, so that
 	// no number of an earlier cluster means anything in this one.
-	Restored      bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Servers write and send only what this version has, whatever their builds know. Zero means 8.
+	Version       uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *Configuration) GetRestored() bool {
 	return false
 }
 
+func (x *Configuration) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // A Change is one reshape.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -351,10 +360,12 @@ type Change struct {
 	To    []*Server    `protobuf:"bytes,4,rep,name=to,proto3" json:"to,omitempty"`
 	// Who asked, by certificate.
 	By string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
-	// The leader began it unasked, to replace a server that lost its data.
+	// The leader began it unasked, to replace a server that lost its data or is dead.
 	Repair bool `protobuf:"varint,6,opt,name=repair,proto3" json:"repair,omitempty"`
 	// The number of the configuration that ended it.
-	EndedAt       uint64 `protobuf:"varint,7,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	EndedAt uint64 `protobuf:"varint,7,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	// If it replaces a dead voter: the named spares that it has tried, in order.
+	Spares        []string `protobuf:"bytes,250,rep,name=spares,proto3" json:"spares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +449,13 @@ func (x *Change) GetEndedAt() uint64 {
 	return 0
 }
 
+func (x *Change) GetSpares() []string {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
 // Progress is the leader's view of one server.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +471,9 @@ type Progress struct {
 	// If it is not ready, why.
 	Reason string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	// It is heard, but hears nothing from the leader, and so is not live.
-	Deaf          bool `protobuf:"varint,9,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	Deaf bool `protobuf:"varint,9,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	// What it ran when it was last heard.
+	Build         *Build `protobuf:"bytes,250,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +569,13 @@ func (x *Progress) GetDeaf() bool {
 		return x.Deaf
 	}
 	return false
+}
+
+func (x *Progress) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
 }
 
 // A Download is a snapshot on its way to a server.
@@ -696,9 +723,12 @@ type StatusResponse struct {
 	// Absent unless nodes are barred.
 	LostHistory *LostHistory `protobuf:"bytes,20,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
 	// The caller's certificate is for some prefixes only, so all that tells of nodes and shards is left out.
-	TotalsWithheld bool `protobuf:"varint,40,opt,name=totals_withheld,json=totalsWithheld,proto3" json:"totals_withheld,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	TotalsWithheld bool   `protobuf:"varint,40,opt,name=totals_withheld,json=totalsWithheld,proto3" json:"totals_withheld,omitempty"`
+	Version        uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
+	// Absent unless an operator has named spares.
+	Healing       *Healing `protobuf:"bytes,251,opt,name=healing,proto3" json:"healing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -862,6 +892,20 @@ func (x *StatusResponse) GetTotalsWithheld() bool {
 		return x.TotalsWithheld
 	}
 	return false
+}
+
+func (x *StatusResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetHealing() *Healing {
+	if x != nil {
+		return x.Healing
+	}
+	return nil
 }
 
 // LostHistory reports the nodes that are barred because they were told of history which the cluster lacks.
@@ -1551,6 +1595,355 @@ func (x *TransferResponse) GetLeader() string {
 	return ""
 }
 
+// A Build is a program, and the versions of a cluster in which it can serve.
+type Build struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Oldest        uint32                 `protobuf:"varint,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Newest        uint32                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	Release       string                 `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Build) GetOldest() uint32 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Build) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Build) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+type UpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is no error if the cluster is at this version already.
+	Version       uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	DryRun        bool   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UpgradeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UpgradeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type UpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's, after the call.
+	Version       uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeResponse) Reset() {
+	*x = UpgradeResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeResponse) ProtoMessage() {}
+
+func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
+func (*UpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *UpgradeResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// A SetSparesRequest keeps whatever it leaves out.
+type SetSparesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 16 addresses, in place of those that were named before. They need not be running yet.
+	Spares []string `protobuf:"bytes,1,rep,name=spares,proto3" json:"spares,omitempty"`
+	// As in Healing, from 1 s to 30 days. At first they are 5 and 30 minutes.
+	DeadAfter   *durationpb.Duration `protobuf:"bytes,2,opt,name=dead_after,json=deadAfter,proto3" json:"dead_after,omitempty"`
+	AtMostEvery *durationpb.Duration `protobuf:"bytes,3,opt,name=at_most_every,json=atMostEvery,proto3" json:"at_most_every,omitempty"`
+	// Forget the spares and the times. Nothing else may be given.
+	Off           bool `protobuf:"varint,4,opt,name=off,proto3" json:"off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSparesRequest) Reset() {
+	*x = SetSparesRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSparesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSparesRequest) ProtoMessage() {}
+
+func (x *SetSparesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSparesRequest.ProtoReflect.Descriptor instead.
+func (*SetSparesRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetSparesRequest) GetSpares() []string {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+func (x *SetSparesRequest) GetDeadAfter() *durationpb.Duration {
+	if x != nil {
+		return x.DeadAfter
+	}
+	return nil
+}
+
+func (x *SetSparesRequest) GetAtMostEvery() *durationpb.Duration {
+	if x != nil {
+		return x.AtMostEvery
+	}
+	return nil
+}
+
+func (x *SetSparesRequest) GetOff() bool {
+	if x != nil {
+		return x.Off
+	}
+	return false
+}
+
+type SetSparesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSparesResponse) Reset() {
+	*x = SetSparesResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSparesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSparesResponse) ProtoMessage() {}
+
+func (x *SetSparesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSparesResponse.ProtoReflect.Descriptor instead.
+func (*SetSparesResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+// Healing is the replacement of dead voters by spares that were named in advance.
+type Healing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One that has become a voter is no longer listed.
+	Spares []*Healing_Spare `protobuf:"bytes,1,rep,name=spares,proto3" json:"spares,omitempty"`
+	// A voter is replaced once no server has heard from it for this long, under one leader.
+	DeadAfter *durationpb.Duration `protobuf:"bytes,2,opt,name=dead_after,json=deadAfter,proto3" json:"dead_after,omitempty"`
+	// The least time between the beginnings of two replacements, however the first ends.
+	AtMostEvery *durationpb.Duration `protobuf:"bytes,3,opt,name=at_most_every,json=atMostEvery,proto3" json:"at_most_every,omitempty"`
+	// How much of that is left.
+	RestsFor *durationpb.Duration `protobuf:"bytes,4,opt,name=rests_for,json=restsFor,proto3" json:"rests_for,omitempty"`
+	// The voters that are silent, the longest first.
+	Dead          []*Healing_Dead `protobuf:"bytes,5,rep,name=dead,proto3" json:"dead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Healing) Reset() {
+	*x = Healing{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Healing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Healing) ProtoMessage() {}
+
+func (x *Healing) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Healing.ProtoReflect.Descriptor instead.
+func (*Healing) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Healing) GetSpares() []*Healing_Spare {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+func (x *Healing) GetDeadAfter() *durationpb.Duration {
+	if x != nil {
+		return x.DeadAfter
+	}
+	return nil
+}
+
+func (x *Healing) GetAtMostEvery() *durationpb.Duration {
+	if x != nil {
+		return x.AtMostEvery
+	}
+	return nil
+}
+
+func (x *Healing) GetRestsFor() *durationpb.Duration {
+	if x != nil {
+		return x.RestsFor
+	}
+	return nil
+}
+
+func (x *Healing) GetDead() []*Healing_Dead {
+	if x != nil {
+		return x.Dead
+	}
+	return nil
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1559,7 +1952,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1964,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1977,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 // A BackupChunk is the next bytes of the file. Only the file's own digest shows that it is whole.
@@ -1597,7 +1990,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +2002,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +2015,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1646,7 +2039,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +2051,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +2064,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Certificate) GetRole() string {
@@ -1716,7 +2109,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +2121,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +2134,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ban) GetRole() string {
@@ -1787,7 +2180,7 @@ type BanRequest struct {
 
 func (x *BanRequest) Reset() {
 	*x = BanRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2192,7 @@ func (x *BanRequest) String() string {
 func (*BanRequest) ProtoMessage() {}
 
 func (x *BanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2205,7 @@ func (x *BanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanRequest.ProtoReflect.Descriptor instead.
 func (*BanRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BanRequest) GetRole() string {
@@ -1851,7 +2244,7 @@ type BanResponse struct {
 
 func (x *BanResponse) Reset() {
 	*x = BanResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2256,7 @@ func (x *BanResponse) String() string {
 func (*BanResponse) ProtoMessage() {}
 
 func (x *BanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2269,7 @@ func (x *BanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanResponse.ProtoReflect.Descriptor instead.
 func (*BanResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 type BansRequest struct {
@@ -1887,7 +2280,7 @@ type BansRequest struct {
 
 func (x *BansRequest) Reset() {
 	*x = BansRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2292,7 @@ func (x *BansRequest) String() string {
 func (*BansRequest) ProtoMessage() {}
 
 func (x *BansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2305,7 @@ func (x *BansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BansRequest.ProtoReflect.Descriptor instead.
 func (*BansRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 type BansResponse struct {
@@ -1925,7 +2318,7 @@ type BansResponse struct {
 
 func (x *BansResponse) Reset() {
 	*x = BansResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2330,7 @@ func (x *BansResponse) String() string {
 func (*BansResponse) ProtoMessage() {}
 
 func (x *BansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2343,7 @@ func (x *BansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BansResponse.ProtoReflect.Descriptor instead.
 func (*BansResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BansResponse) GetBans() []*Ban {
@@ -1970,7 +2363,7 @@ type SeenRequest struct {
 
 func (x *SeenRequest) Reset() {
 	*x = SeenRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2375,7 @@ func (x *SeenRequest) String() string {
 func (*SeenRequest) ProtoMessage() {}
 
 func (x *SeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2388,7 @@ func (x *SeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
 func (*SeenRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SeenRequest) GetRole() string {
@@ -2021,7 +2414,7 @@ type SeenResponse struct {
 
 func (x *SeenResponse) Reset() {
 	*x = SeenResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2426,7 @@ func (x *SeenResponse) String() string {
 func (*SeenResponse) ProtoMessage() {}
 
 func (x *SeenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2439,7 @@ func (x *SeenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenResponse.ProtoReflect.Descriptor instead.
 func (*SeenResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SeenResponse) GetSeen() bool {
@@ -2066,7 +2459,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2471,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2484,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -2124,13 +2517,14 @@ type Description struct {
 	Asides []*Aside `protobuf:"bytes,13,rep,name=asides,proto3" json:"asides,omitempty"`
 	// It has restarted, and nothing vouches for its disk. It casts no vote until it has heard from a leader, or from these servers.
 	Awaits        []string `protobuf:"bytes,14,rep,name=awaits,proto3" json:"awaits,omitempty"`
+	Build         *Build   `protobuf:"bytes,250,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2536,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2549,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Description) GetServer() *Server {
@@ -2256,6 +2650,13 @@ func (x *Description) GetAwaits() []string {
 	return nil
 }
 
+func (x *Description) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 // An Aside is data that a server had under an earlier id, and has set aside. It is kept until the server
 // votes in a cluster that is known to hold all of it.
 type Aside struct {
@@ -2278,7 +2679,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2691,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2704,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Aside) GetDirectory() string {
@@ -2370,7 +2771,7 @@ type AcceptRiskRequest struct {
 
 func (x *AcceptRiskRequest) Reset() {
 	*x = AcceptRiskRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2783,7 @@ func (x *AcceptRiskRequest) String() string {
 func (*AcceptRiskRequest) ProtoMessage() {}
 
 func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2796,7 @@ func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRiskRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 type AcceptRiskResponse struct {
@@ -2406,7 +2807,7 @@ type AcceptRiskResponse struct {
 
 func (x *AcceptRiskResponse) Reset() {
 	*x = AcceptRiskResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2819,7 @@ func (x *AcceptRiskResponse) String() string {
 func (*AcceptRiskResponse) ProtoMessage() {}
 
 func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2832,7 @@ func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskResponse.ProtoReflect.Descriptor instead.
 func (*AcceptRiskResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 type ReserveRequest struct {
@@ -2443,7 +2844,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2856,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2869,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -2486,7 +2887,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2899,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2912,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 type FoundRequest struct {
@@ -2523,7 +2924,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2936,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2949,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -2566,7 +2967,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2979,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2992,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 type StatusResponse_Unled struct {
@@ -2604,7 +3005,7 @@ type StatusResponse_Unled struct {
 
 func (x *StatusResponse_Unled) Reset() {
 	*x = StatusResponse_Unled{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +3017,7 @@ func (x *StatusResponse_Unled) String() string {
 func (*StatusResponse_Unled) ProtoMessage() {}
 
 func (x *StatusResponse_Unled) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +3059,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +3071,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,6 +3101,147 @@ func (x *ReshapeResponse_Tolerance) GetZones() []string {
 	return nil
 }
 
+type Healing_Spare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As it was named.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// These three are absent if nothing answers there.
+	Name  string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Zone  string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Build *Build `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	// It could take a voter's place now.
+	Ready bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
+	// If not, why. Empty until the leader has looked.
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Healing_Spare) Reset() {
+	*x = Healing_Spare{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Healing_Spare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Healing_Spare) ProtoMessage() {}
+
+func (x *Healing_Spare) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Healing_Spare.ProtoReflect.Descriptor instead.
+func (*Healing_Spare) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
+}
+
+func (x *Healing_Spare) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Healing_Spare) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Healing_Spare) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Healing_Spare) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+func (x *Healing_Spare) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *Healing_Spare) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type Healing_Dead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For how long this leader has known no server to hear from it.
+	Silence       *durationpb.Duration `protobuf:"bytes,2,opt,name=silence,proto3" json:"silence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Healing_Dead) Reset() {
+	*x = Healing_Dead{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Healing_Dead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Healing_Dead) ProtoMessage() {}
+
+func (x *Healing_Dead) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Healing_Dead.ProtoReflect.Descriptor instead.
+func (*Healing_Dead) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25, 1}
+}
+
+func (x *Healing_Dead) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Healing_Dead) GetSilence() *durationpb.Duration {
+	if x != nil {
+		return x.Silence
+	}
+	return nil
+}
+
 var File_tenure_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_cluster_proto_rawDesc = "" +
@@ -2714,14 +3256,15 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fraft_address\x18\x06 \x01(\tR\vraftAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\ajoining\x18\b \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\t \x01(\bR\aleaving\"\xa5\x01\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\"\xc0\x01\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12+\n" +
 	"\aservers\x18\x03 \x03(\v2\x11.tenure.v1.ServerR\aservers\x12\x14\n" +
 	"\x05joint\x18\x04 \x01(\bR\x05joint\x12\x1a\n" +
-	"\brestored\x18\x05 \x01(\bR\brestored\"\xc8\x02\n" +
+	"\brestored\x18\x05 \x01(\bR\brestored\x12\x19\n" +
+	"\aversion\x18\xfa\x01 \x01(\rR\aversion\"\xe1\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.tenure.v1.Change.PhaseR\x05phase\x12%\n" +
@@ -2729,7 +3272,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x03(\v2\x11.tenure.v1.ServerR\x02to\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
 	"\x06repair\x18\x06 \x01(\bR\x06repair\x12\x19\n" +
-	"\bended_at\x18\a \x01(\x04R\aendedAt\"r\n" +
+	"\bended_at\x18\a \x01(\x04R\aendedAt\x12\x17\n" +
+	"\x06spares\x18\xfa\x01 \x03(\tR\x06spares\"r\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vCATCHING_UP\x10\x01\x12\t\n" +
@@ -2737,7 +3281,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fHANDING_OVER\x10\x03\x12\v\n" +
 	"\aLEAVING\x10\x04\x12\b\n" +
 	"\x04DONE\x10\x05\x12\r\n" +
-	"\tCANCELLED\x10\x06\"\x83\x02\n" +
+	"\tCANCELLED\x10\x06\"\xac\x02\n" +
 	"\bProgress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2748,7 +3292,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\bdownload\x18\x06 \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12\x14\n" +
 	"\x05ready\x18\a \x01(\bR\x05ready\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x12\n" +
-	"\x04deaf\x18\t \x01(\bR\x04deaf\"\xa9\x01\n" +
+	"\x04deaf\x18\t \x01(\bR\x04deaf\x12'\n" +
+	"\x05build\x18\xfa\x01 \x01(\v2\x10.tenure.v1.BuildR\x05build\"\xa9\x01\n" +
 	"\bDownload\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1f\n" +
@@ -2756,7 +3301,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\x8f\x06\n" +
+	"\rStatusRequest\"\xd9\x06\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -2779,7 +3324,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06pauses\x18\xaa\x01 \x03(\v2\x10.tenure.v1.PauseR\x06pauses\x12'\n" +
 	"\x05fleet\x18\xab\x01 \x01(\v2\x10.tenure.v1.FleetR\x05fleet\x129\n" +
 	"\flost_history\x18\x14 \x01(\v2\x16.tenure.v1.LostHistoryR\vlostHistory\x12'\n" +
-	"\x0ftotals_withheld\x18( \x01(\bR\x0etotalsWithheld\x1a/\n" +
+	"\x0ftotals_withheld\x18( \x01(\bR\x0etotalsWithheld\x12\x19\n" +
+	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12-\n" +
+	"\ahealing\x18\xfb\x01 \x01(\v2\x12.tenure.v1.HealingR\ahealing\x1a/\n" +
 	"\x05Unled\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\"R\n" +
@@ -2825,7 +3372,40 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
 	"\x10TransferResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x0f\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"Q\n" +
+	"\x05Build\x12\x16\n" +
+	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\tR\arelease\"C\n" +
+	"\x0eUpgradeRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"+\n" +
+	"\x0fUpgradeResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xb5\x01\n" +
+	"\x10SetSparesRequest\x12\x16\n" +
+	"\x06spares\x18\x01 \x03(\tR\x06spares\x128\n" +
+	"\n" +
+	"dead_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tdeadAfter\x12=\n" +
+	"\rat_most_every\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\vatMostEvery\x12\x10\n" +
+	"\x03off\x18\x04 \x01(\bR\x03off\"\x13\n" +
+	"\x11SetSparesResponse\"\x8c\x04\n" +
+	"\aHealing\x120\n" +
+	"\x06spares\x18\x01 \x03(\v2\x18.tenure.v1.Healing.SpareR\x06spares\x128\n" +
+	"\n" +
+	"dead_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tdeadAfter\x12=\n" +
+	"\rat_most_every\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\vatMostEvery\x126\n" +
+	"\trests_for\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\brestsFor\x12+\n" +
+	"\x04dead\x18\x05 \x03(\v2\x17.tenure.v1.Healing.DeadR\x04dead\x1a\x9f\x01\n" +
+	"\x05Spare\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12&\n" +
+	"\x05build\x18\x04 \x01(\v2\x10.tenure.v1.BuildR\x05build\x12\x14\n" +
+	"\x05ready\x18\x05 \x01(\bR\x05ready\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x1aO\n" +
+	"\x04Dead\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\"\x0f\n" +
 	"\rBackupRequest\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"y\n" +
@@ -2857,7 +3437,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xf5\x04\n" +
+	"\ahistory\x18\x01 \x01(\bR\ahistory\"\x9e\x05\n" +
 	"\vDescription\x12)\n" +
 	"\x06server\x18\x01 \x01(\v2\x11.tenure.v1.ServerR\x06server\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12>\n" +
@@ -2873,7 +3453,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06backup\x18\v \x01(\tR\x06backup\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
 	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\x12\x16\n" +
-	"\x06awaits\x18\x0e \x03(\tR\x06awaits\"^\n" +
+	"\x06awaits\x18\x0e \x03(\tR\x06awaits\x12'\n" +
+	"\x05build\x18\xfa\x01 \x01(\v2\x10.tenure.v1.BuildR\x05build\"^\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05SPARE\x10\x01\x12\v\n" +
@@ -2900,13 +3481,15 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\x91\a\n" +
+	"\rFoundResponse2\x9b\b\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
 	"\x06Cancel\x12\x18.tenure.v1.CancelRequest\x1a\x19.tenure.v1.CancelResponse\x12@\n" +
 	"\aHistory\x12\x19.tenure.v1.HistoryRequest\x1a\x1a.tenure.v1.HistoryResponse\x12C\n" +
-	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12I\n" +
+	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12@\n" +
+	"\aUpgrade\x12\x19.tenure.v1.UpgradeRequest\x1a\x1a.tenure.v1.UpgradeResponse\x12F\n" +
+	"\tSetSpares\x12\x1b.tenure.v1.SetSparesRequest\x1a\x1c.tenure.v1.SetSparesResponse\x12I\n" +
 	"\n" +
 	"AcceptLoss\x12\x1c.tenure.v1.AcceptLossRequest\x1a\x1d.tenure.v1.AcceptLossResponse\x12<\n" +
 	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x124\n" +
@@ -2932,7 +3515,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -2956,99 +3539,123 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*HistoryResponse)(nil),           // 19: tenure.v1.HistoryResponse
 	(*TransferRequest)(nil),           // 20: tenure.v1.TransferRequest
 	(*TransferResponse)(nil),          // 21: tenure.v1.TransferResponse
-	(*BackupRequest)(nil),             // 22: tenure.v1.BackupRequest
-	(*BackupChunk)(nil),               // 23: tenure.v1.BackupChunk
-	(*Certificate)(nil),               // 24: tenure.v1.Certificate
-	(*Ban)(nil),                       // 25: tenure.v1.Ban
-	(*BanRequest)(nil),                // 26: tenure.v1.BanRequest
-	(*BanResponse)(nil),               // 27: tenure.v1.BanResponse
-	(*BansRequest)(nil),               // 28: tenure.v1.BansRequest
-	(*BansResponse)(nil),              // 29: tenure.v1.BansResponse
-	(*SeenRequest)(nil),               // 30: tenure.v1.SeenRequest
-	(*SeenResponse)(nil),              // 31: tenure.v1.SeenResponse
-	(*DescribeRequest)(nil),           // 32: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 33: tenure.v1.Description
-	(*Aside)(nil),                     // 34: tenure.v1.Aside
-	(*AcceptRiskRequest)(nil),         // 35: tenure.v1.AcceptRiskRequest
-	(*AcceptRiskResponse)(nil),        // 36: tenure.v1.AcceptRiskResponse
-	(*ReserveRequest)(nil),            // 37: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 38: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 39: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 40: tenure.v1.FoundResponse
-	(*StatusResponse_Unled)(nil),      // 41: tenure.v1.StatusResponse.Unled
-	(*ReshapeResponse_Tolerance)(nil), // 42: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 43: google.protobuf.Duration
-	(*Rebalancing)(nil),               // 44: tenure.v1.Rebalancing
-	(*Pause)(nil),                     // 45: tenure.v1.Pause
-	(*Fleet)(nil),                     // 46: tenure.v1.Fleet
+	(*Build)(nil),                     // 22: tenure.v1.Build
+	(*UpgradeRequest)(nil),            // 23: tenure.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),           // 24: tenure.v1.UpgradeResponse
+	(*SetSparesRequest)(nil),          // 25: tenure.v1.SetSparesRequest
+	(*SetSparesResponse)(nil),         // 26: tenure.v1.SetSparesResponse
+	(*Healing)(nil),                   // 27: tenure.v1.Healing
+	(*BackupRequest)(nil),             // 28: tenure.v1.BackupRequest
+	(*BackupChunk)(nil),               // 29: tenure.v1.BackupChunk
+	(*Certificate)(nil),               // 30: tenure.v1.Certificate
+	(*Ban)(nil),                       // 31: tenure.v1.Ban
+	(*BanRequest)(nil),                // 32: tenure.v1.BanRequest
+	(*BanResponse)(nil),               // 33: tenure.v1.BanResponse
+	(*BansRequest)(nil),               // 34: tenure.v1.BansRequest
+	(*BansResponse)(nil),              // 35: tenure.v1.BansResponse
+	(*SeenRequest)(nil),               // 36: tenure.v1.SeenRequest
+	(*SeenResponse)(nil),              // 37: tenure.v1.SeenResponse
+	(*DescribeRequest)(nil),           // 38: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 39: tenure.v1.Description
+	(*Aside)(nil),                     // 40: tenure.v1.Aside
+	(*AcceptRiskRequest)(nil),         // 41: tenure.v1.AcceptRiskRequest
+	(*AcceptRiskResponse)(nil),        // 42: tenure.v1.AcceptRiskResponse
+	(*ReserveRequest)(nil),            // 43: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 44: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 45: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 46: tenure.v1.FoundResponse
+	(*StatusResponse_Unled)(nil),      // 47: tenure.v1.StatusResponse.Unled
+	(*ReshapeResponse_Tolerance)(nil), // 48: tenure.v1.ReshapeResponse.Tolerance
+	(*Healing_Spare)(nil),             // 49: tenure.v1.Healing.Spare
+	(*Healing_Dead)(nil),              // 50: tenure.v1.Healing.Dead
+	(*durationpb.Duration)(nil),       // 51: google.protobuf.Duration
+	(*Rebalancing)(nil),               // 52: tenure.v1.Rebalancing
+	(*Pause)(nil),                     // 53: tenure.v1.Pause
+	(*Fleet)(nil),                     // 54: tenure.v1.Fleet
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	43, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	51, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	43, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
-	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
-	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
-	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	41, // 10: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
-	13, // 11: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	44, // 12: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
-	45, // 13: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
-	46, // 14: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
-	9,  // 15: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
-	10, // 16: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
-	43, // 17: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
-	4,  // 18: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	42, // 19: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	42, // 20: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	42, // 21: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 22: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 23: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 24: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	25, // 25: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
-	2,  // 26: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 27: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 28: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 29: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 30: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	34, // 31: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	3,  // 32: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 33: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	14, // 34: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	16, // 35: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	18, // 36: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	20, // 37: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	11, // 38: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
-	22, // 39: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	26, // 40: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
-	28, // 41: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
-	30, // 42: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
-	32, // 43: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	35, // 44: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	37, // 45: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	39, // 46: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 47: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	15, // 48: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	17, // 49: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	19, // 50: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	21, // 51: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	12, // 52: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
-	23, // 53: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	27, // 54: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
-	29, // 55: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
-	31, // 56: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
-	33, // 57: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	36, // 58: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	38, // 59: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	40, // 60: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	47, // [47:61] is the sub-list for method output_type
-	33, // [33:47] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 6: tenure.v1.Progress.build:type_name -> tenure.v1.Build
+	51, // 7: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	2,  // 8: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
+	4,  // 9: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
+	5,  // 10: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
+	47, // 11: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
+	13, // 12: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
+	52, // 13: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
+	53, // 14: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
+	54, // 15: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
+	9,  // 16: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
+	27, // 17: tenure.v1.StatusResponse.healing:type_name -> tenure.v1.Healing
+	10, // 18: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
+	51, // 19: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	4,  // 20: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	48, // 21: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	48, // 22: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	48, // 23: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	4,  // 24: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	4,  // 25: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 26: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	51, // 27: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
+	51, // 28: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
+	49, // 29: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
+	51, // 30: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
+	51, // 31: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
+	51, // 32: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
+	50, // 33: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
+	31, // 34: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	2,  // 35: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 36: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 37: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 38: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 39: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	40, // 40: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	22, // 41: tenure.v1.Description.build:type_name -> tenure.v1.Build
+	3,  // 42: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	22, // 43: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
+	51, // 44: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
+	7,  // 45: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	14, // 46: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	16, // 47: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	18, // 48: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	20, // 49: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	23, // 50: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
+	25, // 51: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
+	11, // 52: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
+	28, // 53: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	32, // 54: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	34, // 55: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	36, // 56: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
+	38, // 57: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	41, // 58: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	43, // 59: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	45, // 60: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 61: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	15, // 62: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	17, // 63: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	19, // 64: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	21, // 65: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	24, // 66: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
+	26, // 67: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
+	12, // 68: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	29, // 69: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	33, // 70: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	35, // 71: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	37, // 72: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
+	39, // 73: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	42, // 74: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	44, // 75: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	46, // 76: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	61, // [61:77] is the sub-list for method output_type
+	45, // [45:61] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -3064,7 +3671,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

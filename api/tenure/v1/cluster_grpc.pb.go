@@ -24,6 +24,8 @@ const (
 	ClusterService_Cancel_FullMethodName     = "/tenure.v1.ClusterService/Cancel"
 	ClusterService_History_FullMethodName    = "/tenure.v1.ClusterService/History"
 	ClusterService_Transfer_FullMethodName   = "/tenure.v1.ClusterService/Transfer"
+	ClusterService_Upgrade_FullMethodName    = "/tenure.v1.ClusterService/Upgrade"
+	ClusterService_SetSpares_FullMethodName  = "/tenure.v1.ClusterService/SetSpares"
 	ClusterService_AcceptLoss_FullMethodName = "/tenure.v1.ClusterService/AcceptLoss"
 	ClusterService_Backup_FullMethodName     = "/tenure.v1.ClusterService/Backup"
 	ClusterService_Ban_FullMethodName        = "/tenure.v1.ClusterService/Ban"
@@ -50,6 +52,10 @@ type ClusterServiceClient interface {
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResponse, error)
+	// Upgrade turns on a version that every member's build knows. From then on no build that lacks it can take part.
+	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error)
+	// SetSpares names the spares with which the leader may replace a dead voter unasked. Status says how each of them is.
+	SetSpares(ctx context.Context, in *SetSparesRequest, opts ...grpc.CallOption) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
 	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
@@ -125,6 +131,26 @@ func (c *clusterServiceClient) Transfer(ctx context.Context, in *TransferRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferResponse)
 	err := c.cc.Invoke(ctx, ClusterService_Transfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Upgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) SetSpares(ctx context.Context, in *SetSparesRequest, opts ...grpc.CallOption) (*SetSparesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetSparesResponse)
+	err := c.cc.Invoke(ctx, ClusterService_SetSpares_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -245,6 +271,10 @@ type ClusterServiceServer interface {
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(context.Context, *TransferRequest) (*TransferResponse, error)
+	// Upgrade turns on a version that every member's build knows. From then on no build that lacks it can take part.
+	Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error)
+	// SetSpares names the spares with which the leader may replace a dead voter unasked. Status says how each of them is.
+	SetSpares(context.Context, *SetSparesRequest) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
 	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
@@ -290,6 +320,12 @@ func (UnimplementedClusterServiceServer) History(context.Context, *HistoryReques
 }
 func (UnimplementedClusterServiceServer) Transfer(context.Context, *TransferRequest) (*TransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
+}
+func (UnimplementedClusterServiceServer) Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
+}
+func (UnimplementedClusterServiceServer) SetSpares(context.Context, *SetSparesRequest) (*SetSparesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetSpares not implemented")
 }
 func (UnimplementedClusterServiceServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
@@ -425,6 +461,42 @@ func _ClusterService_Transfer_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).Transfer(ctx, req.(*TransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Upgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Upgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Upgrade(ctx, req.(*UpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_SetSpares_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetSparesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).SetSpares(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_SetSpares_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).SetSpares(ctx, req.(*SetSparesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -610,6 +682,14 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transfer",
 			Handler:    _ClusterService_Transfer_Handler,
+		},
+		{
+			MethodName: "Upgrade",
+			Handler:    _ClusterService_Upgrade_Handler,
+		},
+		{
+			MethodName: "SetSpares",
+			Handler:    _ClusterService_SetSpares_Handler,
 		},
 		{
 			MethodName: "AcceptLoss",

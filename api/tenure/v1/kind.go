@@ -56,7 +56,7 @@ func (c *Call) Kind() Kind {
 			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
 		}
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
-	case *Call_Move, *Call_Drain, *Call_Ban:
+	case *Call_Move, *Call_Drain, *Call_Ban, *Call_SetSpares:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
 	case *Call_Pause, *Call_Resume:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
@@ -101,6 +101,11 @@ func (c *Call) Kind() Kind {
 			return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster | ReadOnly}
 		}
 		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster}
+	case *Call_Upgrade: // A version only rises.
+		if r.Upgrade.GetDryRun() {
+			return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster | ReadOnly}
+		}
+		return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster}
 	case *Call_Cancel:
 		return Kind{Grants, 1, ByOperator, ifNamed(r.Cancel.GetChange() != 0), AboutCluster}
 	case *Call_AcceptLoss:

@@ -58,30 +58,33 @@ const (
 	// The servers' disks are down to their reserves. Only puts are refused so, and every copy of one that has a
 	// request id is refused alike. Ask with a new id once there is room.
 	Reason_QUOTA_EXCEEDED Reason = 18
+	// The call needs a later version than the cluster is at, or than some server's build knows.
+	Reason_UNSUPPORTED Reason = 250
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0:  "REASON_UNSPECIFIED",
-		1:  "NOT_LEADER",
-		2:  "NO_QUORUM",
-		3:  "OVERLOADED",
-		4:  "OUTCOME_UNKNOWN",
-		5:  "HELD",
-		6:  "STALE_TOKEN",
-		7:  "STALE_INCARNATION",
-		8:  "CHANGE_IN_FLIGHT",
-		9:  "NOT_FOUND",
-		10: "CONFLICT",
-		11: "RESERVED",
-		12: "TOO_OLD",
-		13: "REVISION_GONE",
-		14: "INVALID",
-		15: "UNAUTHENTICATED",
-		16: "FORBIDDEN",
-		17: "WRONG_CLUSTER",
-		18: "QUOTA_EXCEEDED",
+		0:   "REASON_UNSPECIFIED",
+		1:   "NOT_LEADER",
+		2:   "NO_QUORUM",
+		3:   "OVERLOADED",
+		4:   "OUTCOME_UNKNOWN",
+		5:   "HELD",
+		6:   "STALE_TOKEN",
+		7:   "STALE_INCARNATION",
+		8:   "CHANGE_IN_FLIGHT",
+		9:   "NOT_FOUND",
+		10:  "CONFLICT",
+		11:  "RESERVED",
+		12:  "TOO_OLD",
+		13:  "REVISION_GONE",
+		14:  "INVALID",
+		15:  "UNAUTHENTICATED",
+		16:  "FORBIDDEN",
+		17:  "WRONG_CLUSTER",
+		18:  "QUOTA_EXCEEDED",
+		250: "UNSUPPORTED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -103,6 +106,7 @@ var (
 		"FORBIDDEN":          16,
 		"WRONG_CLUSTER":      17,
 		"QUOTA_EXCEEDED":     18,
+		"UNSUPPORTED":        250,
 	}
 )
 
@@ -249,7 +253,7 @@ const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"retryAfter\x12'\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x11.tenure.v1.ReasonR\x05cause\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12!\n" +
-	"\fhistory_lost\x18\a \x01(\bR\vhistoryLost*\xcf\x02\n" +
+	"\fhistory_lost\x18\a \x01(\bR\vhistoryLost*\xe1\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -272,7 +276,8 @@ const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"\x0fUNAUTHENTICATED\x10\x0f\x12\r\n" +
 	"\tFORBIDDEN\x10\x10\x12\x11\n" +
 	"\rWRONG_CLUSTER\x10\x11\x12\x12\n" +
-	"\x0eQUOTA_EXCEEDED\x10\x12B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
+	"\x0eQUOTA_EXCEEDED\x10\x12\x12\x10\n" +
+	"\vUNSUPPORTED\x10\xfa\x01B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
 	file_tenure_v1_refusal_proto_rawDescOnce sync.Once

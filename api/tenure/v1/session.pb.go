@@ -82,6 +82,9 @@ type Call struct {
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
 	// The server that takes the call sets this where the leader needs it, and discards whatever the caller has put here.
 	Certificate *Certificate `protobuf:"bytes,52,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The call is UNSUPPORTED unless the cluster is at this version or a later one. A server drops the fields that it does not
+	// know, so a call that relies on one from after version 8 should say so. A unary call has the header tenure-version.
+	NeedsVersion uint32 `protobuf:"varint,250,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
 	//	*Call_Heartbeat
@@ -122,6 +125,8 @@ type Call struct {
 	//	*Call_ReleaseMany
 	//	*Call_Leave
 	//	*Call_Rebalance
+	//	*Call_Upgrade
+	//	*Call_SetSpares
 	//	*Call_Keyspace
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
@@ -184,6 +189,13 @@ func (x *Call) GetCertificate() *Certificate {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *Call) GetNeedsVersion() uint32 {
+	if x != nil {
+		return x.NeedsVersion
+	}
+	return 0
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -535,6 +547,24 @@ func (x *Call) GetRebalance() *RebalanceRequest {
 	return nil
 }
 
+func (x *Call) GetUpgrade() *UpgradeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Upgrade); ok {
+			return x.Upgrade
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetSetSpares() *SetSparesRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_SetSpares); ok {
+			return x.SetSpares
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetKeyspace() *KeyspaceRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Keyspace); ok {
@@ -700,6 +730,14 @@ type Call_Rebalance struct {
 	Rebalance *RebalanceRequest `protobuf:"bytes,162,opt,name=rebalance,proto3,oneof"`
 }
 
+type Call_Upgrade struct {
+	Upgrade *UpgradeRequest `protobuf:"bytes,251,opt,name=upgrade,proto3,oneof"`
+}
+
+type Call_SetSpares struct {
+	SetSpares *SetSparesRequest `protobuf:"bytes,252,opt,name=set_spares,json=setSpares,proto3,oneof"`
+}
+
 type Call_Keyspace struct {
 	Keyspace *KeyspaceRequest `protobuf:"bytes,280,opt,name=keyspace,proto3,oneof"`
 }
@@ -780,6 +818,10 @@ func (*Call_Leave) isCall_Request() {}
 
 func (*Call_Rebalance) isCall_Request() {}
 
+func (*Call_Upgrade) isCall_Request() {}
+
+func (*Call_SetSpares) isCall_Request() {}
+
 func (*Call_Keyspace) isCall_Request() {}
 
 // A ConfirmRequest asks the leader for Answer.read_index, and does not wait for it to apply that. A server sends one for all the
@@ -859,6 +901,7 @@ type Answer struct {
 	//	*Answer_ReleaseMany
 	//	*Answer_Leave
 	//	*Answer_Rebalance
+	//	*Answer_Upgrade
 	//	*Answer_Keyspace
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
@@ -1164,6 +1207,15 @@ func (x *Answer) GetRebalance() *RebalanceResponse {
 	return nil
 }
 
+func (x *Answer) GetUpgrade() *UpgradeResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Upgrade); ok {
+			return x.Upgrade
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetKeyspace() *KeyspaceResponse {
 	if x != nil {
 		if x, ok := x.Response.(*Answer_Keyspace); ok {
@@ -1281,6 +1333,10 @@ type Answer_Rebalance struct {
 	Rebalance *RebalanceResponse `protobuf:"bytes,162,opt,name=rebalance,proto3,oneof"`
 }
 
+type Answer_Upgrade struct {
+	Upgrade *UpgradeResponse `protobuf:"bytes,251,opt,name=upgrade,proto3,oneof"`
+}
+
 type Answer_Keyspace struct {
 	Keyspace *KeyspaceResponse `protobuf:"bytes,280,opt,name=keyspace,proto3,oneof"`
 }
@@ -1336,6 +1392,8 @@ func (*Answer_ReleaseMany) isAnswer_Response() {}
 func (*Answer_Leave) isAnswer_Response() {}
 
 func (*Answer_Rebalance) isAnswer_Response() {}
+
+func (*Answer_Upgrade) isAnswer_Response() {}
 
 func (*Answer_Keyspace) isAnswer_Response() {}
 
@@ -1574,12 +1632,13 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xf4\x11\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x91\x13\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
 	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x128\n" +
-	"\vcertificate\x184 \x01(\v2\x16.tenure.v1.CertificateR\vcertificate\x12;\n" +
+	"\vcertificate\x184 \x01(\v2\x16.tenure.v1.CertificateR\vcertificate\x12$\n" +
+	"\rneeds_version\x18\xfa\x01 \x01(\rR\fneedsVersion\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
 	"\bregister\x18\x04 \x01(\v2\x1a.tenure.v1.RegisterRequestH\x00R\bregister\x12/\n" +
 	"\x05stand\x18\x05 \x01(\v2\x17.tenure.v1.StandRequestH\x00R\x05stand\x12)\n" +
@@ -1624,10 +1683,13 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\aconfirm\x18< \x01(\v2\x19.tenure.v1.ConfirmRequestH\x00R\aconfirm\x12C\n" +
 	"\frelease_many\x18\xa0\x01 \x01(\v2\x1d.tenure.v1.ReleaseManyRequestH\x00R\vreleaseMany\x120\n" +
 	"\x05leave\x18\xa1\x01 \x01(\v2\x17.tenure.v1.LeaveRequestH\x00R\x05leave\x12<\n" +
-	"\trebalance\x18\xa2\x01 \x01(\v2\x1b.tenure.v1.RebalanceRequestH\x00R\trebalance\x129\n" +
+	"\trebalance\x18\xa2\x01 \x01(\v2\x1b.tenure.v1.RebalanceRequestH\x00R\trebalance\x126\n" +
+	"\aupgrade\x18\xfb\x01 \x01(\v2\x19.tenure.v1.UpgradeRequestH\x00R\aupgrade\x12=\n" +
+	"\n" +
+	"set_spares\x18\xfc\x01 \x01(\v2\x1b.tenure.v1.SetSparesRequestH\x00R\tsetSpares\x129\n" +
 	"\bkeyspace\x18\x98\x02 \x01(\v2\x1a.tenure.v1.KeyspaceRequestH\x00R\bkeyspaceB\t\n" +
 	"\arequestJ\x04\b\x1a\x10\x1b\"\x10\n" +
-	"\x0eConfirmRequest\"\xf4\f\n" +
+	"\x0eConfirmRequest\"\xad\r\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1664,7 +1726,8 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x04bans\x182 \x01(\v2\x17.tenure.v1.BansResponseH\x00R\x04bans\x12D\n" +
 	"\frelease_many\x18\xa0\x01 \x01(\v2\x1e.tenure.v1.ReleaseManyResponseH\x00R\vreleaseMany\x121\n" +
 	"\x05leave\x18\xa1\x01 \x01(\v2\x18.tenure.v1.LeaveResponseH\x00R\x05leave\x12=\n" +
-	"\trebalance\x18\xa2\x01 \x01(\v2\x1c.tenure.v1.RebalanceResponseH\x00R\trebalance\x12:\n" +
+	"\trebalance\x18\xa2\x01 \x01(\v2\x1c.tenure.v1.RebalanceResponseH\x00R\trebalance\x127\n" +
+	"\aupgrade\x18\xfb\x01 \x01(\v2\x1a.tenure.v1.UpgradeResponseH\x00R\aupgrade\x12:\n" +
 	"\bkeyspace\x18\x98\x02 \x01(\v2\x1b.tenure.v1.KeyspaceResponseH\x00R\bkeyspaceB\n" +
 	"\n" +
 	"\bresponse\"\xce\x01\n" +
@@ -1746,36 +1809,39 @@ var file_tenure_v1_session_proto_goTypes = []any{
 	(*ReleaseManyRequest)(nil),  // 42: tenure.v1.ReleaseManyRequest
 	(*LeaveRequest)(nil),        // 43: tenure.v1.LeaveRequest
 	(*RebalanceRequest)(nil),    // 44: tenure.v1.RebalanceRequest
-	(*KeyspaceRequest)(nil),     // 45: tenure.v1.KeyspaceRequest
-	(*Refusal)(nil),             // 46: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),   // 47: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),    // 48: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),     // 49: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),       // 50: tenure.v1.RenewResponse
-	(*Lease)(nil),               // 51: tenure.v1.Lease
-	(*WriteResponse)(nil),       // 52: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),     // 53: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),    // 54: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil),  // 55: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),   // 56: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),       // 57: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),      // 58: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),     // 59: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),     // 60: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),      // 61: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),    // 62: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),      // 63: tenure.v1.AcceptResponse
-	(*RetireResponse)(nil),      // 64: tenure.v1.RetireResponse
-	(*FindLeasesResponse)(nil),  // 65: tenure.v1.FindLeasesResponse
-	(*FailoversResponse)(nil),   // 66: tenure.v1.FailoversResponse
-	(*AcceptLossResponse)(nil),  // 67: tenure.v1.AcceptLossResponse
-	(*BansResponse)(nil),        // 68: tenure.v1.BansResponse
-	(*ReleaseManyResponse)(nil), // 69: tenure.v1.ReleaseManyResponse
-	(*LeaveResponse)(nil),       // 70: tenure.v1.LeaveResponse
-	(*RebalanceResponse)(nil),   // 71: tenure.v1.RebalanceResponse
-	(*KeyspaceResponse)(nil),    // 72: tenure.v1.KeyspaceResponse
-	(*Notice)(nil),              // 73: tenure.v1.Notice
-	(*Configuration)(nil),       // 74: tenure.v1.Configuration
+	(*UpgradeRequest)(nil),      // 45: tenure.v1.UpgradeRequest
+	(*SetSparesRequest)(nil),    // 46: tenure.v1.SetSparesRequest
+	(*KeyspaceRequest)(nil),     // 47: tenure.v1.KeyspaceRequest
+	(*Refusal)(nil),             // 48: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),   // 49: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),    // 50: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),     // 51: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),       // 52: tenure.v1.RenewResponse
+	(*Lease)(nil),               // 53: tenure.v1.Lease
+	(*WriteResponse)(nil),       // 54: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),     // 55: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),    // 56: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),  // 57: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),   // 58: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),       // 59: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),      // 60: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),     // 61: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),     // 62: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),      // 63: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),    // 64: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),      // 65: tenure.v1.AcceptResponse
+	(*RetireResponse)(nil),      // 66: tenure.v1.RetireResponse
+	(*FindLeasesResponse)(nil),  // 67: tenure.v1.FindLeasesResponse
+	(*FailoversResponse)(nil),   // 68: tenure.v1.FailoversResponse
+	(*AcceptLossResponse)(nil),  // 69: tenure.v1.AcceptLossResponse
+	(*BansResponse)(nil),        // 70: tenure.v1.BansResponse
+	(*ReleaseManyResponse)(nil), // 71: tenure.v1.ReleaseManyResponse
+	(*LeaveResponse)(nil),       // 72: tenure.v1.LeaveResponse
+	(*RebalanceResponse)(nil),   // 73: tenure.v1.RebalanceResponse
+	(*UpgradeResponse)(nil),     // 74: tenure.v1.UpgradeResponse
+	(*KeyspaceResponse)(nil),    // 75: tenure.v1.KeyspaceResponse
+	(*Notice)(nil),              // 76: tenure.v1.Notice
+	(*Configuration)(nil),       // 77: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1818,46 +1884,49 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	42, // 37: tenure.v1.Call.release_many:type_name -> tenure.v1.ReleaseManyRequest
 	43, // 38: tenure.v1.Call.leave:type_name -> tenure.v1.LeaveRequest
 	44, // 39: tenure.v1.Call.rebalance:type_name -> tenure.v1.RebalanceRequest
-	45, // 40: tenure.v1.Call.keyspace:type_name -> tenure.v1.KeyspaceRequest
-	46, // 41: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	47, // 42: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	48, // 43: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	49, // 44: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	50, // 45: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	51, // 46: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	52, // 47: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	53, // 48: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	54, // 49: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	55, // 50: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	56, // 51: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	57, // 52: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	58, // 53: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	59, // 54: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	60, // 55: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	61, // 56: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	62, // 57: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	63, // 58: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	64, // 59: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
-	65, // 60: tenure.v1.Answer.find_leases:type_name -> tenure.v1.FindLeasesResponse
-	66, // 61: tenure.v1.Answer.failovers:type_name -> tenure.v1.FailoversResponse
-	67, // 62: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
-	68, // 63: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
-	69, // 64: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
-	70, // 65: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
-	71, // 66: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
-	72, // 67: tenure.v1.Answer.keyspace:type_name -> tenure.v1.KeyspaceResponse
-	3,  // 68: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	73, // 69: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	6,  // 70: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	5,  // 71: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	74, // 72: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 73: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	4,  // 74: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	74, // [74:75] is the sub-list for method output_type
-	73, // [73:74] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	45, // 40: tenure.v1.Call.upgrade:type_name -> tenure.v1.UpgradeRequest
+	46, // 41: tenure.v1.Call.set_spares:type_name -> tenure.v1.SetSparesRequest
+	47, // 42: tenure.v1.Call.keyspace:type_name -> tenure.v1.KeyspaceRequest
+	48, // 43: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	49, // 44: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	50, // 45: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	51, // 46: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	52, // 47: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	53, // 48: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	54, // 49: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	55, // 50: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	56, // 51: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	57, // 52: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	58, // 53: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	59, // 54: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	60, // 55: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	61, // 56: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	62, // 57: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	63, // 58: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	64, // 59: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	65, // 60: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	66, // 61: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
+	67, // 62: tenure.v1.Answer.find_leases:type_name -> tenure.v1.FindLeasesResponse
+	68, // 63: tenure.v1.Answer.failovers:type_name -> tenure.v1.FailoversResponse
+	69, // 64: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	70, // 65: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
+	71, // 66: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
+	72, // 67: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
+	73, // 68: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
+	74, // 69: tenure.v1.Answer.upgrade:type_name -> tenure.v1.UpgradeResponse
+	75, // 70: tenure.v1.Answer.keyspace:type_name -> tenure.v1.KeyspaceResponse
+	3,  // 71: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	76, // 72: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	6,  // 73: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	5,  // 74: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	77, // 75: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 76: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	4,  // 77: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	77, // [77:78] is the sub-list for method output_type
+	76, // [76:77] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1912,6 +1981,8 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_ReleaseMany)(nil),
 		(*Call_Leave)(nil),
 		(*Call_Rebalance)(nil),
+		(*Call_Upgrade)(nil),
+		(*Call_SetSpares)(nil),
 		(*Call_Keyspace)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[3].OneofWrappers = []any{
@@ -1941,6 +2012,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_ReleaseMany)(nil),
 		(*Answer_Leave)(nil),
 		(*Answer_Rebalance)(nil),
+		(*Answer_Upgrade)(nil),
 		(*Answer_Keyspace)(nil),
 	}
 	type x struct{}

@@ -104,7 +104,7 @@ func planFounding(found []Finding) (config *pb.Configuration, founders []Finding
 	}), nil
 }
 
-// distinct refuses findings that are not each of a different server, or not all of one format.
+// distinct refuses findings that are not each of a different server, or that have no version in common.
 func distinct(found []Finding) error {
 	var silent []error
 	for _, f := range found {
@@ -122,8 +122,8 @@ func distinct(found []Finding) error {
 				return fmt.Errorf("%s and %s are the same server; name each once", b.Address, a.Address)
 			case a.Server.Name == b.Server.Name:
 				return fmt.Errorf("%s and %s are both named %s; restart one with another --name", b.Address, a.Address, a.Server.Name)
-			case a.Version != b.Version:
-				return fmt.Errorf("%s runs format %s of Tenure and %s format %s, which cannot be mixed", b.Address, b.Version, a.Address, a.Version)
+			case !a.Build.Meets(b.Build):
+				return fmt.Errorf("%s knows %s and %s %s, which cannot be mixed", b.Address, b.Build.Versions(), a.Address, a.Build.Versions())
 			}
 		}
 	}
@@ -162,8 +162,9 @@ func earlierConfiguration(found []Finding) (*pb.Configuration, error) {
 
 // firstConfiguration depends only on the servers, so two operators who race agree on it.
 func firstConfiguration(found []Finding) (*pb.Configuration, error) {
-	config := &pb.Configuration{Number: 1}
+	config := &pb.Configuration{Number: 1, Version: found[0].Build.GetNewest()}
 	for _, f := range found {
+		config.Version = min(config.Version, f.Build.GetNewest())
 		if f.Backup != found[0].Backup {
 			return nil, fmt.Errorf("%s and %s would start from different states; restore the same backup on every founder, or on none",
 				found[0].Address, f.Address)

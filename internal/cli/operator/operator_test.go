@@ -30,7 +30,7 @@ func servers(ns ...uint64) (all []*pb.Server) {
 }
 
 func found(n uint64, stage pb.Description_Stage, config *pb.Configuration) Finding {
-	return Finding{Address: server(n).Address, Description: &pb.Description{Server: server(n), Stage: stage, Configuration: config}}
+	return Finding{Address: server(n).Address, Description: &pb.Description{Server: server(n), Stage: stage, Configuration: config, Build: &pb.Build{Oldest: 8, Newest: 8}}}
 }
 
 func spare(n uint64) Finding { return found(n, pb.Description_SPARE, nil) }
@@ -61,7 +61,7 @@ func TestPlanFounding(t *testing.T) {
 		"two clusters":              {[]Finding{reserved(1), spare(2), member(3, other)}, "to cluster " + other.ClusterId},
 		"one server twice":          {[]Finding{spare(1), spare(2), but(spare(1), func(f *Finding) { f.Address = "alias:7400" })}, "the same server"},
 		"one name twice":            {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Server.Name = "s1" })}, "both named s1"},
-		"one of another format":     {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Version = "4" })}, "cannot be mixed"},
+		"one of another format":     {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Build = nil })}, "cannot be mixed"},
 		"one named as localhost":    {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Address, f.Server.Address = "localhost:7400", ":7400" })}, "on their own machines"},
 		"one restored":              {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Backup = "b" })}, "different states"},
 		"one with data set aside":   {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Asides = []*pb.Aside{{}} })}, "s3 has set aside"},

@@ -106,7 +106,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		refusal = t.resume(r.Resume)
 	case *pb.Call_Forget:
 		refusal = t.forgetNode(now, r.Forget)
-	case *pb.Call_Ban, *pb.Call_Keyspace:
+	case *pb.Call_Ban, *pb.Call_SetSpares, *pb.Call_Keyspace:
 		return nil
 	default: // No leader proposes one. But a panic here would come again at every replay.
 		refusal = pb.Refuse(pb.Reason_INVALID, "the call changes nothing")

@@ -31,6 +31,8 @@ type Health struct {
 	Live bool
 	// The spare that answers at its address and under its name, if it has lost its data.
 	Spare *pb.Server
+	// What it ran when it was last heard, or nil.
+	Build *pb.Build
 	// For how long the leader has expected to hear from it, and has not.
 	Silence time.Duration
 	// The voters, old and new, with which it has no link that carries packets of any size both ways.

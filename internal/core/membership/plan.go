@@ -43,7 +43,7 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 		answer.Change = last // This is a retry of the request that began it.
 		return answer, nil, nil
 	case change != nil && !change.Repair:
-		return nil, nil, pb.Refuse(pb.Reason_CHANGE_IN_FLIGHT, "change %d, to %s, is in phase %v; wait for it or cancel it", change.Id, names(change.To), change.Phase)
+		return nil, nil, refuseBeside(change)
 	case change != nil && change.Phase != pb.Change_CATCHING_UP:
 		return nil, nil, pb.Refuse(pb.Reason_OVERLOADED, "the repair of a server is about to end").After(retrySoon)
 	case s.refuseStale(r) != nil:
@@ -62,6 +62,10 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 }
 
 const retrySoon = 100 * time.Millisecond
+
+func refuseBeside(c *pb.Change) *pb.Refusal {
+	return pb.Refuse(pb.Reason_CHANGE_IN_FLIGHT, "change %d, to %s, is in phase %v; wait for it or cancel it", c.Id, names(c.To), c.Phase)
+}
 
 func (s State) refuseStale(r *pb.ReshapeRequest) *pb.Refusal {
 	if r.IfConfig == 0 || r.IfConfig == s.Config().Number {
@@ -114,6 +118,8 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 	case found.Stage == pb.Description_SPARE && s.EverVoted(id):
 		return nil, pb.Refuse(pb.Reason_INVALID, "%s has the id of a server that was removed, as when two machines are made from one image; "+
 			"restart it on an empty directory", seen.Address)
+	case found.Stage == pb.Description_SPARE && !found.Build.Knows(s.Version()):
+		return nil, pb.Refuse(pb.Reason_UNSUPPORTED, "%s %s", seen.Address, Misfit(found.Build, s.Version()))
 	case found.Stage == pb.Description_SPARE:
 		return found.Server.ReachedAt(seen.Address), nil
 	case found.Configuration.GetClusterId() != config.ClusterId:

@@ -17,7 +17,7 @@ func among(ids ...uint64) func(uint64) bool {
 }
 
 func sighted(id uint64, stage pb.Description_Stage, cluster string) Sighting {
-	return Sighting{Address: server(id).Address, Found: &pb.Description{Server: server(id), Stage: stage, Configuration: &pb.Configuration{ClusterId: cluster}}}
+	return Sighting{Address: server(id).Address, Found: &pb.Description{Server: server(id), Stage: stage, Build: wire.Build(), Configuration: &pb.Configuration{ClusterId: cluster}}}
 }
 
 func member(id uint64) Sighting { return sighted(id, pb.Description_MEMBER, "ours") }

@@ -99,6 +99,7 @@ func (s State) Apply(step *wire.Step) (next State, ok bool) {
 	}
 	catchingUp := step.Phase == pb.Change_CATCHING_UP
 	switch {
+	case !s.mayUseSpare(step):
 	case step.Kind == wire.Step_BEGIN && c == nil && validVoters(step.To):
 		return s.begin(step), true
 	case step.Kind == wire.Step_BEGIN && catchingUp && c.Repair && validVoters(step.To):
@@ -106,24 +107,32 @@ func (s State) Apply(step *wire.Step) (next State, ok bool) {
 	case step.Kind == wire.Step_RETARGET && catchingUp && validVoters(step.To):
 		next = s.inPhase(pb.Change_CATCHING_UP, 0)
 		next.LastChange().To = step.To
-		return next.configured(staged(c.From, step.To, pb.Learner), false), true
+		return next.trying(step).configured(staged(c.From, step.To, pb.Learner), false), true
 	case step.Kind == wire.Step_CANCEL && catchingUp:
 		return s.inPhase(pb.Change_CANCELLED, step.Config+1).configured(c.From, false), true
 	case step.Kind == wire.Step_ENTER && catchingUp:
-		return s.inPhase(pb.Change_JOINT, 0).configured(staged(c.From, c.To, pb.Voter), true), true
+		return s.inPhase(pb.Change_JOINT, 0).configured(staged(c.From, c.To, pb.Voter), true).spent(), true
 	case step.Kind == wire.Step_BARRIER && step.Phase == pb.Change_JOINT:
 		return s.inPhase(pb.Change_HANDING_OVER, 0), true
 	case step.Kind == wire.Step_LEAVE && step.Phase == pb.Change_HANDING_OVER:
 		return s.inPhase(pb.Change_LEAVING, 0).configured(c.To, false), true
 	case step.Kind == wire.Step_BARRIER && step.Phase == pb.Change_LEAVING:
 		return s.inPhase(pb.Change_DONE, step.Config), true
+	case step.Kind == wire.Step_UPGRADE && c == nil && step.Version > s.Version():
+		next = s.configured(s.Config().Servers, false)
+		next.Config().Version = step.Version
+		return next, true
+	case step.Kind == wire.Step_RESTED && c == nil:
+		next = s.At(s.Entry)
+		next.Resting = false
+		return next, true
 	}
 	return s, false
 }
 
 // At returns the state with the configuration entry that it has just applied.
 func (s State) At(entry *wire.EntryID) State {
-	return State{&wire.Membership{Configurations: s.Configurations, Changes: s.Changes, Entry: entry, Seats: s.Seats, Seated: s.Seated}}
+	return State{&wire.Membership{Configurations: s.Configurations, Changes: s.Changes, Entry: entry, Seats: s.Seats, Seated: s.Seated, Spares: s.Spares, Resting: s.Resting}}
 }
 
 // After returns the state once it has applied a configuration entry.
@@ -140,7 +149,7 @@ func (s State) begin(step *wire.Step) State {
 	change := &pb.Change{Id: step.Config + 1, Phase: pb.Change_CATCHING_UP, From: from, To: step.To, By: step.By, Repair: step.Repair}
 	next := s.At(s.Entry)
 	next.Changes = remember(s.Changes, change)
-	return next.configured(staged(from, step.To, pb.Learner), false)
+	return next.trying(step).configured(staged(from, step.To, pb.Learner), false)
 }
 
 func (s State) inPhase(phase pb.Change_Phase, endedAt uint64) State {
@@ -155,7 +164,7 @@ func (s State) inPhase(phase pb.Change_Phase, endedAt uint64) State {
 func (s State) configured(servers []*pb.Server, joint bool) State {
 	next := s.At(s.Entry)
 	next.Configurations = remember(s.Configurations,
-		&pb.Configuration{ClusterId: s.Config().ClusterId, Number: s.Config().Number + 1, Servers: servers, Joint: joint})
+		&pb.Configuration{ClusterId: s.Config().ClusterId, Number: s.Config().Number + 1, Servers: servers, Joint: joint, Version: s.Config().Version})
 	next.Seats = slices.DeleteFunc(slices.Clone(s.Seats), func(seat *wire.Seat) bool { return !contains(servers, seat.Server) })
 	return next
 }

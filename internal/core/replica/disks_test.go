@@ -22,7 +22,7 @@ func TestARepairLeavesAloneASpareThatKeepsAnotherClustersData(t *testing.T) {
 	for cluster, repaired := range map[string]bool{"simulated": true, "another": false} {
 		s := played(t, "off s3", "run 1s")
 		spare := &pb.Description{
-			Server: &pb.Server{Id: 99, Name: "s3", Address: "s3", RaftAddress: "s3"}, Stage: pb.Description_SPARE, Asides: []*pb.Aside{{ClusterId: cluster}},
+			Server: &pb.Server{Id: 99, Name: "s3", Address: "s3", RaftAddress: "s3"}, Build: wire.Build(), Stage: pb.Description_SPARE, Asides: []*pb.Aside{{ClusterId: cluster}},
 		}
 		s.Leader().Do(func(r *replica.Replica, now mono.Instant) { r.Stranger(now, s.Server("s3").ID(), spare) })
 		if s.Run(time.Second); (s.Change() != nil) != repaired {

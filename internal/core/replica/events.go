@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/replica/peers"
@@ -178,6 +179,14 @@ func (r *Replica) Introduced(now mono.Instant, found *pb.Description) {
 	r.env.Now = now
 	if known := r.peers.Known(); known != nil && !r.life.Ended() && found.Configuration.GetClusterId() == known.ClusterId {
 		r.life.Learn(found.Configuration)
+	}
+}
+
+// Sighted takes what has answered at one of Effects.Sights.
+func (r *Replica) Sighted(now mono.Instant, seen membership.Sighting) {
+	r.env.Now = now
+	if r.lead.InOffice() {
+		r.lead.Sighted(seen)
 	}
 }
 

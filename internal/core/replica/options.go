@@ -17,6 +17,8 @@ import (
 type Options struct {
 	// This server's name, zone and addresses. Its id comes from the Identity.
 	Self *pb.Server
+	// Nil means wire.Build.
+	Build *pb.Build
 	// How long followers wait for a silent leader, while the servers run smoothly. Zero means the default.
 	ElectionTimeout time.Duration
 	// Settle for a bare majority's word after a restart, and so lose data if one of its disks is old. The default is strict.

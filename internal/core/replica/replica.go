@@ -68,7 +68,7 @@ type Replica struct {
 }
 
 func New(now mono.Instant, opts Options, disk Disk) *Replica {
-	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Run: disk.Run, Rand: opts.Rand, Now: now}
+	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Run: disk.Run, Rand: opts.Rand, Now: now, Build: cmp.Or(opts.Build, wire.Build())}
 	r := &Replica{env: env, self: opts.Self, tickedAt: now}
 	timeout := cmp.Or(opts.ElectionTimeout, timing.ElectionTimeout)
 	var members *membership.State
@@ -133,6 +133,7 @@ func (r *Replica) tickRaft(gap time.Duration) {
 // arrives between two flushes shares one ReadIndex batch and one log entry.
 func (r *Replica) Flush(now mono.Instant) Effects {
 	r.env.Now = now
+	r.checkVersion()
 	if r.life.Applying() {
 		r.flushRaft()
 		r.requests.FlushReads()
@@ -163,6 +164,9 @@ func (r *Replica) flushRaft() {
 		r.resumeApplying()
 		if r.raft.HasReady() {
 			r.takeReady()
+			if r.env.Out.Halt != nil {
+				return
+			}
 			r.flushLeader() // To act on what Raft has just reported, without waiting for another event.
 		}
 		if r.life.Member() {
@@ -204,6 +208,7 @@ func (r *Replica) takeReady() {
 	committed, confirmed := r.raft.Ready()
 	if len(committed) > 0 {
 		r.apply(committed)
+		r.checkVersion()
 		r.resumeApplying()
 	}
 	for i := 0; i < len(confirmed) && r.lead != nil; i++ {
@@ -242,7 +247,11 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		before := r.state.Members
 		batch, calls := r.lead.Applying(e)
-		answers := r.state.ApplyEntry(e, batch)
+		answers, err := r.state.ApplyEntry(e, batch)
+		if err != nil {
+			r.halt(err)
+			return
+		}
 		r.lastSeen.Applied(r.state.Members != before)
 		if r.state.Members != before {
 			r.reconfigure(before)
@@ -268,12 +277,28 @@ func (r *Replica) resumeApplying() {
 func (r *Replica) reconfigure(before membership.State) {
 	r.peers.GossipNow()
 	r.raft.Reconfigure(before)
+	r.post.Reconfigured(before)
 	config := r.state.Members.Config()
 	if config == before.Config() {
 		return
 	}
 	r.life.Learn(config)
 	r.env.Note(slog.LevelInfo, "applied a configuration", "config", config.Number, "joint", config.Joint, "servers", len(config.Servers))
+}
+
+// checkVersion halts a server that has heard of a version which it does not know. One that has retired only points callers elsewhere.
+func (r *Replica) checkVersion() {
+	if known := r.peers.Known(); known != nil && !r.life.Ended() && r.life.Stage() != pb.Description_RETIRED {
+		if err := wire.Serves(r.env.Build, known.VersionInForce()); err != nil {
+			r.halt(err)
+		}
+	}
+}
+
+func (r *Replica) halt(err error) {
+	r.env.Out.Halt = err
+	r.life.Close()
+	r.standDown()
 }
 
 // tell has each part add what it has to say to another server.

@@ -85,7 +85,7 @@ func (r *Replica) Status() Status {
 func (r *Replica) describe() *pb.Description {
 	d := &pb.Description{
 		Server: proto.CloneOf(r.self), Stage: r.life.Stage(), Configuration: r.peers.Known(),
-		Leader: r.peers.Name(r.life.Leader()), Download: r.life.Download(), Awaits: r.life.Awaited(),
+		Leader: r.peers.Name(r.life.Leader()), Download: r.life.Download(), Awaits: r.life.Awaited(), Build: r.env.Build,
 	}
 	d.Server.Id = r.env.ID
 	if r.life.Member() {

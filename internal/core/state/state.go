@@ -107,6 +107,9 @@ func Load(r Reader) (*Memory, error) {
 	if head.Applied == nil || len(members.Configurations) == 0 {
 		return nil, fmt.Errorf("%w: it has no position or no configuration", ErrCorrupt)
 	}
+	if err := wire.Outgrown(wire.Build(), "the cluster", membership.State{Membership: members}.Version()); err != nil {
+		return nil, err // Before any other record is read, since one of a later version could be taken for damage.
+	}
 	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
 	var err error
 	if m.Bans, err = Bans(r); err != nil {
@@ -115,6 +118,7 @@ func Load(r Reader) (*Memory, error) {
 	if m.Keyspace, err = loadKeyspace(r, head); err != nil {
 		return nil, err
 	}
+	m.goByVersion()
 	m.Lineage = lineage.New(m.Members.Config().ClusterId)
 	if err := errors.Join(loadMarks(r, m.Lineage), loadAll(r, barPrefix, m.Leases.LoadBar)); err != nil {
 		return nil, err
@@ -156,6 +160,9 @@ func loadAll[T any, P record[T]](r Reader, prefix string, load func(P) bool) err
 // write's answer always comes from the Storer; awaited says whether to ask it for them.
 func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.Answer, error) {
 	batch, err := BatchIn(e)
+	if err == nil {
+		err = understood(e, batch)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -170,6 +177,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	m.Lineage.Extend(e, batch.Rules, m.Applied.Term)
 	m.stamp = nil
 	m.Applied = &wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
+	defer m.goByVersion()
 	if e.GetType() == raftpb.EntryConfChangeV2 {
 		step, err := StepIn(e)
 		if err != nil {
@@ -183,7 +191,6 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	m.Leases.History().Advance(batch.UnixMs)
 	m.Leases.PrefetchFences(batch.Commands)
 	m.Leases.GoBy(batch.Rules)
-	defer m.Leases.GoBy(wire.Rules) // A leader decides calls by these.
 	for i, cmd := range batch.Commands {
 		answer := m.Leases.Apply(now, cmd)
 		switch {
@@ -192,6 +199,8 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 		case cmd.GetCall().Kind().Is(pb.Write):
 			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited})
 			m.Keyspace.Applied(cmd.GetCall())
+		case cmd.GetCall().GetSetSpares() != nil:
+			answers[i] = m.setSpares(cmd.GetCall().GetSetSpares())
 		case cmd.GetCall().GetBan() != nil:
 			answers[i] = m.ban(cmd.GetCall())
 		default:
@@ -208,6 +217,15 @@ func (m *Memory) ban(c *pb.Call) *pb.Answer {
 	}
 	m.Bans = list
 	m.newBans = list.Bans
+	return &pb.Answer{}
+}
+
+func (m *Memory) setSpares(r *pb.SetSparesRequest) *pb.Answer {
+	members, refusal := m.Members.WithSpares(r)
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	m.Members = members
 	return &pb.Answer{}
 }
 

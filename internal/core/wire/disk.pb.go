@@ -36,19 +36,25 @@ const (
 	Step_LEAVE    Step_Kind = 6
 	// Give some servers' seats to other runs. The configuration and its number stay as they are.
 	Step_SEAT Step_Kind = 7
+	// Raise the cluster's version, in a new configuration of the same servers.
+	Step_UPGRADE Step_Kind = 250
+	// End the rest that follows the replacement of a dead voter. The configuration and its number stay as they are.
+	Step_RESTED Step_Kind = 251
 )
 
 // Enum value maps for Step_Kind.
 var (
 	Step_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "BEGIN",
-		2: "RETARGET",
-		3: "CANCEL",
-		4: "ENTER",
-		5: "BARRIER",
-		6: "LEAVE",
-		7: "SEAT",
+		0:   "KIND_UNSPECIFIED",
+		1:   "BEGIN",
+		2:   "RETARGET",
+		3:   "CANCEL",
+		4:   "ENTER",
+		5:   "BARRIER",
+		6:   "LEAVE",
+		7:   "SEAT",
+		250: "UPGRADE",
+		251: "RESTED",
 	}
 	Step_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -59,6 +65,8 @@ var (
 		"BARRIER":          5,
 		"LEAVE":            6,
 		"SEAT":             7,
+		"UPGRADE":          250,
+		"RESTED":           251,
 	}
 )
 
@@ -99,7 +107,9 @@ type Batch struct {
 	// The rules by which its commands are applied, on every server and at every replay. Zero means those of format 5.
 	Rules uint32 `protobuf:"varint,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The leader's wall clock, in milliseconds. It dates the history of failovers, and decides nothing.
-	UnixMs        int64 `protobuf:"varint,170,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,170,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// A hash of the fields that the leader's build knows. A server that has the same need not look for one that it lacks.
+	Schema        uint32 `protobuf:"fixed32,250,opt,name=schema,proto3" json:"schema,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +168,13 @@ func (x *Batch) GetRules() uint32 {
 func (x *Batch) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Batch) GetSchema() uint32 {
+	if x != nil {
+		return x.Schema
 	}
 	return 0
 }
@@ -1313,15 +1330,18 @@ func (*LiftEmbargo) Descriptor() ([]byte, []int) {
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
 // nothing if the state has moved since. A SEAT is no part of a reshape, and always takes effect.
 type Step struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Step_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tenure.wire.Step_Kind" json:"kind,omitempty"`
-	Config        uint64                 `protobuf:"varint,2,opt,name=config,proto3" json:"config,omitempty"`
-	Change        uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
-	Phase         v1.Change_Phase        `protobuf:"varint,4,opt,name=phase,proto3,enum=tenure.v1.Change_Phase" json:"phase,omitempty"`
-	To            []*v1.Server           `protobuf:"bytes,5,rep,name=to,proto3" json:"to,omitempty"`
-	By            string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
-	Repair        bool                   `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
-	Seats         []*Seat                `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    Step_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tenure.wire.Step_Kind" json:"kind,omitempty"`
+	Config  uint64                 `protobuf:"varint,2,opt,name=config,proto3" json:"config,omitempty"`
+	Change  uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	Phase   v1.Change_Phase        `protobuf:"varint,4,opt,name=phase,proto3,enum=tenure.v1.Change_Phase" json:"phase,omitempty"`
+	To      []*v1.Server           `protobuf:"bytes,5,rep,name=to,proto3" json:"to,omitempty"`
+	By      string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
+	Repair  bool                   `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
+	Seats   []*Seat                `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
+	Version uint32                 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
+	// With a BEGIN or a RETARGET: the named spare that it brings in. The step is void unless that is still named.
+	Spare         string `protobuf:"bytes,251,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1430,20 @@ func (x *Step) GetSeats() []*Seat {
 		return x.Seats
 	}
 	return nil
+}
+
+func (x *Step) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Step) GetSpare() string {
+	if x != nil {
+		return x.Spare
+	}
+	return ""
 }
 
 // A Seat names the one run of a server whose votes and acknowledgements count.
@@ -1750,7 +1784,11 @@ type Membership struct {
 	// In order of server. A member that is not listed is seated in its first run.
 	Seats []*Seat `protobuf:"bytes,4,rep,name=seats,proto3" json:"seats,omitempty"`
 	// The newest SEAT applied.
-	Seated        *EntryID `protobuf:"bytes,5,opt,name=seated,proto3" json:"seated,omitempty"`
+	Seated *EntryID `protobuf:"bytes,5,opt,name=seated,proto3" json:"seated,omitempty"`
+	// Absent unless an operator has named spares.
+	Spares *Spares `protobuf:"bytes,250,opt,name=spares,proto3" json:"spares,omitempty"`
+	// A dead voter's replacement has begun, and no leader has yet seen at_most_every_ns pass since.
+	Resting       bool `protobuf:"varint,251,opt,name=resting,proto3" json:"resting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1820,6 +1858,81 @@ func (x *Membership) GetSeated() *EntryID {
 	return nil
 }
 
+func (x *Membership) GetSpares() *Spares {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+func (x *Membership) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
+}
+
+// Spares is what operators have asked for. See tenure.v1.Healing.
+type Spares struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	DeadAfterNs   int64                  `protobuf:"varint,2,opt,name=dead_after_ns,json=deadAfterNs,proto3" json:"dead_after_ns,omitempty"`
+	AtMostEveryNs int64                  `protobuf:"varint,3,opt,name=at_most_every_ns,json=atMostEveryNs,proto3" json:"at_most_every_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spares) Reset() {
+	*x = Spares{}
+	mi := &file_wire_disk_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spares) ProtoMessage() {}
+
+func (x *Spares) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spares.ProtoReflect.Descriptor instead.
+func (*Spares) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Spares) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Spares) GetDeadAfterNs() int64 {
+	if x != nil {
+		return x.DeadAfterNs
+	}
+	return 0
+}
+
+func (x *Spares) GetAtMostEveryNs() int64 {
+	if x != nil {
+		return x.AtMostEveryNs
+	}
+	return 0
+}
+
 type Node struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1856,7 +1969,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1981,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1994,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Node) GetName() string {
@@ -2021,7 +2134,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2146,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2159,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -2093,7 +2206,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2218,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2231,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{26}
+	return file_wire_disk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Shard) GetName() string {
@@ -2248,7 +2361,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2373,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2386,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{27}
+	return file_wire_disk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -2317,7 +2430,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2442,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2455,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{28}
+	return file_wire_disk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -2375,7 +2488,7 @@ type KeyspaceHead struct {
 
 func (x *KeyspaceHead) Reset() {
 	*x = KeyspaceHead{}
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2500,7 @@ func (x *KeyspaceHead) String() string {
 func (*KeyspaceHead) ProtoMessage() {}
 
 func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2513,7 @@ func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceHead.ProtoReflect.Descriptor instead.
 func (*KeyspaceHead) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{29}
+	return file_wire_disk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeyspaceHead) GetRevision() int64 {
@@ -2424,7 +2537,7 @@ type KeyspaceLease struct {
 
 func (x *KeyspaceLease) Reset() {
 	*x = KeyspaceLease{}
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2549,7 @@ func (x *KeyspaceLease) String() string {
 func (*KeyspaceLease) ProtoMessage() {}
 
 func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2562,7 @@ func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceLease.ProtoReflect.Descriptor instead.
 func (*KeyspaceLease) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{30}
+	return file_wire_disk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyspaceLease) GetId() int64 {
@@ -2493,7 +2606,7 @@ type KeyspaceSession struct {
 
 func (x *KeyspaceSession) Reset() {
 	*x = KeyspaceSession{}
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2618,7 @@ func (x *KeyspaceSession) String() string {
 func (*KeyspaceSession) ProtoMessage() {}
 
 func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2631,7 @@ func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceSession.ProtoReflect.Descriptor instead.
 func (*KeyspaceSession) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{31}
+	return file_wire_disk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyspaceSession) GetId() uint64 {
@@ -2557,7 +2670,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2682,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2695,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{32}
+	return file_wire_disk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -2630,7 +2743,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2755,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2768,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{33}
+	return file_wire_disk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2706,7 +2819,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2831,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2844,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{34}
+	return file_wire_disk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2762,7 +2875,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2887,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2943,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2955,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3002,7 @@ type Pin_Shard struct {
 
 func (x *Pin_Shard) Reset() {
 	*x = Pin_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3014,7 @@ func (x *Pin_Shard) String() string {
 func (*Pin_Shard) ProtoMessage() {}
 
 func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3056,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3068,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3081,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -2996,12 +3109,13 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"\x85\x01\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"\x9e\x01\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x12\x14\n" +
 	"\x05rules\x18\x03 \x01(\rR\x05rules\x12\x18\n" +
-	"\aunix_ms\x18\xaa\x01 \x01(\x03R\x06unixMs\"P\n" +
+	"\aunix_ms\x18\xaa\x01 \x01(\x03R\x06unixMs\x12\x17\n" +
+	"\x06schema\x18\xfa\x01 \x01(\aR\x06schema\"P\n" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3084,7 +3198,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"AcceptLoss\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
 	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\"\x13\n" +
-	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xf5\x02\n" +
+	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc3\x03\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\x04R\x06config\x12\x16\n" +
@@ -3093,7 +3207,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x03(\v2\x11.tenure.v1.ServerR\x02to\x12\x0e\n" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\x16\n" +
 	"\x06repair\x18\a \x01(\bR\x06repair\x12'\n" +
-	"\x05seats\x18\b \x03(\v2\x11.tenure.wire.SeatR\x05seats\"n\n" +
+	"\x05seats\x18\b \x03(\v2\x11.tenure.wire.SeatR\x05seats\x12\x19\n" +
+	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12\x15\n" +
+	"\x05spare\x18\xfb\x01 \x01(\tR\x05spare\"\x89\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\f\n" +
@@ -3103,7 +3219,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05ENTER\x10\x04\x12\v\n" +
 	"\aBARRIER\x10\x05\x12\t\n" +
 	"\x05LEAVE\x10\x06\x12\b\n" +
-	"\x04SEAT\x10\a\"0\n" +
+	"\x04SEAT\x10\a\x12\f\n" +
+	"\aUPGRADE\x10\xfa\x01\x12\v\n" +
+	"\x06RESTED\x10\xfb\x01\"0\n" +
 	"\x04Seat\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
@@ -3126,14 +3244,20 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04once\x18\x03 \x01(\v2\x1d.tenure.v1.Rebalancing.PolicyR\x04once\"'\n" +
 	"\n" +
 	"Rebalanced\x12\x19\n" +
-	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\"\xfe\x01\n" +
+	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\"\xc7\x02\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
 	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\x12'\n" +
 	"\x05seats\x18\x04 \x03(\v2\x11.tenure.wire.SeatR\x05seats\x12,\n" +
-	"\x06seated\x18\x05 \x01(\v2\x14.tenure.wire.EntryIDR\x06seated\"\x8a\x06\n" +
+	"\x06seated\x18\x05 \x01(\v2\x14.tenure.wire.EntryIDR\x06seated\x12,\n" +
+	"\x06spares\x18\xfa\x01 \x01(\v2\x13.tenure.wire.SparesR\x06spares\x12\x19\n" +
+	"\aresting\x18\xfb\x01 \x01(\bR\aresting\"s\n" +
+	"\x06Spares\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\"\n" +
+	"\rdead_after_ns\x18\x02 \x01(\x03R\vdeadAfterNs\x12'\n" +
+	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\x8a\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -3233,7 +3357,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),                 // 1: tenure.wire.Batch
@@ -3260,34 +3384,35 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Rebalancing)(nil),           // 22: tenure.wire.Rebalancing
 	(*Rebalanced)(nil),            // 23: tenure.wire.Rebalanced
 	(*Membership)(nil),            // 24: tenure.wire.Membership
-	(*Node)(nil),                  // 25: tenure.wire.Node
-	(*Forgotten)(nil),             // 26: tenure.wire.Forgotten
-	(*Shard)(nil),                 // 27: tenure.wire.Shard
-	(*Known)(nil),                 // 28: tenure.wire.Known
-	(*CandidacyPage)(nil),         // 29: tenure.wire.CandidacyPage
-	(*KeyspaceHead)(nil),          // 30: tenure.wire.KeyspaceHead
-	(*KeyspaceLease)(nil),         // 31: tenure.wire.KeyspaceLease
-	(*KeyspaceSession)(nil),       // 32: tenure.wire.KeyspaceSession
-	(*Identity)(nil),              // 33: tenure.wire.Identity
-	(*HighWater)(nil),             // 34: tenure.wire.HighWater
-	(*Bans)(nil),                  // 35: tenure.wire.Bans
-	(*Reached_Shard)(nil),         // 36: tenure.wire.Reached.Shard
-	(*Pauses_Pause)(nil),          // 37: tenure.wire.Pauses.Pause
-	(*Pin_Shard)(nil),             // 38: tenure.wire.Pin.Shard
-	(*Node_Registration)(nil),     // 39: tenure.wire.Node.Registration
-	(*v1.Call)(nil),               // 40: tenure.v1.Call
-	(*v1.BarredNode)(nil),         // 41: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),          // 42: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 43: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 44: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 45: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 46: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 47: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 48: tenure.v1.Ban
+	(*Spares)(nil),                // 25: tenure.wire.Spares
+	(*Node)(nil),                  // 26: tenure.wire.Node
+	(*Forgotten)(nil),             // 27: tenure.wire.Forgotten
+	(*Shard)(nil),                 // 28: tenure.wire.Shard
+	(*Known)(nil),                 // 29: tenure.wire.Known
+	(*CandidacyPage)(nil),         // 30: tenure.wire.CandidacyPage
+	(*KeyspaceHead)(nil),          // 31: tenure.wire.KeyspaceHead
+	(*KeyspaceLease)(nil),         // 32: tenure.wire.KeyspaceLease
+	(*KeyspaceSession)(nil),       // 33: tenure.wire.KeyspaceSession
+	(*Identity)(nil),              // 34: tenure.wire.Identity
+	(*HighWater)(nil),             // 35: tenure.wire.HighWater
+	(*Bans)(nil),                  // 36: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 37: tenure.wire.Reached.Shard
+	(*Pauses_Pause)(nil),          // 38: tenure.wire.Pauses.Pause
+	(*Pin_Shard)(nil),             // 39: tenure.wire.Pin.Shard
+	(*Node_Registration)(nil),     // 40: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 41: tenure.v1.Call
+	(*v1.BarredNode)(nil),         // 42: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),          // 43: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 44: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 45: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 46: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 47: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 48: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 49: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	40, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	41, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
@@ -3302,36 +3427,37 @@ var file_wire_disk_proto_depIdxs = []int32{
 	10, // 13: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
 	11, // 14: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
 	12, // 15: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
-	41, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	42, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
 	16, // 17: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
 	23, // 18: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	36, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	37, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
-	38, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	37, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	38, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	39, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
 	0,  // 22: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	42, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	43, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	43, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	44, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
 	19, // 25: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
 	20, // 26: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
 	22, // 27: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
-	44, // 28: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	44, // 29: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	45, // 30: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	46, // 31: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	45, // 28: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	45, // 29: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	46, // 30: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	47, // 31: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
 	20, // 32: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
 	19, // 33: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
 	20, // 34: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	39, // 35: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	28, // 36: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	47, // 37: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	45, // 38: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	34, // 39: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	48, // 40: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 35: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
+	40, // 36: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	29, // 37: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	48, // 38: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	46, // 39: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	35, // 40: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	49, // 41: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -3359,15 +3485,15 @@ func file_wire_disk_proto_init() {
 		(*Command_AcceptLoss)(nil),
 		(*Command_Rebalanced)(nil),
 	}
-	file_wire_disk_proto_msgTypes[24].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[35].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[25].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -533,6 +533,7 @@ type Gossip struct {
 	// The newest configuration entry that the sender knows to be committed.
 	CommitHint *EntryID             `protobuf:"bytes,4,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
 	Stage      v1.Description_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=tenure.v1.Description_Stage" json:"stage,omitempty"`
+	Build      *v1.Build            `protobuf:"bytes,250,opt,name=build,proto3" json:"build,omitempty"`
 	// What the sender's disk holds, and how far its state has got.
 	Own      *HighWater   `protobuf:"bytes,6,opt,name=own,proto3" json:"own,omitempty"`
 	Applied  *EntryID     `protobuf:"bytes,34,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -674,6 +675,13 @@ func (x *Gossip) GetStage() v1.Description_Stage {
 		return x.Stage
 	}
 	return v1.Description_Stage(0)
+}
+
+func (x *Gossip) GetBuild() *v1.Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
 }
 
 func (x *Gossip) GetOwn() *HighWater {
@@ -1754,11 +1762,13 @@ func (x *RelayedReply) GetNotice() *v1.Notice {
 
 // A Greeting opens every connection between two servers.
 type Greeting struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Version   uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	ClusterId string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	From      uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
-	To        uint64                 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest version that the sender's build knows, and the oldest if that is another.
+	Version   uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Oldest    uint32 `protobuf:"varint,250,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	From      uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	To        uint64 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
 	// The connection is for a snapshot, or else for this lane.
 	Snapshot      bool   `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Lane          uint32 `protobuf:"varint,6,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -1803,6 +1813,13 @@ func (x *Greeting) GetVersion() uint32 {
 	return 0
 }
 
+func (x *Greeting) GetOldest() uint32 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 func (x *Greeting) GetClusterId() string {
 	if x != nil {
 		return x.ClusterId
@@ -1840,8 +1857,10 @@ func (x *Greeting) GetLane() uint32 {
 
 // A Welcome answers a greeting.
 type Welcome struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest version that the sender's build knows, and the oldest if that is another.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Oldest  uint32 `protobuf:"varint,250,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// Set if the greeting was meant for another server: this is who received it.
 	Stranger      *v1.Description `protobuf:"bytes,2,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1881,6 +1900,13 @@ func (*Welcome) Descriptor() ([]byte, []int) {
 func (x *Welcome) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Welcome) GetOldest() uint32 {
+	if x != nil {
+		return x.Oldest
 	}
 	return 0
 }
@@ -1944,14 +1970,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xbc\x0f\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xe5\x0f\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x125\n" +
 	"\vcommit_hint\x18\x04 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
 	"commitHint\x122\n" +
-	"\x05stage\x18\x05 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12(\n" +
+	"\x05stage\x18\x05 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12'\n" +
+	"\x05build\x18\xfa\x01 \x01(\v2\x10.tenure.v1.BuildR\x05build\x12(\n" +
 	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.HighWaterR\x03own\x12.\n" +
 	"\aapplied\x18\" \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x16\n" +
 	"\x06stored\x18\a \x01(\x04R\x06stored\x12/\n" +
@@ -2080,17 +2107,19 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12)\n" +
 	"\x06answer\x18\x03 \x01(\v2\x11.tenure.v1.AnswerR\x06answer\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12)\n" +
-	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\"\x97\x01\n" +
+	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\"\xb0\x01\n" +
 	"\bGreeting\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
+	"\x06oldest\x18\xfa\x01 \x01(\rR\x06oldest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x06R\x02to\x12\x1a\n" +
 	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"W\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"p\n" +
 	"\aWelcome\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x122\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
+	"\x06oldest\x18\xfa\x01 \x01(\rR\x06oldest\x122\n" +
 	"\bstranger\x18\x02 \x01(\v2\x16.tenure.v1.DescriptionR\bstrangerB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
 
 var (
@@ -2133,12 +2162,13 @@ var file_wire_peer_proto_goTypes = []any{
 	(*v1.Configuration)(nil),  // 22: tenure.v1.Configuration
 	(*EntryID)(nil),           // 23: tenure.wire.EntryID
 	(v1.Description_Stage)(0), // 24: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 25: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 26: tenure.v1.Download
-	(*v1.Call)(nil),           // 27: tenure.v1.Call
-	(*v1.Answer)(nil),         // 28: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 29: tenure.v1.Notice
-	(*v1.Description)(nil),    // 30: tenure.v1.Description
+	(*v1.Build)(nil),          // 25: tenure.v1.Build
+	(*HighWater)(nil),         // 26: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 27: tenure.v1.Download
+	(*v1.Call)(nil),           // 28: tenure.v1.Call
+	(*v1.Answer)(nil),         // 29: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 30: tenure.v1.Notice
+	(*v1.Description)(nil),    // 31: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.raft:type_name -> tenure.wire.Raft
@@ -2154,35 +2184,36 @@ var file_wire_peer_proto_depIdxs = []int32{
 	22, // 10: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
 	23, // 11: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
 	24, // 12: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	25, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	23, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	26, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	25, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	5,  // 17: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	23, // 18: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 19: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	18, // 20: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	23, // 21: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	8,  // 22: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	9,  // 23: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	19, // 24: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	6,  // 25: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	20, // 26: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	23, // 27: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	23, // 28: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	23, // 29: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	10, // 30: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	23, // 31: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	27, // 32: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	28, // 33: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	29, // 34: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	30, // 35: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	7,  // 36: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	25, // 13: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
+	26, // 14: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	23, // 15: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	27, // 16: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	26, // 17: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	5,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	23, // 19: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 20: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	18, // 21: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	23, // 22: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	8,  // 23: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	9,  // 24: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	19, // 25: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	6,  // 26: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	20, // 27: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	23, // 28: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	23, // 29: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	23, // 30: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	10, // 31: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	23, // 32: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	28, // 33: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	29, // 34: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	30, // 35: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	31, // 36: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	7,  // 37: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }

@@ -11,14 +11,6 @@ import (
 	"tenure/internal/core/codec"
 )
 
-// Version is the version of what servers send each other. A peer's greeting carries it, and one that
-// differs is refused. A data directory and a backup have numbers of their own.
-const Version = 8
-
-// Rules is what a leader puts in each Batch. A change to what a command does needs a new number, and must leave the
-// batches that have an earlier one doing as they did.
-const Rules = 5
-
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.
 type Lane uint8

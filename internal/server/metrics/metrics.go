@@ -40,12 +40,16 @@ type Metrics struct {
 	syncs            prometheus.Histogram
 	turns            prometheus.Histogram
 	used             prometheus.Histogram
-	refusals         []atomic.Uint64 // By reason.
+	refusals         map[pb.Reason]*atomic.Uint64
 }
 
 // New returns metrics that call read once for each scrape.
 func New(read func() Reading) *Metrics {
-	m := &Metrics{read: read, refusals: make([]atomic.Uint64, len(pb.Reason_name))}
+	m := &Metrics{read: read, refusals: map[pb.Reason]*atomic.Uint64{}}
+	for reason := range pb.Reason_name {
+		m.refusals[pb.Reason(reason)] = new(atomic.Uint64)
+	}
+	delete(m.refusals, pb.Reason_REASON_UNSPECIFIED)
 	for class, name := range classNames {
 		m.waits[class] = newHistogram("wait_seconds", "Time from reading a call to answering it, for this server's own callers.", prometheus.Labels{"class": name})
 		m.inbox[class] = newQueueDelay("inbox", name)
@@ -79,8 +83,8 @@ func (m *Metrics) Replied(replies []replica.Reply) {
 // Refused counts a refusal that did not come from the replica.
 func (m *Metrics) Refused(refusal *pb.Refusal) {
 	// A newer leader may relay a reason that this server has never heard of.
-	if reason := uint(refusal.Reason); reason < uint(len(m.refusals)) {
-		m.refusals[reason].Add(1)
+	if count := m.refusals[refusal.Reason]; count != nil {
+		count.Add(1)
 	}
 }
 
@@ -132,8 +136,8 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 	c.syncs.Collect(to)
 	c.turns.Collect(to)
 	c.used.Collect(to)
-	for reason := 1; reason < len(c.refusals); reason++ {
-		s.counter("refusals_total", "Calls refused.", c.refusals[reason].Load(), "reason", pb.Reason(reason).String())
+	for reason, count := range c.refusals {
+		s.counter("refusals_total", "Calls refused.", count.Load(), "reason", reason.String())
 	}
 	s.server(reading)
 	s.load(reading.Load)
@@ -141,6 +145,7 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 	if reading.Cluster != nil {
 		s.cluster(reading.Cluster)
 		s.fleet(reading.Cluster)
+		s.upkeep(reading.Cluster)
 	}
 }
 

@@ -55,7 +55,7 @@ func (l *Links) serve(socket *callers.Conn) {
 	}
 	switch {
 	case errors.Is(err, io.EOF): // A check that the port is open, or a dial that was overtaken.
-	case err != nil && g.GetVersion() == wire.Version && g.To == 0: // Only Who.
+	case err != nil && g != nil && shareVersion(g) == nil && g.To == 0: // Only Who.
 	case err != nil:
 		l.warn("refused a connection to the Raft port", "from", socket.RemoteAddr().String(), "error", err)
 	case g.Snapshot:
@@ -81,13 +81,10 @@ func (l *Links) welcome(socket net.Conn) (net.Conn, *wire.Greeting, error) {
 	if err := readOpening(conn, greetingFrame, g); err != nil {
 		return nil, nil, err
 	}
-	w := &wire.Welcome{Version: wire.Version}
+	w := &wire.Welcome{Version: wire.Version, Oldest: wire.Oldest}
 	own := l.opts.Describe()
-	var refused error
-	switch {
-	case g.Version != wire.Version:
-		refused = fmt.Errorf("it speaks version %d of the protocol, and this server speaks %d", g.Version, wire.Version)
-	case !identityOf(own).answersTo(g):
+	refused := shareVersion(g)
+	if refused == nil && !identityOf(own).answersTo(g) {
 		w.Stranger = own
 		refused = fmt.Errorf("it is meant for id %016x in cluster %q", g.To, g.ClusterId)
 	}

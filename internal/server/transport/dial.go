@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -91,6 +92,7 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 		c.Conn = tls.Client(socket, l.opts.Certs.ClientConfig())
 	}
 	g.Version = wire.Version
+	g.Oldest = wire.Oldest
 	g.ClusterId = c.as.cluster
 	g.From = c.as.id
 
@@ -120,10 +122,22 @@ func greet(c net.Conn, g *wire.Greeting) error {
 	switch {
 	case err != nil:
 		return err
-	case w.Version != wire.Version:
-		return fmt.Errorf("it speaks version %d of the protocol, and this server speaks %d", w.Version, wire.Version)
+	case shareVersion(&w) != nil:
+		return shareVersion(&w)
 	case w.Stranger != nil:
 		return strangerError{w.Stranger}
+	}
+	return nil
+}
+
+// shareVersion refuses a greeting or a welcome from a build that could serve in no cluster beside ours.
+func shareVersion(theirs interface {
+	GetOldest() uint32
+	GetVersion() uint32
+}) error {
+	own, other := wire.Build(), &pb.Build{Oldest: cmp.Or(theirs.GetOldest(), theirs.GetVersion()), Newest: theirs.GetVersion()}
+	if !own.Meets(other) {
+		return fmt.Errorf("it speaks %s of the protocol, and this server speaks %s", other.Versions(), own.Versions())
 	}
 	return nil
 }

@@ -66,10 +66,14 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	}
 	// Or a restored cluster whose clock has been refused could write a backup that such a clock would pass.
 	takenAt := max(now.Unix(), head.BackupTakenAtUnix)
-	header := &wire.BackupHeader{Revision: head.Revision, TakenAtUnix: takenAt}
-	if header.ClusterId, err = state.ClusterID(from); err != nil {
+	config, err := state.Config(from)
+	if err == nil {
+		err = wire.Outgrown(wire.Build(), "the cluster", config.Version)
+	}
+	if err != nil {
 		return Summary{}, err
 	}
+	header := &wire.BackupHeader{ClusterId: config.ClusterId, Version: config.Version, Revision: head.Revision, TakenAtUnix: takenAt}
 	banned, err := state.Bans(from)
 	if err != nil {
 		return Summary{}, err
@@ -165,6 +169,9 @@ func read(file io.Reader, useBans func([]*pb.Ban), use func(records []byte) erro
 	hashed, header := io.TeeReader(r, digest), new(wire.BackupHeader)
 	if err := frame.ReadMessage(hashed, header); err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if err := wire.Outgrown(wire.Build(), "the backup", header.Version); err != nil {
+		return Summary{}, err
 	}
 	useBans(header.Bans)
 	summary := summarize(header)

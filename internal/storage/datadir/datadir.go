@@ -57,9 +57,10 @@ const (
 // the disk. Install, Found, SetAside, Discard and Close replace or close the log and the store, so
 // the caller first stops using them.
 type Dir struct {
-	disk disk.Disk
-	root string
-	lock locks
+	disk   disk.Disk
+	root   string
+	lock   locks
+	format int // What upgrade last marked it with.
 
 	mu       sync.Mutex // Held by whatever changes the directory.
 	identity atomic.Pointer[wire.Identity]
@@ -91,7 +92,7 @@ func OpenWitnessed(d disk.Disk, path string, witness Witness) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := dir.upgrade(); err != nil {
+	if err := dir.upgrade(Format); err != nil {
 		return nil, errors.Join(err, dir.lock.Close())
 	}
 	dir.watch.witness = cmp.Or[Witness](witness, ownMemory{})

@@ -9,13 +9,14 @@ import (
 	"strings"
 	"syscall"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 )
 
 const (
-	// Format is the version of what this program writes in a data directory.
-	Format = 8
+	// Format is the least that this program marks a directory with. The mark then follows the cluster's version.
+	Format = wire.Oldest
 	// Those from oldestFormat on are read too. The entries of its log have no links, and stay as they are until they are cut.
 	oldestFormat = 5
 
@@ -25,8 +26,9 @@ const (
 
 func marker(format int) string { return fmt.Sprint(formatPrefix, format) }
 
-func formerMarkers() (names []string) {
-	for format := oldestFormat; format < Format; format++ {
+// markersBelow returns those of the earlier formats that this program reads.
+func markersBelow(limit int) (names []string) {
+	for format := oldestFormat; format < limit; format++ {
 		names = append(names, marker(format))
 	}
 	return names
@@ -71,10 +73,10 @@ func (d *Dir) markers() ([]string, error) {
 	names = slices.DeleteFunc(names, func(name string) bool { return name == lostAndFound })
 	var markers []string
 	for _, name := range names {
-		if name == marker(Format) || slices.Contains(formerMarkers(), name) {
+		if slices.Contains(markersBelow(wire.Version+1), name) {
 			markers = append(markers, name)
 		} else if version, ok := strings.CutPrefix(name, formatPrefix); ok {
-			return nil, fmt.Errorf("%s is in format %s, and this program knows only formats %d to %d: run the version of Tenure that wrote it", d.root, version, oldestFormat, Format)
+			return nil, fmt.Errorf("%s is in format %s, and this program knows only formats %d to %d: run the version of Tenure that wrote it", d.root, version, oldestFormat, wire.Version)
 		}
 	}
 	switch {
@@ -112,21 +114,36 @@ func (d *Dir) lockMarker(name string) error {
 	return d.disk.SyncDir(d.root)
 }
 
-// upgrade marks the directory as of this Format, before anything is written in it that an earlier program would
+// upgrade marks the directory as of at least this format, before anything is written in it that an earlier program would
 // misread. Such a program refuses it from the moment that the new marker is there.
-func (d *Dir) upgrade() error {
-	if d.lock[marker(Format)] == nil {
-		if err := d.lockMarker(marker(Format)); err != nil {
+func (d *Dir) upgrade(format int) error {
+	for later := format; later <= wire.Version; later++ {
+		if d.lock[marker(later)] != nil {
+			format = later
+		}
+	}
+	if format == d.format {
+		return nil
+	}
+	if d.lock[marker(format)] == nil {
+		if err := d.lockMarker(marker(format)); err != nil {
 			return err
 		}
 	}
-	for _, name := range formerMarkers() {
+	for _, name := range markersBelow(format) {
 		if d.lock[name] == nil {
 			continue
 		}
-		if err := d.disk.FS.Remove(d.path(name)); err != nil {
+		if err := d.disk.FS.Remove(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
+	d.format = format
 	return nil
+}
+
+// follow marks the directory with its cluster's version. The log and the state may get there a moment sooner, and an earlier
+// program then stops at the entry, or at the state's configuration. It leaves a version that it does not know unmarked.
+func (d *Dir) follow(config *pb.Configuration) error {
+	return d.upgrade(min(int(config.GetVersion()), wire.Version))
 }

@@ -85,6 +85,9 @@ func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 	case identity.Id != id:
 		return fmt.Errorf("save the identity of %x: the directory is that of %x", identity.Id, id)
 	}
+	if err := d.follow(identity.Configuration); err != nil {
+		return fmt.Errorf("mark the directory with its version: %w", err)
+	}
 	return d.saveIdentity(proto.CloneOf(identity))
 }
 

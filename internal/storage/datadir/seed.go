@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/store"
 )
@@ -63,7 +64,7 @@ func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err 
 			return fmt.Errorf("%s has been used before: restore into an empty directory", path)
 		}
 	}
-	if err := dir.upgrade(); err != nil {
+	if err := dir.upgrade(wire.Version); err != nil { // The backup may be of any version that we read.
 		return err
 	}
 	if err := dir.emptyScratch(); err != nil {

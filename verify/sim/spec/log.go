@@ -127,6 +127,8 @@ func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool)
 		o = s.forget(r.Forget)
 	case *pb.Call_Retire:
 		o = s.retire(r.Retire)
+	case *pb.Call_SetSpares:
+		o = s.setSpares(r.SetSpares)
 	case *pb.Call_Ban:
 		o = s.ban(r.Ban, call.Certificate)
 	case *pb.Call_Drain:

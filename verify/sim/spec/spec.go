@@ -44,6 +44,9 @@ const (
 
 // A Spec follows one cluster from its founding. Times are true ones.
 type Spec struct {
+	// Members are those of the configuration under which the next commands were committed.
+	Members []*pb.Server
+
 	violate func(promise, format string, args ...any)
 
 	table   *lease.Table

@@ -45,6 +45,7 @@ func (w *World) Spec() *spec.Spec {
 		w.followed++
 		committed := w.committed[w.followed]
 		entry := w.written[position{w.followed, committed.term}]
+		w.spec.Members = committed.config.Servers
 		var batch wire.Batch
 		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &batch) == nil {
 			for _, cmd := range batch.Commands {

@@ -62,6 +62,8 @@ type host struct {
 
 func (s *Server) boot(disk replica.Disk) {
 	opts := s.w.Replica
+	opts.Build = s.Build
+	s.w.upkeep.booted(s)
 	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
 	h := &host{Server: s, storer: state.NewStorer(), dialAt: map[uint64]Time{}, reminders: newReminders(s.w), bootedAt: s.w.now, tickedAt: s.w.now, flushedAt: s.w.now}
 	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
@@ -202,6 +204,12 @@ func (h *host) carryOut(fx replica.Effects) {
 	}
 	if fx.Snapshot != nil {
 		h.order(fx.Snapshot)
+	}
+	for _, address := range fx.Sights {
+		h.lookAt(address)
+	}
+	if fx.Halt != nil {
+		h.outgrown(fx.Halt)
 	}
 	if fx.End != nil {
 		h.end(fx.End)

@@ -57,8 +57,9 @@ func (p Phase) String() string {
 // A Ledger is what has truly happened to the log. An entry is committed from the moment that any server
 // applies it, which is before anyone can be told of it.
 type Ledger struct {
-	world *World
-	disks map[uint64][]*Disk // Every disk that has been under each id.
+	upkeep upkeep
+	world  *World
+	disks  map[uint64][]*Disk // Every disk that has been under each id.
 
 	leaders     map[uint64]election // By term.
 	lastLedTerm uint64
@@ -77,9 +78,10 @@ type Ledger struct {
 type position struct{ index, term uint64 }
 
 type commitment struct {
-	term uint64
-	at   Time
-	by   uint64 // The term in which it was committed, or a later one.
+	term   uint64
+	at     Time
+	by     uint64 // The term in which it was committed, or a later one.
+	config *pb.Configuration
 }
 
 type election struct {
@@ -90,7 +92,7 @@ type election struct {
 func newLedger(w *World) Ledger {
 	return Ledger{
 		world: w, disks: map[uint64][]*Disk{}, leaders: map[uint64]election{}, written: map[position]*raftpb.Entry{},
-		digests: map[uint64]uint64{}, stores: map[uint64]uint64{},
+		digests: map[uint64]uint64{}, stores: map[uint64]uint64{}, upkeep: upkeep{knew: map[uint64]uint32{}, heardAt: map[[2]uint64]Time{}},
 	}
 }
 
@@ -202,6 +204,7 @@ func (l *Ledger) appended(h *host, e *raftpb.Entry) {
 	}
 	l.written[at] = e
 	l.leads(h, at.term)
+	l.checkAuthor(h, e)
 	if e.GetType() == raftpb.EntryConfChangeV2 {
 		l.proposed(h, e)
 	}
@@ -213,6 +216,7 @@ func (l *Ledger) proposed(h *host, e *raftpb.Entry) {
 	if proto.Unmarshal(e.Data, &change) != nil || proto.Unmarshal(change.Context, &step) != nil || step.Config != l.Config().Number {
 		return // A deposed leader's, which will never commit.
 	}
+	l.checkUnasked(h, &step)
 	switch step.Kind {
 	case wire.Step_BEGIN, wire.Step_RETARGET:
 		l.enter(Beginning, h.Server)
@@ -275,7 +279,7 @@ func (l *Ledger) diverges(h *host, index uint64) {
 
 // commit takes an entry that is applied for the first time, and the membership at the end of its update.
 func (l *Ledger) commit(h *host, e *raftpb.Entry, after *wire.Membership) {
-	l.committed = append(l.committed, commitment{e.GetTerm(), l.world.now, h.latestTerm})
+	l.committed = append(l.committed, commitment{e.GetTerm(), l.world.now, h.latestTerm, l.Config()})
 	for term := h.latestTerm + 1; term <= l.lastLedTerm; term++ {
 		l.checkComplete(term, e.GetIndex())
 	}
@@ -336,6 +340,7 @@ func (l *Ledger) reconfigure(h *host, next *pb.Configuration) {
 	if next.Number != l.Config().Number+1 || !same || l.Config().Joint && next.Joint || len(new) < pb.MinVoters || len(new) > pb.MaxVoters {
 		l.world.Violate(oneSequence, "%s follows %v with %v", h, l.Config(), next)
 	}
+	l.checkVersion(h, next)
 	l.configurations = append(l.configurations, next)
 	l.world.Logf("", "configuration %d is committed at entry %d: voters %v and %v, of %v", next.Number, l.Committed(), Names(old), Names(new), Names(next.Servers))
 }
@@ -364,6 +369,7 @@ func (l *Ledger) advance(h *host, u *state.Update) {
 				l.seatedAt[seat.Server] = u.Membership.Seated.Index
 			}
 		}
+		l.checkHealing(u.Membership)
 		l.members = membership.State{Membership: u.Membership}
 		// Only a repair that is still catching up yields to another change.
 		if c := l.Change(); before != nil && c != nil && c.Id != before.Id && !(before.Repair && before.Phase == pb.Change_CATCHING_UP) {

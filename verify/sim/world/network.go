@@ -162,6 +162,7 @@ func (w *World) arrive(m *Message) {
 }
 
 func (h *host) receive(e *wire.Envelope) {
+	h.w.upkeep.hear(h, e)
 	if h.loop != nil {
 		h.loop.receive(e)
 		return

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 // A Server is a machine with a disk, on which a replica may be running. Its name is also its address.
 type Server struct {
 	Machine
+	// Build is what it runs from its next start.
+	Build *pb.Build
 	// Timeless stops the replica's ticks, so that it answers but starts nothing: no election, no heartbeat.
 	Timeless bool
 	// Room is how many bytes its disk says that it has for puts, or nil. Nothing that is written changes it.
@@ -53,7 +56,7 @@ func (w *World) Server(name string) *Server {
 	if s := w.serverAt(name); s != nil {
 		return s
 	}
-	s := &Server{Machine: w.newMachine(name), cpu: cpu{w: w}}
+	s := &Server{Machine: w.newMachine(name), cpu: cpu{w: w}, Build: cmp.Or(w.Replica.Build, wire.Build())}
 	w.Servers = append(w.Servers, s)
 	s.format()
 	s.Start()
@@ -71,7 +74,7 @@ func (w *World) serverAt(address string) *Server {
 
 // Found makes a cluster of spares, as `tenure cluster init` does.
 func (w *World) Found(names ...string) {
-	first := &pb.Configuration{ClusterId: "simulated", Number: 1}
+	first := &pb.Configuration{ClusterId: "simulated", Number: 1, Version: w.Server(names[0]).Build.Newest}
 	for _, name := range names {
 		founder := w.Server(name).Status().Description.Server
 		founder.Role = pb.Voter

@@ -107,6 +107,8 @@ type World struct {
 	OnPhase func(Phase, *Server)
 	// OnGrant, if set, hears of each grant at the first server to apply it, before any answer has left.
 	OnGrant func(*pb.Lease, *Server)
+	// OnHalt, if set, hears of each server that has stopped because its build is too old.
+	OnHalt func(*Server)
 
 	// OnFlush, if set, sees what each node is about to do. Its calls are then not recorded for Judge.
 	OnFlush func(*Node, *holder.Effects)

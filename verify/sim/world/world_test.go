@@ -19,8 +19,10 @@ type story struct {
 	t *testing.T
 }
 
-func newStory(t *testing.T) story {
-	s, trace := story{New(1), t}, &strings.Builder{}
+func newStory(t *testing.T) story { return storyIn(t, New(1)) }
+
+func storyIn(t *testing.T, w *World) story {
+	s, trace := story{w, t}, &strings.Builder{}
 	s.Trace = trace
 	t.Cleanup(func() {
 		if s.Err() != nil || t.Failed() {

@@ -3,6 +3,7 @@
 package applier
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -82,19 +83,20 @@ func (a *Applier) Tired() bool { return a.appliedBytes >= maxApplyBytes }
 func (a *Applier) HasRoom() bool { return a.unstoredBytes < maxUnstoredBytes && !a.Tired() }
 
 // ApplyEntry returns the answer to each command that is not a write. It takes the entry's batch if this server has
-// proposed that in its present term, and so awaits the answers to its writes.
-func (a *Applier) ApplyEntry(e *raftpb.Entry, proposed *wire.Batch) (answers []*pb.Answer) {
-	var err error
+// proposed that in its present term, and so awaits the answers to its writes. An error is wire.ErrVersion, and nothing has been applied.
+func (a *Applier) ApplyEntry(e *raftpb.Entry, proposed *wire.Batch) (answers []*pb.Answer, err error) {
 	if proposed != nil {
 		answers, err = a.ApplyBatch(a.LeaseTime(), e, proposed, true)
 	} else {
 		answers, err = a.Apply(a.LeaseTime(), e, false)
 	}
-	if err != nil {
+	if errors.Is(err, wire.ErrVersion) {
+		return nil, err
+	} else if err != nil {
 		panic(fmt.Sprintf("apply entry %d: %v", e.GetIndex(), err))
 	}
 	a.entryBytes += consensus.SizeOf(e)
-	return answers
+	return answers, nil
 }
 
 // Store hands the host all that entries have done since it was last called.

@@ -17,10 +17,11 @@ import (
 
 // An Env is all that the parts of a replica share.
 type Env struct {
-	ID   uint64 // This server's.
-	Boot uint64 // Drawn anew for each replica, so that nothing meant for an earlier one is taken for its own.
-	Run  uint64 // It lasts for as long as the server can have forgotten nothing. Only package lifecycle changes it.
-	Rand *rand.Rand
+	ID    uint64 // This server's.
+	Boot  uint64 // Drawn anew for each replica, so that nothing meant for an earlier one is taken for its own.
+	Run   uint64 // It lasts for as long as the server can have forgotten nothing. Only package lifecycle changes it.
+	Rand  *rand.Rand
+	Build *pb.Build
 
 	Now mono.Instant // Of the event in hand.
 	Out Effects      // Since the last flush.
@@ -51,6 +52,8 @@ type Effects struct {
 	Lookups []Lookup
 	// Read some entries of the log from each of these indexes, then call Fetched.
 	Fetches []uint64
+	// Ask what is at each of these addresses, then call Sighted.
+	Sights []string
 	// Save it, replacing any that is still waiting to be saved.
 	Identity *wire.Identity
 
@@ -61,6 +64,8 @@ type Effects struct {
 	Snapshot *SnapshotOrder
 	// The replica is dead, and the server must never use its id again. Start a spare in its place.
 	End *End
+	// The replica is dead, since its build cannot serve this cluster. Stop the server, and leave its data as it is.
+	Halt error
 
 	Notes []Note
 	// There is more to apply, and it waits only for the next Flush.

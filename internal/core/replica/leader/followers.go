@@ -152,7 +152,13 @@ func (f *followers) lag(position uint64) (lag time.Duration, known bool) {
 }
 
 func (f *followers) health(id uint64) membership.Health {
-	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Spare: f.Peers.SpareInPlaceOf(id)}
+	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Build: f.Peers.Get(id).Gossip.GetBuild()}
+	if id == f.Env.ID {
+		h.Build = f.Env.Build
+	}
+	if f.Peers.SpareBuild(id).Knows(f.State.Members.Version()) {
+		h.Spare = f.Peers.SpareInPlaceOf(id)
+	}
 	if f.keepsUp(id) {
 		h.KeepingUpSince = f.keepingUp[id]
 	}
@@ -240,7 +246,7 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	commit := f.Raft.Hard().GetCommit()
 	lag, _ := f.lag(stored)
 	p := &pb.Progress{
-		Id: s.Id, Name: s.Name, Live: f.takesPart(s.Id), Deaf: f.deaf(s.Id), Download: g.GetDownload(),
+		Id: s.Id, Name: s.Name, Live: f.takesPart(s.Id), Deaf: f.deaf(s.Id), Download: g.GetDownload(), Build: health.Build,
 		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
@@ -266,6 +272,8 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case p.Ready:
 	case health.Spare != nil:
 		p.Reason = "it has lost its data, and a spare answers at its address"
+	case f.Peers.SpareInPlaceOf(s.Id) != nil:
+		p.Reason = "it has lost its data, and the spare at its address " + membership.Misfit(f.Peers.SpareBuild(s.Id), f.State.Members.Version())
 	case !p.Live:
 		p.Reason = "it does not answer at " + s.RaftAddress
 	case p.Download.GetTrouble() != "":

@@ -52,6 +52,7 @@ type Post struct {
 
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64
+	healedAt  time.Duration // By Peers.Ran.
 	roundTrip time.Duration // Of the last ReadIndex batch.
 
 	// What the latest leader in office has told of silent nodes, and its term.
@@ -87,6 +88,7 @@ type Term struct {
 	proposals proposals
 	followers followers
 	reshape   reshaper
+	healer    healer
 	transfer  transferrer
 }
 
@@ -99,7 +101,8 @@ func (p *Post) Begin(term uint64) *Term {
 	t.proposals = proposals{Post: p, term: term}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}, deafSince: map[uint64]mono.Instant{}, uselessAt: map[link]mono.Instant{}, reseated: map[uint64]int{}}
 	t.transfer = transferrer{Post: p, followers: &t.followers, proposals: &t.proposals}
-	t.reshape = reshaper{Post: p, followers: &t.followers, proposals: &t.proposals, transfer: &t.transfer}
+	t.healer = healer{Post: p, heardAt: map[uint64]time.Duration{}, looks: map[string]*look{}}
+	t.reshape = reshaper{Post: p, healer: &t.healer, followers: &t.followers, proposals: &t.proposals, transfer: &t.transfer}
 	return t
 }
 
@@ -180,6 +183,7 @@ func (t *Term) Tick() {
 	}
 	t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
 	t.readIndex.refuseStalled()
+	t.healer.tick()
 	t.reshape.reconsider = true
 }
 

@@ -113,8 +113,9 @@ func (p *proposals) flush(office *lease.Office) {
 	}
 	for commands := office.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
-		batch := &wire.Batch{Commands: commands[:len(calls)], Rules: wire.Rules, UnixMs: p.Wall().UnixMilli(), Proposer: p.Env.Boot}
+		batch := &wire.Batch{Commands: commands[:len(calls)], Rules: p.State.Rules(), Schema: wire.Schema, UnixMs: p.Wall().UnixMilli(), Proposer: p.Env.Boot}
 		encoded := wire.Encode(batch)
+		p.checkVersion(encoded, batch)
 		p.Raft.Propose(encoded)
 		p.record(batch, calls, len(encoded))
 		commands = commands[len(calls):]
@@ -157,6 +158,7 @@ func (p *proposals) fill(commands []*wire.Command) (calls []*requests.Call) {
 
 // step proposes a step of a reshape, in an entry of its own.
 func (p *proposals) step(step *wire.Step) {
+	p.checkVersion(wire.Encode(step), step)
 	if step.Kind == wire.Step_BARRIER {
 		p.Raft.Propose(wire.Encode(&wire.Batch{Commands: []*wire.Command{{Kind: &wire.Command_Step{Step: step}}}}))
 	} else {

@@ -18,6 +18,7 @@ type reshaper struct {
 	followers *followers
 	proposals *proposals
 	transfer  *transferrer
+	healer    *healer
 
 	proposed   bool // The last entry proposed is a step, and is not yet applied.
 	steppedAt  mono.Instant
@@ -40,7 +41,7 @@ func (r *reshaper) advance() {
 		r.propose(r.step)
 	case r.reconsider && r.Env.Since(r.steppedAt) >= r.Linger:
 		r.reconsider = false
-		step, handOver := r.State.Members.Next(r.Env.Now, r.Env.ID, r.followers.health)
+		step, handOver := r.healer.next(r.followers.health)
 		switch tried := r.tried(step); {
 		case handOver:
 			r.transfer.handOver(r.Env.Since(r.steppedAt))
@@ -75,6 +76,9 @@ func (r *reshaper) propose(step *wire.Step) {
 		change = step.Config + 1
 	}
 	r.Env.Note(slog.LevelInfo, "proposed a step", "step", step.Kind.String(), "change", change, "repair", step.Repair)
+	if step.Spare != "" {
+		r.Env.Note(slog.LevelWarn, "replacing a dead voter with a named spare", "spare", step.Spare, "change", change)
+	}
 }
 
 // stepped answers the operator whose step has been applied, judging by the state alone. If the step did
@@ -94,6 +98,8 @@ func (r *reshaper) stepped() (again *requests.Call) {
 		r.Requests.Answer(r.call, reshaped(r.answer))
 	case r.step.Kind == wire.Step_CANCEL && change.GetPhase() == pb.Change_CANCELLED:
 		r.Requests.Answer(r.call, cancelled(change))
+	case r.step.Kind == wire.Step_UPGRADE && r.State.Members.Version() == r.step.Version:
+		r.Requests.Answer(r.call, r.upgraded())
 	default:
 		r.call.InDoubt = false
 		return r.call
@@ -113,7 +119,7 @@ func (r *reshaper) forgetCall() {
 	r.answer = nil
 }
 
-// decide answers a reshape or a cancel. It returns nil if it has kept the call for a step, or if the call must
+// decide answers a reshape, a cancel or an upgrade. It returns nil if it has kept the call for a step, or if the call must
 // wait to be judged against a state that is not moving.
 func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	switch {
@@ -121,6 +127,8 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 		return nil
 	case c.GetCancel() != nil:
 		return r.cancel(c)
+	case c.GetUpgrade() != nil:
+		return r.upgrade(c)
 	}
 	sound := func(id uint64) bool { return r.followers.takesPart(id) && !r.Peers.Choked(id) && !r.Disks.Hung(id) }
 	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, sound)

@@ -13,7 +13,7 @@ import (
 // aboutCluster answers an operator's call, or returns nil if that must wait.
 func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 	switch c.Request.(type) {
-	case *pb.Call_Reshape, *pb.Call_Cancel:
+	case *pb.Call_Reshape, *pb.Call_Cancel, *pb.Call_Upgrade:
 		return d.reshape.decide(c)
 	case *pb.Call_Transfer:
 		return d.transfer.decide(c)
@@ -44,6 +44,8 @@ func (d *desk) status() *pb.StatusResponse {
 		LostHistory: d.office.LostHistory(), Pauses: d.office.Pauses(d.now()), Fleet: d.tally.last,
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
+	status.Version = config.VersionInForce()
+	status.Healing = d.reshape.healer.status()
 	status.Rebalancing = d.balancer.Status(d.now())
 	if progress.Saturated > 0 {
 		status.Granting.Saturated = durationpb.New(progress.Saturated)

@@ -102,6 +102,7 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 		Removed:     t.Removed(p),
 		HeardBoot:   p.Boot,
 		CommitHint:  t.hint,
+		Build:       t.env.Build,
 
 		LatenessNanos: int64(t.lateness),
 	}

@@ -227,6 +227,9 @@ func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
 	return p.stranger.GetServer()
 }
 
+// SpareBuild is what that spare runs.
+func (t *Table) SpareBuild(id uint64) *pb.Build { return t.Get(id).stranger.GetBuild() }
+
 // SetAside reports whether that spare has set aside the server's data, and knew of no voters that we do not. Data that has lost
 // its id is taken for the server's if it is of this very configuration, in which that address had no other.
 // A copy of the directory shows nothing: its original may be whole, and seated.

@@ -131,6 +131,7 @@ type Table struct {
 	reads   reads
 	load    load
 	hearing hearing
+	encoded []byte // The gate's.
 
 	overtime overtime
 }
@@ -182,6 +183,9 @@ func (t *Table) admit(c *Call, arrived mono.Instant) {
 func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 	if c.from.via == 0 || c.Request == nil { // A relay has validated what it passes on, and a failover has millions of names.
 		if refusal := c.ValidateDownTo(t.MinTTL); refusal != nil {
+			return refusal
+		}
+		if refusal := t.gate(c); refusal != nil {
 			return refusal
 		}
 	}

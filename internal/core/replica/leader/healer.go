@@ -1,0 +1,155 @@
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// A look at a spare costs a handshake. One that dies in between costs a replacement five seconds.
+const lookEvery = time.Second
+
+// A healer watches for dead voters, and looks at the named spares. Package membership decides what to do about them.
+//
+// It measures in the time that this server has run, and counts a silence only within its own term. A server that was itself
+// paused, cut off or without a majority would otherwise take all that time for another's death.
+type healer struct {
+	*Post
+	heardAt map[uint64]time.Duration // When some server last heard from each member.
+	looks   map[string]*look         // By named address.
+}
+
+type look struct {
+	seen    *membership.Sighting // Nil until the first has ended.
+	dueAt   mono.Instant
+	pending bool
+}
+
+// Reconfigured has every server count the rest that follows a healing, from when it applied the beginning or else from its own
+// start. So an election does not lengthen the rest, a restart may, and neither shortens it.
+func (p *Post) Reconfigured(before membership.State) {
+	if p.State.Members.LastHealing() > before.LastHealing() {
+		p.healedAt = p.Peers.Ran()
+	}
+}
+
+func (h *healer) restLeft() time.Duration {
+	if !h.State.Members.Resting {
+		return 0
+	}
+	return max(0, h.healedAt+h.State.Members.AtMostEvery()-h.Peers.Ran())
+}
+
+func (h *healer) tick() {
+	members := h.State.Members
+	maps.DeleteFunc(h.heardAt, func(id uint64, _ time.Duration) bool { return members.Config().Server(id) == nil })
+	for _, s := range members.Config().Servers {
+		if _, watched := h.heardAt[s.Id]; !watched || h.anyoneHears(s.Id) {
+			h.heardAt[s.Id] = h.Peers.Ran()
+		}
+	}
+	maps.DeleteFunc(h.looks, func(address string, _ *look) bool { return !members.Named(address) })
+	for _, address := range members.Spares.GetAddresses() {
+		if h.looks[address] == nil {
+			h.looks[address] = &look{dueAt: h.Env.Now}
+		}
+		if l := h.looks[address]; !l.pending && h.Env.Now >= l.dueAt {
+			l.pending = true
+			h.Env.Out.Sights = append(h.Env.Out.Sights, address)
+		}
+	}
+}
+
+// anyoneHears spares a voter that is only cut off from us. The fault may as well be ours.
+func (h *healer) anyoneHears(id uint64) bool {
+	return h.Peers.Live(id) || slices.ContainsFunc(h.State.Members.Config().Servers, func(s *pb.Server) bool {
+		return h.Peers.Live(s.Id) && slices.Contains(h.Peers.Get(s.Id).Gossip.GetHears(), id)
+	})
+}
+
+func (h *healer) unheard(id uint64) time.Duration {
+	if at, watched := h.heardAt[id]; watched {
+		return h.Peers.Ran() - at
+	}
+	return 0
+}
+
+// Sighted takes what has answered at a named address.
+func (t *Term) Sighted(seen membership.Sighting) {
+	if l := t.healer.looks[seen.Address]; l != nil {
+		*l = look{seen: &seen, dueAt: t.Env.Now.Add(lookEvery)}
+	}
+}
+
+// watch also reports whether every spare has been looked at. Until then the best may be missing.
+func (h *healer) watch() (w membership.Watch, whole bool) {
+	w.Unheard = h.unheard
+	named := h.State.Members.Spares.GetAddresses()
+	for _, address := range named {
+		if seen := h.seenAt(address); seen != nil {
+			w.Spares = append(w.Spares, *seen)
+		}
+	}
+	return w, len(w.Spares) == len(named)
+}
+
+func (h *healer) seenAt(address string) *membership.Sighting {
+	if l := h.looks[address]; l != nil {
+		return l.seen
+	}
+	return nil
+}
+
+// next is State.Next, with healing. A voter that can be repaired in its own place uses up no spare.
+func (h *healer) next(health func(id uint64) membership.Health) (step *wire.Step, handOver bool) {
+	members := h.State.Members
+	step, handOver = members.Next(h.Env.Now, h.Env.ID, health)
+	switch w, whole := h.watch(); {
+	case members.Change() != nil && (whole || len(members.Change().Spares) == 0):
+		return cmp.Or(members.RethinkHealing(h.Env.Now, w, health), step), handOver
+	case members.Change().GetPhase() == pb.Change_CATCHING_UP: // Its spare may just have been named no longer.
+		return nil, false
+	case step != nil || !whole:
+		return step, handOver
+	case members.Resting && h.restLeft() == 0:
+		return members.Step(wire.Step_RESTED), false
+	default:
+		return members.Heal(w), false
+	}
+}
+
+func (h *healer) status() *pb.Healing {
+	members := h.State.Members
+	if members.Spares == nil {
+		return nil
+	}
+	status := &pb.Healing{DeadAfter: durationpb.New(members.DeadAfter()), AtMostEvery: durationpb.New(members.AtMostEvery())}
+	if left := h.restLeft(); left > 0 {
+		status.RestsFor = durationpb.New(left)
+	}
+	for _, address := range members.Spares.Addresses {
+		spare := &pb.Healing_Spare{Address: address}
+		if seen := h.seenAt(address); seen != nil {
+			found := seen.Found
+			spare.Name, spare.Zone, spare.Build = found.GetServer().GetName(), found.GetServer().GetZone(), found.GetBuild()
+			_, spare.Reason = members.AsSpare(*seen)
+			spare.Ready = spare.Reason == ""
+		}
+		status.Spares = append(status.Spares, spare)
+	}
+	for _, s := range membership.Outgoing(members.Config()) {
+		if silence := h.unheard(s.Id); silence > 0 {
+			status.Dead = append(status.Dead, &pb.Healing_Dead{Name: s.Name, Silence: durationpb.New(silence)})
+		}
+	}
+	slices.SortStableFunc(status.Dead, func(a, b *pb.Healing_Dead) int { return cmp.Compare(b.Silence.AsDuration(), a.Silence.AsDuration()) })
+	return status
+}

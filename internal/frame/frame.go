@@ -108,15 +108,20 @@ func Cut(b []byte, limit uint32) (payload, rest []byte, err error) {
 	return payload, b[end:], nil
 }
 
+// Begin appends room for a header. The caller appends the payload, and gives both to Seal.
+func Begin(b []byte) []byte { return append(b, make([]byte, headerSize)...) }
+
+// Seal fills in the header of a frame.
+func Seal(whole []byte) error { return fillHeader(whole[:headerSize], whole[headerSize:]) }
+
 // AppendMessage appends a message to b as one frame.
 func AppendMessage(b []byte, m proto.Message) ([]byte, error) {
 	start := len(b)
-	b = append(b, make([]byte, headerSize)...)
-	b, err := codec.Append(b, m)
+	b, err := codec.Append(Begin(b), m)
 	if err != nil {
 		return nil, err
 	}
-	if err := fillHeader(b[start:start+headerSize], b[start+headerSize:]); err != nil {
+	if err := Seal(b[start:]); err != nil {
 		return nil, err
 	}
 	return b, nil

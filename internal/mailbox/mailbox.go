@@ -139,6 +139,9 @@ func (b *Box[T]) Len() int {
 	return len(b.letters)
 }
 
+// Idle reports whether nothing waits. The box may be nil.
+func (b *Box[T]) Idle() bool { return b == nil || b.Len() == 0 }
+
 // Lost returns how many items have ever been refused or dropped.
 func (b *Box[T]) Lost() int {
 	b.mu.Lock()

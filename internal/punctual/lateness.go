@@ -32,15 +32,9 @@ func (m *Meter) Lateness() time.Duration { return time.Duration(m.worst.Load()) 
 
 // Run measures until ctx ends.
 func (m *Meter) Run(ctx context.Context, period time.Duration) {
-	ticks := Tick(ctx, period)
 	m.last = reading{time.Now(), cpuTime()}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			m.hear(reading{time.Now(), cpuTime()}, period)
-		}
+	for range Ticks(ctx, period) {
+		m.hear(reading{time.Now(), cpuTime()}, period)
 	}
 }
 

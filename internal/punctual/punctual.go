@@ -8,22 +8,21 @@ package punctual
 
 import (
 	"context"
+	"iter"
 	"time"
 )
 
-// Tick rings at each multiple of the period from now, until ctx ends. Rings that nobody has heard count as one.
-func Tick(ctx context.Context, period time.Duration) <-chan struct{} {
-	ticks := make(chan struct{}, 1)
-	go func() {
+var epoch = time.Now()
+
+// Ticks counts at once, and then at each multiple of the period that finds its caller waiting, until ctx ends. All of a process's
+// periods are counted from one instant, so that those which end together share one waking.
+func Ticks(ctx context.Context, period time.Duration) iter.Seq[int] {
+	return func(yield func(int) bool) {
 		sleeper := NewSleeper()
 		defer sleeper.Close()
-		for began := time.Now(); ctx.Err() == nil; {
-			sleeper.Sleep(period - time.Since(began)%period)
-			select {
-			case ticks <- struct{}{}:
-			default:
-			}
+		defer context.AfterFunc(ctx, sleeper.Close)()
+		for n := 0; ctx.Err() == nil && yield(n); n++ {
+			sleeper.Sleep(period - time.Since(epoch)%period)
 		}
-	}()
-	return ticks
+	}
 }

@@ -25,9 +25,10 @@ func TestASleepIsNeverShort(t *testing.T) {
 func TestTicksKeepComing(t *testing.T) {
 	const period = 2 * time.Millisecond
 	began := time.Now()
-	ticks := Tick(t.Context(), period)
-	for range 10 {
-		<-ticks
+	for n := range Ticks(t.Context(), period) {
+		if n > 10 { // The first comes at once, and the second within a period.
+			break
+		}
 	}
 	if took := time.Since(began); took < 10*period {
 		t.Errorf("ten ticks of %v came in %v", period, took)

@@ -2,16 +2,16 @@ package punctual
 
 import (
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A Sleeper is for one goroutine.
+// A Sleeper is for one goroutine, but any may close it.
 type Sleeper struct {
-	fd    int
 	timer *os.File // Nil if the kernel had no descriptor to spare.
-	rings [8]byte
+	raw   syscall.RawConn
 }
 
 func NewSleeper() *Sleeper {
@@ -19,25 +19,29 @@ func NewSleeper() *Sleeper {
 	if err != nil {
 		return &Sleeper{}
 	}
-	return &Sleeper{fd: fd, timer: os.NewFile(uintptr(fd), "timer")}
+	timer := os.NewFile(uintptr(fd), "timer")
+	raw, _ := timer.SyscallConn() // It fails only for a nil file.
+	return &Sleeper{timer, raw}
 }
 
-// Sleep is time.Sleep, and falls back on that if the kernel's timer fails.
+// Sleep is time.Sleep, and falls back on that if the kernel's timer fails. The timer is never read, since to set it clears it.
 func (s *Sleeper) Sleep(d time.Duration) {
-	if d > 0 && s.await(d) != nil {
+	if s.timer == nil || d <= 0 {
+		time.Sleep(d)
+		return
+	}
+	var failed error
+	end := time.Since(epoch) + d
+	_ = s.raw.Read(func(fd uintptr) (over bool) { // It fails only once it is closed.
+		if d = end - time.Since(epoch); d > 0 {
+			failed = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
+		}
+		return d <= 0 || failed != nil
+	})
+	if failed != nil {
 		time.Sleep(d)
 	}
 }
 
-func (s *Sleeper) await(d time.Duration) error {
-	if s.timer == nil {
-		return os.ErrInvalid
-	}
-	if err := unix.TimerfdSettime(s.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil); err != nil {
-		return err
-	}
-	_, err := s.timer.Read(s.rings[:])
-	return err
-}
-
+// Close cuts a sleep short.
 func (s *Sleeper) Close() { s.timer.Close() }

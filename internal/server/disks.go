@@ -96,7 +96,7 @@ func (h *host) writeLog(appends []replica.Append) error {
 	if err := h.dir.Testify(); err != nil {
 		return err
 	}
-	h.post(func(r *replica.Replica, now mono.Instant) { r.Appended(now, len(appends)) })
+	h.report(h.appends.Idle(), func(r *replica.Replica, now mono.Instant) { r.Appended(now, len(appends)) })
 	return nil
 }
 
@@ -141,7 +141,7 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 			h.littered.Store(true)
 		}
 	}
-	h.post(func(r *replica.Replica, now mono.Instant) {
+	h.report(len(answers) == len(updates) && h.updates.Idle(), func(r *replica.Replica, now mono.Instant) {
 		for _, a := range answers {
 			r.Stored(now, a)
 		}
@@ -174,7 +174,7 @@ func (h *host) query(queries []replica.Query) error {
 		}
 		asked := queries[:len(answers)]
 		queries = queries[len(answers):]
-		h.post(func(r *replica.Replica, now mono.Instant) {
+		h.report(len(queries) == 0, func(r *replica.Replica, now mono.Instant) {
 			for i, q := range asked {
 				h.unreported.add(q.Via, -replica.Reply{Answer: answers[i]}.Size())
 				r.Queried(now, q.Ticket, answers[i])

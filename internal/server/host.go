@@ -1,12 +1,10 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +17,6 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
-	"tenure/internal/punctual"
 	"tenure/internal/server/watch"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -67,6 +64,10 @@ type host struct {
 
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
+	tickDue atomic.Bool
+
+	workload      workload
+	stoppingSince mono.Instant
 	publishedAt   mono.Instant
 	shardsChanged int // Since the last intake.
 }
@@ -173,126 +174,21 @@ func corrupt(err error) bool {
 	return errors.Is(err, disk.ErrCorrupt) || errors.Is(err, state.ErrCorrupt)
 }
 
-// run is the loop. When it returns every call has been answered, and every write has finished.
-func (h *host) run(stop context.Context) *ending {
-	h.startWorkers()
-	h.inbox.open()
-	tick := punctual.Tick(h.ctx, timing.Tick)
-	stopping, stoppingSince := stop.Done(), mono.Never
-	more := mailbox.NewBell()
-	for h.ending == nil {
-		var woke mono.Instant
-		select {
-		case event := <-h.events:
-			woke = h.now()
-			event(h.replica, woke)
-		case <-h.inbox.wake:
-			woke = h.now()
-			h.takeIn()
-		case <-more:
-		case <-tick:
-			woke = h.now()
-			h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
-			h.tick(stoppingSince)
-		case <-stopping:
-			h.replica.Stop()
-			stopping = nil
-			stoppingSince = h.now()
-		case <-h.dir.Damaged():
-			h.finish(&ending{})
-		}
-		woke = cmp.Or(woke, h.now())
-		h.hearAll()
-		out := h.replica.Flush(h.now())
-		h.carryOut(out)
-		if out.More {
-			more.Ring()
-		}
-		h.metrics.Turned(h.now().Sub(woke))
-	}
-	for h.inbox.close(); h.takeIn(); {
-	}
-	h.carryOut(h.replica.Close(h.now()))
-	h.publish()
-	h.end()
-	h.workers.Wait()
-	return h.ending
-}
-
-func (h *host) hearAll() {
-	// Nothing may reach the replica once it is to end: it could acknowledge entries that a snapshot,
-	// judged a moment ago, is about to replace.
-	for n := len(h.events); n > 0 && h.ending == nil; n-- {
-		(<-h.events)(h.replica, h.now())
-	}
-}
-
-func (h *host) takeIn() (more bool) {
-	now := h.now()
-	reading, writing := h.poller.Lag()
-	h.metrics.Lagging(reading, writing)
-	lag := max(reading, writing)
-	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []hosting.Arrival) {
-		waited := now.Sub(slices.MinFunc(arrivals, func(a, b hosting.Arrival) int { return cmp.Compare(a.Arrived, b.Arrived) }).Arrived)
-		h.metrics.TookIn(class, waited)
-		lag = max(lag, hosting.Lag(class, waited))
-		for _, a := range arrivals {
-			if a.Relayed == nil {
-				h.replica.Submit(now, a.Request)
-			} else if h.ending == nil {
-				h.replica.Receive(now, a.Relayed)
-			}
-		}
-	})
-	h.shardsChanged = 0
-	h.replica.Lagging(lag)
-	return more
-}
-
-func (h *host) tick(stoppingSince mono.Instant) {
-	now := h.now()
-	h.replica.Downloading(h.download.progress())
-	h.links.TakePulses(h.replica.Pulsed)
-	h.links.TakeEchoes(h.replica.Echoed)
-	h.replica.Late(h.links.Lateness())
-	reading, writing := h.poller.Lag()
-	h.replica.Queued(reading + h.inbox.renewalsWait(now) + writing)
-	h.replica.Tick(now)
-	h.links.ExpectPauses(h.replica.OwnPause())
-	h.sessions.credit.Store(h.replica.Credit())
-	h.sessions.lagging.Store(h.replica.Lags())
-	if now.Sub(h.publishedAt) >= publishEvery {
-		h.publish()
-	}
-	if stoppingSince != mono.Never && hosting.MayStop(now.Sub(stoppingSince), h.replica.Idle()) {
-		h.finish(&ending{})
-	}
-}
-
 func (h *host) finish(e *ending) {
 	if h.ending == nil {
 		h.ending = e
 	}
 }
 
-// post hands an event to the loop. It reports false if the replica has ended, and may also be dropped.
-func (h *host) post(e event) bool {
-	select {
-	case h.events <- e:
-		return true
-	case <-h.ctx.Done():
-		return false
-	}
-}
-
-func (h *host) receive(e *wire.Envelope) {
+func (h *host) receive(e *wire.Envelope, idle bool) {
 	if e.Gossip != nil {
 		h.hearOfBans(e)
 	}
 	if calls, replies := e.Relayed(); calls+replies == 0 {
-		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
+		h.report(idle, func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
 	} else {
 		h.inbox.putRelayed(h.now(), e)
+		h.rouse(idle)
 	}
 }
 
@@ -330,6 +226,10 @@ func (h *host) carryOut(out replica.Effects) {
 	if len(out.Notes) > 0 {
 		h.publish() // Whatever is worth a line is worth showing at once, and the links greet by it.
 	}
+	transmit := h.links.Write
+	if h.workload.busy() {
+		transmit = h.links.Send
+	}
 	for _, send := range out.Sends {
 		if send.Lane == wire.Bulk && len(send.Envelope.Replies) > 0 {
 			spareLink(send.Envelope, h.links.Unsent(send.Envelope.To, send.Address, send.Lane))
@@ -337,7 +237,7 @@ func (h *host) carryOut(out replica.Effects) {
 		if send.Envelope.Gossip != nil {
 			h.bans.tell(send.Envelope)
 		}
-		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
+		transmit(send.Envelope.To, send.Address, send.Lane, send.Envelope)
 	}
 	h.appends.Put(out.Appends...)
 	h.passOn(out.Updates)
@@ -362,7 +262,7 @@ func (h *host) carryOut(out replica.Effects) {
 	if out.End != nil {
 		h.ending = &ending{End: out.End} // It outranks any other.
 	}
-	h.sessions.deliver(out.Replies)
+	h.sessions.deliver(out.Replies, !h.workload.busy())
 	h.metrics.Replied(out.Replies)
 	for _, note := range out.Notes {
 		h.Log.Log(h.ctx, note.Level, note.Message, note.Args...)

@@ -106,6 +106,7 @@ type line struct {
 	woken chan struct{}
 }
 
+func (l *line) Flush()                 { l.Wake() }
 func (l *line) HangUp()                {}
 func (l *line) Account() *callers.Conn { return newConn() }
 

@@ -11,7 +11,6 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
 )
 
 // policy decides what the queues outside the replica refuse.
@@ -27,14 +26,13 @@ func retryHint() time.Duration { return policy.RetryHint() }
 // The inbox is a hosting.Inbox that any goroutine may put calls in.
 type inbox struct {
 	taken hosting.Intake // Only the loop touches it.
-	wake  mailbox.Bell
 
 	mu      sync.Mutex
 	waiting hosting.Inbox
 	isOpen  bool // Checked under the lock, so that no call lands after close and goes unanswered.
 }
 
-// put queues a request, or refuses it at once. The loop comes for it after a ring.
+// put queues a request, or refuses it at once. The loop comes for it once it is roused.
 func (in *inbox) put(caller uint64, r replica.Request) *pb.Refusal {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -46,7 +44,6 @@ func (in *inbox) put(caller uint64, r replica.Request) *pb.Refusal {
 
 func (in *inbox) putRelayed(now mono.Instant, e *wire.Envelope) {
 	class, cost := e.Relays()
-	defer in.ring()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.waiting.PutRelayed(now, e, class, cost)
@@ -59,7 +56,11 @@ func (in *inbox) renewalsWait(now mono.Instant) time.Duration {
 	return in.waiting.Wait(now, pb.Renewals)
 }
 
-func (in *inbox) ring() { in.wake.Ring() }
+func (in *inbox) empty() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.waiting.Empty()
+}
 
 // drain hands over one intake, the more urgent classes first, and reports whether more is waiting.
 func (in *inbox) drain(now mono.Instant, shardsChanged int, take func(pb.Class, []hosting.Arrival)) (more bool) {
@@ -73,9 +74,6 @@ func (in *inbox) drain(now mono.Instant, shardsChanged int, take func(pb.Class, 
 		}
 		clear(in.taken[class])
 		in.taken[class] = in.taken[class][:0]
-	}
-	if more {
-		in.ring()
 	}
 	return more
 }

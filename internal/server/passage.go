@@ -56,7 +56,7 @@ func (p *passage) submit(ctx context.Context, call *pb.Call) <-chan *pb.Answer {
 			p.waiting[p.lastID] = answered
 		}
 	})
-	p.server.inbox.ring()
+	p.server.ring()
 	return answered
 }
 

@@ -118,7 +118,7 @@ func TestUnfinishedRequestsAreBoundedOverAllConnections(t *testing.T) {
 	const room, each = 4 << 20, 1 << 20
 	r := newRig(t)
 	r.callers = callers.NewLedger(callers.Limits{Cores: 1, Connections: 1000, Bytes: room})
-	poller, err := sessions.Start(r.openPolled, r.inbox.ring)
+	poller, err := sessions.Start(r.openPolled, r.rouse)
 	disktest.Must(t, err)
 	defer poller.Close()
 	json, framed := r.listen(), r.listen()

@@ -60,7 +60,7 @@ func TestLoadGivesNobodyMoreRights(t *testing.T) {
 				}
 			}
 			release()
-			r.inbox.ring()
+			r.ring()
 			for _, a := range attempts {
 				for i, answer := range a.line.answers(len(a.calls)) {
 					// A spare that is given a call refuses it too, but for other reasons.

@@ -53,7 +53,7 @@ func newBenchServer(b *testing.B) *benchServer {
 	d := s.status.Load().Description
 	d.Stage = pb.Description_MEMBER
 	d.Configuration = &pb.Configuration{ClusterId: "ours", Number: 1, Servers: []*pb.Server{{Id: d.Server.Id, Address: s.address}}}
-	poller, err := sessions.Start(s.openPolled, s.inbox.ring)
+	poller, err := sessions.Start(s.openPolled, s.rouse)
 	disktest.Must(b, err)
 	b.Cleanup(poller.Close)
 	b.Cleanup(s.startGRPC(listener, poller))

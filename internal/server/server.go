@@ -113,6 +113,9 @@ type server struct {
 	itself    *callers.Conn
 	budget    *budget.Budget
 
+	baton       mailbox.Baton // See loop.go.
+	batonPassed mailbox.Bell  // To the goroutine in run.
+
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
 	bans     knownBans
@@ -198,7 +201,7 @@ func open(opts Options) (s *server, err error) {
 	s.itself = ownConn(s.callers)
 	s.budget = s.newBudget()
 	s.metrics = metrics.New(s.reading)
-	s.inbox.wake = mailbox.NewBell()
+	s.batonPassed = mailbox.NewBell()
 	s.dir, err = datadir.OpenWitnessed(s.disk, opts.DataDir, opts.Witness)
 	return s, err
 }
@@ -218,7 +221,7 @@ func (s *server) serve(ctx context.Context) error {
 	defer source.Close()
 	s.links = s.startLinks(ports.raft, source)
 	defer s.links.Close()
-	poller, err := sessions.Start(s.openPolled, s.inbox.ring)
+	poller, err := sessions.Start(s.openPolled, s.rouse)
 	if err != nil {
 		return err
 	}
@@ -250,7 +253,7 @@ func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *tra
 	}
 	return transport.Start(transport.Options{
 		Listener: listener, Callers: s.callers, Dial: dial, Certs: s.Certs, Log: s.Log, Describe: s.description,
-		Deliver: func(e *wire.Envelope) { s.host.Load().receive(e) },
+		Deliver: func(e *wire.Envelope, last bool) { s.host.Load().receive(e, last) },
 		Dropped: func(id uint64) { post(func(r *replica.Replica, _ mono.Instant) { r.Unreachable(id) }) },
 		Closed:  func(id uint64) { post(func(r *replica.Replica, now mono.Instant) { r.Disconnected(now, id) }) },
 		Stranger: func(id uint64, _ string, found *pb.Description) {

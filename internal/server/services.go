@@ -36,7 +36,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal := s.submitInTurn(ctx, session, request); refusal != nil {
 		return nil, s.refused(refusal)
 	}
-	s.inbox.ring()
+	s.ring()
 	answer := await(ctx, session, wake)
 	giveStamp(ctx, answer.Stamp)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {

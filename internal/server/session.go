@@ -26,6 +26,8 @@ const (
 	replyOverhead = 768
 	// The ledger counts replies only until they are taken, so an empty outbox may keep room for only these, which is 10 KB.
 	idleOutbox = 128
+	// To write this many takes as long as a few turns. More are worth waking the writers for.
+	fewReplies = 24
 	// Idle sessions are told of a new view this many at a time, with a millisecond or two between: 4,000 in about 25 ms. Told
 	// all at once, they would queue ahead of the answers to calls that were held through the election.
 	// Other news is no hurry, and takes a second or two. A node that sends heartbeats has it with the answer to its next.
@@ -40,12 +42,14 @@ type sessionTable struct {
 	view    atomic.Pointer[pb.View]
 	credit  atomic.Pointer[pb.Credit]
 	lagging atomic.Bool // See requests.Load.
+	found   []*session  // Only the loop touches it.
 }
 
 type session struct {
-	id   uint64
-	tab  callers.Tab
-	wake func() // Says that there is something to take. It never blocks.
+	id    uint64
+	tab   callers.Tab
+	wake  func() // Says that there is something to take. It never blocks.
+	write func() // Likewise, but does the taking and the writing itself. It may be nil.
 
 	unsent     mailbox.Box[replica.Reply] // Weighed in bytes.
 	overflowed atomic.Pointer[pb.Refusal] // Once it is set the session must end.
@@ -111,17 +115,38 @@ func (all *sessionTable) count() int {
 	return len(all.byID)
 }
 
-func (all *sessionTable) deliver(replies []replica.Reply) {
+// deliver is for the loop. If that has time to spare it writes a few replies itself.
+func (all *sessionTable) deliver(replies []replica.Reply, spareTime bool) {
 	if len(replies) == 0 {
 		return
 	}
-	all.mu.RLock()
-	defer all.mu.RUnlock()
-	for _, reply := range replies {
-		if s := all.byID[reply.Session]; s != nil {
-			s.push(reply)
+	to := all.addressees(replies)
+	defer clear(to)
+	for i, s := range to {
+		if s != nil {
+			s.add(replies[i])
 		}
 	}
+	for _, s := range slices.Compact(to) {
+		switch {
+		case s == nil:
+		case spareTime && s.write != nil && len(replies) <= fewReplies:
+			s.write()
+		default:
+			s.wake()
+		}
+	}
+}
+
+// addressees returns the session of each reply, or nil, in memory that the next call uses again.
+func (all *sessionTable) addressees(replies []replica.Reply) []*session {
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	all.found = all.found[:0]
+	for i := range replies {
+		all.found = append(all.found, all.byID[replies[i].Session])
+	}
+	return all.found
 }
 
 // show makes a view the current one, if it is news.
@@ -152,10 +177,14 @@ func (all *sessionTable) show(v *pb.View) {
 }
 
 func (s *session) push(reply replica.Reply) {
+	s.add(reply)
+	s.wake()
+}
+
+func (s *session) add(reply replica.Reply) {
 	if reply.Kind.Is(pb.LargeAnswer) { // It has been read, whether or not it is ever sent.
 		s.tab.Conn().Spend(time.Duration(reply.Size()) * backpressure.ByteCost)
 	}
-	defer s.wake()
 	unsent := s.unsent.Weight()
 	if refusal := policy.Unread(unsent); refusal != nil {
 		s.overflowed.Store(refusal)

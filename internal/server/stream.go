@@ -199,7 +199,9 @@ func (s *server) openPolled(connection sessions.Connection, proof credentials.Au
 	caller, refusal := s.identify(proof)
 	switch conn := connection.Account(); {
 	case refusal == nil:
-		return s.openStream(conn, caller, connection.Wake, connection.HangUp), nil
+		c := s.openStream(conn, caller, connection.Wake, connection.HangUp)
+		c.session.write = connection.Flush
+		return c, nil
 	case s.bans.covers(conn.Certificate()): // Its handshake has succeeded, so nothing else would tell it.
 		return &turnedAway{connection: connection, refusal: s.refusedAt(conn, refusal)}, nil
 	}
@@ -265,6 +267,6 @@ func (c *stream) receiveAll(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) e
 		} else if err != nil {
 			return err
 		}
-		c.inbox.ring()
+		c.ring()
 	}
 }

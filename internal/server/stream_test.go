@@ -138,6 +138,7 @@ type fakeConnection chan struct{}
 
 func (fakeConnection) Account() *callers.Conn { return newConn() }
 func (fakeConnection) Wake()                  {}
+func (fakeConnection) Flush()                 {}
 func (l fakeConnection) HangUp()              { close(l) }
 
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {

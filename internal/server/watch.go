@@ -57,7 +57,7 @@ func (s *server) confirm(ctx context.Context) (uint64, *pb.Refusal) {
 	if refusal := s.submit(session, replica.Request{Call: pb.CallOf(&pb.ConfirmRequest{}), Arrived: s.now()}); refusal != nil {
 		return 0, refusal
 	}
-	s.inbox.ring()
+	s.ring()
 	ctx, cancel := context.WithTimeout(ctx, s.status.Load().CallTimeout+timing.LoopGrace)
 	defer cancel()
 	answer := await(ctx, session, wake)

@@ -35,6 +35,7 @@ type connection struct {
 	stream  net.Conn // The socket, or TLS on top of it.
 	session Session
 	woken   atomic.Bool // It is waiting for its writer.
+	sending sync.Mutex  // Held around sendNext.
 	ended   atomic.Bool // It has been hung up on. The kernel would still give us all that it has of it, which may be megabytes.
 
 	// Only the reader touches these, once it has the connection, or whoever has it while it is set apart.
@@ -69,6 +70,21 @@ func (c *connection) Wake() {
 	already := c.woken.Swap(true)
 	if !already {
 		c.writer.Put(c)
+	}
+}
+
+var flushBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (c *connection) Flush() {
+	if c.woken.Load() || !c.sending.TryLock() {
+		c.Wake()
+		return
+	}
+	defer c.sending.Unlock()
+	buf := flushBuffers.Get().(*[]byte)
+	defer flushBuffers.Put(buf)
+	if err := c.sendNext(buf); err != nil {
+		c.HangUp()
 	}
 }
 

@@ -4,7 +4,6 @@ package sessions
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"runtime"
 	"sync"
@@ -27,9 +26,6 @@ const (
 	fleetReady = 8
 	// A pass takes at most this many connections. One that is full is followed by the next at once.
 	maxReady = 1024
-	// A reader that found nothing waits in the kernel, so a lone message is not held up. This is how soon
-	// it then sees that it should stop.
-	idleWait = 50 * time.Millisecond
 
 	// A connection gets one read of this size in each pass, so none can hog its reader.
 	readBytes = 64 << 10
@@ -41,7 +37,7 @@ const (
 // with six. However many connections are ready, the scheduler has only these few to put ahead of Raft.
 type Poller struct {
 	open      Opener
-	afterPass func()
+	afterPass func(idle bool)
 	readers   []*reader
 	writers   []*mailbox.Box[*connection] // For each, those of its connections that have been woken.
 	writing   []*lag                      // Of each writer.
@@ -51,8 +47,8 @@ type Poller struct {
 }
 
 // Start starts a poller. It calls afterPass after each pass over the connections, so that what came
-// together can be acted on together.
-func Start(open Opener, afterPass func()) (*Poller, error) {
+// together can be acted on together. It says whether it has the time to do some of that itself.
+func Start(open Opener, afterPass func(idle bool)) (*Poller, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &Poller{open: open, afterPass: afterPass, stop: stop}
 	cores := runtime.GOMAXPROCS(0)
@@ -123,7 +119,7 @@ func (p *Poller) begin(c *connection, caller credentials.AuthInfo) error {
 	c.session = session
 	// TLS may have read beyond the preface, and the kernel will not tell us of those bytes again.
 	err = c.takeArrived(c.heardAt, make([]byte, firstReadBytes))
-	p.afterPass()
+	p.afterPass(false)
 	if err != nil {
 		return err
 	}
@@ -144,9 +140,11 @@ func write(ctx context.Context, woken *mailbox.Box[*connection], behind *lag) {
 		behind.begin()
 		for _, c := range batch {
 			c.woken.Store(false) // Before the session is asked, or a Wake in between would be lost.
+			c.sending.Lock()
 			if err := c.sendNext(&buf); err != nil {
 				c.HangUp()
 			}
+			c.sending.Unlock()
 		}
 		clear(batch)
 		if woken.Len() == 0 {
@@ -159,8 +157,8 @@ func write(ctx context.Context, woken *mailbox.Box[*connection], behind *lag) {
 
 // A reader is one epoll set, and the goroutine that reads and in the end closes the connections in it.
 type reader struct {
-	epoll     int
-	afterPass func()
+	*epollSet
+	afterPass func(idle bool)
 	setApart  sync.WaitGroup
 	behind    lag
 
@@ -171,13 +169,13 @@ type reader struct {
 	connections map[int32]*connection // By descriptor. Nil once it has stopped.
 }
 
-func newReader(afterPass func()) (*reader, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+func newReader(afterPass func(idle bool)) (*reader, error) {
+	set, err := newEpollSet()
 	if err != nil {
-		return nil, fmt.Errorf("create an epoll: %w", err)
+		return nil, err
 	}
 	return &reader{
-		epoll: epoll, afterPass: afterPass, connections: map[int32]*connection{},
+		epollSet: set, afterPass: afterPass, connections: map[int32]*connection{},
 		arrived: make([]byte, readBytes), plain: make([]byte, readBytes),
 	}, nil
 }
@@ -187,40 +185,31 @@ func (r *reader) run(ctx context.Context) {
 	sleeper := punctual.NewSleeper()
 	defer sleeper.Close()
 	events := make([]unix.EpollEvent, maxReady)
-	sweptAt := time.Now()
-	var wait time.Duration
+	defer context.AfterFunc(ctx, func() { r.bell.Close() })()
+	var sweepAt time.Time
 	for ctx.Err() == nil {
-		ready := r.poll(events, wait)
 		began := time.Now()
-		wait = idleWait
-		if len(ready) > 0 {
-			wait = 0 // Finding nothing next time shows that it has caught up.
-			r.pass(ctx, began, ready)
-			r.afterPass()
-		} else {
-			r.behind.idle()
-		}
-		if began.Sub(sweptAt) > idleTimeout/4 {
-			sweptAt = began
+		if began.After(sweepAt) {
 			r.hangUpIdle(began)
+			sweepAt = began.Add(idleTimeout / 4)
+			_ = r.bell.SetReadDeadline(sweepAt) // It fails only once it is closed.
 		}
+		ready := r.poll(events)
+		if len(ready) == 0 { // It has caught up, so a lone message is not held up.
+			r.behind.idle()
+			r.await()
+			continue
+		}
+		r.pass(ctx, began, ready)
+		r.afterPass(time.Since(began) < period(len(ready))/2)
 		sleeper.Sleep(period(len(ready)) - time.Since(began))
 	}
-}
-
-// poll returns the connections that are ready.
-func (r *reader) poll(events []unix.EpollEvent, wait time.Duration) []unix.EpollEvent {
-	n, err := unix.EpollWait(r.epoll, events, int(wait.Milliseconds()))
-	if err != nil {
-		return nil // It fails only when a signal interrupts it.
-	}
-	return events[:n]
 }
 
 // period is the least time from the start of a pass to the start of the next.
 func period(ready int) time.Duration {
 	switch {
-	case ready == 0, ready == maxReady:
+	case ready == maxReady:
 		return 0
 	case ready < fleetReady:
 		return passEvery
@@ -265,7 +254,7 @@ func (r *reader) serveApart(ctx context.Context, c *connection) {
 	err := c.socket.InTurn(func() error {
 		buffers := spareBuffers.Get().(*[2][readBytes]byte)
 		defer spareBuffers.Put(buffers)
-		defer r.afterPass()
+		defer r.afterPass(false)
 		return c.receive(time.Now(), buffers[0][:], buffers[1][:])
 	})
 	if err != nil || r.add(c) != nil {
@@ -293,10 +282,6 @@ func (r *reader) remove(c *connection) {
 	c.leaveSet()
 }
 
-func (r *reader) watch(op, fd int, events uint32) error {
-	return unix.EpollCtl(r.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
-}
-
 func (r *reader) hangUpIdle(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -316,5 +301,5 @@ func (r *reader) closeAll() {
 		c.close()
 	}
 	r.setApart.Wait()
-	unix.Close(r.epoll)
+	r.close()
 }

@@ -23,13 +23,13 @@ import (
 // only to test this file. See journal/poller.md.
 type Poller struct {
 	open      Opener
-	afterPass func()
+	afterPass func(idle bool)
 	ctx       context.Context
 	stop      context.CancelFunc
 }
 
 // Start starts a poller, which calls afterPass after each frame.
-func Start(open Opener, afterPass func()) (*Poller, error) {
+func Start(open Opener, afterPass func(idle bool)) (*Poller, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Poller{open, afterPass, ctx, stop}, nil
 }
@@ -76,9 +76,10 @@ type connection struct {
 
 func (c connection) Account() *callers.Conn { return c.account }
 func (c connection) Wake()                  { c.woken.Ring() }
+func (c connection) Flush()                 { c.Wake() }
 func (c connection) HangUp()                { c.hangUp() }
 
-func (c connection) read(session Session, afterFrame func()) {
+func (c connection) read(session Session, afterFrame func(idle bool)) {
 	defer c.HangUp()
 	in := bufio.NewReader(c.stream)
 	for {
@@ -90,7 +91,7 @@ func (c connection) read(session Session, afterFrame func()) {
 		if err := session.Receive(payload); err != nil {
 			return
 		}
-		afterFrame()
+		afterFrame(false)
 	}
 }
 

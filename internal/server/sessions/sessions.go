@@ -47,6 +47,8 @@ type Session interface {
 type Connection interface {
 	// Wake says that Next has something.
 	Wake()
+	// Flush is Wake, but calls Next and sends on the caller's own time if it can.
+	Flush()
 	HangUp()
 	// Account is where the session charges what it costs. The poller charges for the bytes, and heeds the debt.
 	Account() *callers.Conn

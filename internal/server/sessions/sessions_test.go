@@ -96,7 +96,7 @@ func (x *echoServer) openSession(connection Connection, _ credentials.AuthInfo) 
 	return &echo{echoServer: x, connection: connection}, nil
 }
 
-func (x *echoServer) afterPass() {
+func (x *echoServer) afterPass(bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, act := range x.received {

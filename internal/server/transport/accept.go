@@ -118,22 +118,15 @@ func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (cha
 	if g.Lane == uint32(wire.Control) {
 		every = timing.Pulse
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	ticks := punctual.Tick(ctx, every)
-	for identityOf(l.opts.Describe()).answersTo(g) {
-		for range pulseEvery / every {
-			if _, err := conn.Write(encodedPulse); err != nil {
-				return false
-			}
-			select {
-			case <-ctx.Done():
-				return false
-			case <-ticks:
-			}
+	for n := range punctual.Ticks(ctx, every) {
+		if n%int(pulseEvery/every) == 0 && !identityOf(l.opts.Describe()).answersTo(g) {
+			return true
+		}
+		if _, err := conn.Write(encodedPulse); err != nil {
+			break
 		}
 	}
-	return true
+	return false
 }
 
 // receive delivers a lane's envelopes until the connection ends, and reports an end that suggests
@@ -184,7 +177,7 @@ func (l *Links) deliver(frames *decoder, back io.Writer) error {
 			if err != nil {
 				return fmt.Errorf("%w: %w", errBadFrame, err)
 			}
-			l.opts.Deliver(envelope)
+			l.opts.Deliver(envelope, frames.caughtUp())
 		default:
 			return fmt.Errorf("%w: kind %d has no place on a lane", errBadFrame, k)
 		}

@@ -22,8 +22,18 @@ type connection struct {
 	net.Conn
 	// socket is what lies under any TLS. Closing that never waits for the other end.
 	socket net.Conn
+	outlet *outlet
 	// as is who this server said that it was.
 	as identity
+}
+
+// Write waits until the kernel has all of it.
+func (c *connection) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	if err != nil {
+		return n, err
+	}
+	return n, c.outlet.drain()
 }
 
 // discardOnClose keeps the kernel from delivering what it still holds whenever a cut heals.
@@ -87,9 +97,10 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket, socket: socket, as: identityOf(l.opts.Describe())}
+	out := &outlet{Conn: socket}
+	c := &connection{Conn: out, socket: socket, outlet: out, as: identityOf(l.opts.Describe())}
 	if l.opts.Certs != nil {
-		c.Conn = tls.Client(socket, l.opts.Certs.ClientConfig())
+		c.Conn = tls.Client(out, l.opts.Certs.ClientConfig())
 	}
 	g.Version = wire.Version
 	g.Oldest = wire.Oldest

@@ -2,13 +2,16 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/mailbox"
 )
 
 const (
@@ -27,21 +30,27 @@ const (
 	bufferBytes = 64 << 10
 )
 
-// A link is the sending end of one lane to one server. Apart from the queue, wanted, pulsed and echoes, its goroutine owns it.
+// A link is the sending end of one lane to one server. Its goroutine owns the last group of fields.
 type link struct {
 	route
 	links *Links
 	queue *queue
 	// Asks for one dial, though there is nothing to send.
 	wanted chan struct{}
+	// Says that a write has left something in the outlet.
+	congested mailbox.Bell
 	// A pulse has come since TakePulses last looked.
 	pulsed atomic.Bool
 	echoes echoes // Only on the Control lane.
 
+	// The goroutine holds this from before it takes from the queue until it has written that.
+	writing sync.Mutex
+	eased   *connection // The present one, if a write to it never waits.
+	frames  encoder
+
 	dialledAt    time.Time
 	lostReported int
 	batch        []parcel
-	frames       encoder
 }
 
 func (k *link) run() {
@@ -119,6 +128,12 @@ func (k *link) carry(c *connection) error {
 	ctx, hangUp := context.WithCancelCause(k.links.ctx)
 	defer hangUp(nil)
 	context.AfterFunc(ctx, func() { c.socket.Close() }) // Also frees a write that is stuck.
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	if c.outlet.ease() {
+		k.eased = c
+		defer func() { k.eased = nil }()
+	}
 	k.links.running.Go(func() {
 		err := k.awaitSilence(c)
 		c.discardOnClose()
@@ -134,18 +149,28 @@ func (k *link) carry(c *connection) error {
 	}
 	err := writeOne(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
 	for err == nil {
-		if err := k.flush(buffer); err != nil {
+		if err := cmp.Or(k.flush(buffer), c.outlet.drain()); err != nil {
 			return err
 		}
 		flushedAt := time.Now()
+		var echoDue, pulseDue bool
+		k.writing.Unlock()
 		select {
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case <-k.queue.Ready():
 			time.Sleep(k.gather() - time.Since(flushedAt))
+		case <-k.congested:
 		case <-echoes:
-			err = askForEcho(buffer)
+			echoDue = true
 		case <-tick.C:
+			pulseDue = true
+		}
+		k.writing.Lock()
+		switch {
+		case echoDue:
+			err = askForEcho(buffer)
+		case pulseDue:
 			if k.links.isIdle(k) || identityOf(k.links.opts.Describe()) != c.as {
 				return writeOne(c, goodbyeFrame, nil)
 			}
@@ -156,6 +181,24 @@ func (k *link) carry(c *connection) error {
 		}
 	}
 	return err
+}
+
+// writeAtOnce reports false if the envelope must be queued.
+func (k *link) writeAtOnce(e *wire.Envelope) bool {
+	if !k.writing.TryLock() {
+		return false
+	}
+	defer k.writing.Unlock()
+	c := k.eased
+	if c == nil || k.queue.Len() > 0 || c.outlet.congested() || k.gather() > 0 || e.SizeVT() > bufferBytes {
+		return false
+	}
+	k.frames.to = c.Conn
+	err := k.frames.write(envelopeFrame, e)
+	if c.outlet.congested() {
+		k.congested.Ring()
+	}
+	return err == nil
 }
 
 // awaitSilence returns when the receiver's pulses stop.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -42,26 +43,23 @@ type encoder struct {
 	buf []byte
 }
 
+// write writes a frame in one piece.
 func (e *encoder) write(k kind, m proto.Message) error {
-	payload, err := codec.Append(append(e.buf[:0], byte(k)), m)
+	whole, err := codec.Append(append(frame.Begin(e.buf[:0]), byte(k)), m)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errBadFrame, err)
 	}
-	if cap(payload) <= maxKeptBytes {
-		e.buf = payload
+	if cap(whole) <= maxKeptBytes {
+		e.buf = whole
 	}
-	return frame.Write(e.to, payload)
-}
-
-// writeOne writes a frame in one piece, where there is no buffer to gather it.
-func writeOne(w io.Writer, k kind, m proto.Message) error {
-	var whole bytes.Buffer
-	if err := (&encoder{to: &whole}).write(k, m); err != nil {
+	if err := frame.Seal(whole); err != nil {
 		return err
 	}
-	_, err := whole.WriteTo(w)
+	_, err = e.to.Write(whole)
 	return err
 }
+
+func writeOne(w io.Writer, k kind, m proto.Message) error { return (&encoder{to: w}).write(k, m) }
 
 // encodedPulse is made once. A goroutine that allocates during a garbage collection may be made to help with it.
 var encodedPulse = func() []byte {
@@ -92,6 +90,12 @@ func (d *decoder) next() (kind, []byte, error) {
 		d.buf = payload
 	}
 	return kind(payload[0]), payload[1:], nil
+}
+
+// caughtUp reports whether nothing has been read ahead of the last frame.
+func (d *decoder) caughtUp() bool {
+	buffer, ok := d.from.(*bufio.Reader)
+	return ok && buffer.Buffered() == 0
 }
 
 // readOpening reads the first frame from the other end, which must be of the given kind.

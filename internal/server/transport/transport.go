@@ -25,6 +25,7 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/lookup"
+	"tenure/internal/mailbox"
 	"tenure/internal/punctual"
 	"tenure/internal/server/callers"
 )
@@ -47,8 +48,8 @@ type Options struct {
 	// Describe says who this server is now. It is asked a few times a second for each connection, and
 	// those that were made for or by another id or cluster are closed.
 	Describe func() *pb.Description
-	// Deliver hands over an envelope for good.
-	Deliver func(*wire.Envelope)
+	// Deliver hands over an envelope for good, and says whether it is the last that has been read from its connection.
+	Deliver func(e *wire.Envelope, last bool)
 	// Dropped says that something sent to id on the Entries lane may not have arrived.
 	Dropped func(id uint64)
 	// Closed says that id's Control connection ended without a goodbye, as when its process dies.
@@ -139,11 +140,24 @@ func (l *Links) Send(to uint64, address string, lane wire.Lane, envelope *wire.E
 	}
 }
 
+// Write is Send for a caller that has time to spare. It writes a small envelope itself, if nothing is ahead of it. It never blocks either.
+func (l *Links) Write(to uint64, address string, lane wire.Lane, envelope *wire.Envelope) {
+	l.mu.Lock()
+	k := l.outgoing[route{to, address, lane}]
+	if k != nil {
+		k.queue.usedAt = time.Now()
+	}
+	l.mu.Unlock()
+	if k == nil || !k.writeAtOnce(envelope) {
+		l.Send(to, address, lane, envelope)
+	}
+}
+
 // linkOn needs the lock.
 func (l *Links) linkOn(r route) *link {
 	k := l.outgoing[r]
 	if k == nil {
-		k = &link{route: r, links: l, queue: newQueue(), wanted: make(chan struct{}, 1)}
+		k = &link{route: r, links: l, queue: newQueue(), wanted: make(chan struct{}, 1), congested: mailbox.NewBell()}
 		l.outgoing[r] = k
 		l.running.Go(k.run)
 	}

@@ -55,7 +55,7 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 		Certs:    store,
 		Log:      slog.New(slog.DiscardHandler),
 		Describe: e.own.Load,
-		Deliver: func(envelope *wire.Envelope) {
+		Deliver: func(envelope *wire.Envelope, _ bool) {
 			select {
 			case e.delivered <- envelope:
 			case <-t.Context().Done():
@@ -406,7 +406,7 @@ func FuzzDecoders(f *testing.F) {
 	message, _ := proto.Marshal(seed)
 	f.Add(message)
 	f.Add(framed(envelopeFrame, seed))
-	l := &Links{opts: Options{Deliver: func(*wire.Envelope) {}}}
+	l := &Links{opts: Options{Deliver: func(*wire.Envelope, bool) {}}}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		opaque := new(wire.Welcome)
 		opaque.ProtoReflect().SetUnknown(input)

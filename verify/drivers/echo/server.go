@@ -48,7 +48,7 @@ func run(self *pb.Server, certsDir string) error {
 		return err
 	}
 	e := &echo{self: self, config: &pb.Configuration{ClusterId: "echo", Number: 1, Servers: []*pb.Server{self}}}
-	poller, err := sessions.Start(e.open, func() {})
+	poller, err := sessions.Start(e.open, func(bool) {})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,181 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/hosting"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
+	"tenure/internal/punctual"
+)
+
+// The loop is a series of turns, taken by whoever holds the server's baton. To wake a goroutine costs more than most turns do. So while
+// the loop has time to spare, a goroutine that brings news and would next sleep takes the turn itself, and writes what comes of it. Once
+// the loop is busy, every turn is left to the goroutine in run, and every write to others. See journal/turns.md.
+
+// A workload tells whether the loop is busy: whether its turns have had half of a tick's time, in this tick or the last.
+type workload struct {
+	last, this time.Duration
+}
+
+func (w *workload) add(turn time.Duration) { w.this += turn }
+func (w *workload) busy() bool             { return max(w.last, w.this) > timing.Tick/2 }
+func (w *workload) tick()                  { w.last, w.this = w.this, 0 }
+
+// rouse sees to it that a turn begins after the call. A caller that has nothing else to do says so, and may take it.
+func (s *server) rouse(idle bool) {
+	if !s.baton.Take() {
+		return
+	}
+	for h := s.host.Load(); idle && h.ending == nil && !h.workload.busy(); {
+		if rests := h.turn(); rests {
+			return
+		}
+	}
+	s.batonPassed.Ring()
+}
+
+// ring is rouse for a caller that must not take a turn.
+func (s *server) ring() { s.rouse(false) }
+
+// run holds the baton when it begins and when it returns. By then every call has been answered, and every write has finished.
+func (h *host) run(stop context.Context) *ending {
+	h.stoppingSince = mono.Never
+	h.startWorkers()
+	h.inbox.open()
+	h.workers.Go(h.keepTime)
+	h.workers.Go(func() { h.awaitEnd(stop.Done()) })
+	for h.ending == nil {
+		if rests := h.turn(); rests {
+			<-h.batonPassed
+		}
+	}
+	for h.inbox.close(); h.takeIn(); {
+	}
+	h.carryOut(h.replica.Close(h.now()))
+	h.publish()
+	h.end()
+	h.workers.Wait()
+	return h.ending
+}
+
+// turn needs the baton. It reports whether it has put that down, which it does if there is no more to do.
+func (h *host) turn() (rests bool) {
+	began := h.now()
+	h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
+	if h.ending == nil && h.tickDue.Swap(false) {
+		h.tick()
+	}
+	more := h.takeIn()
+	h.hearAll()
+	out := h.replica.Flush(h.now())
+	h.carryOut(out)
+	took := h.now().Sub(began)
+	h.workload.add(took)
+	h.metrics.Turned(took)
+	return h.ending == nil && !more && !out.More && h.baton.PutDown()
+}
+
+func (h *host) keepTime() {
+	for range punctual.Ticks(h.ctx, timing.Tick) {
+		h.tickDue.Store(true)
+		h.rouse(true)
+	}
+}
+
+// awaitEnd tells the loop that the server is to stop, or that its disk is damaged.
+func (h *host) awaitEnd(stopping <-chan struct{}) {
+	for {
+		select {
+		case <-stopping:
+			stopping = nil
+			h.post(func(r *replica.Replica, now mono.Instant) {
+				r.Stop()
+				h.stoppingSince = now
+			})
+		case <-h.dir.Damaged():
+			h.post(func(*replica.Replica, mono.Instant) { h.finish(&ending{}) })
+			return
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// post hands an event to the loop. It reports false if the replica has ended, and may also be dropped.
+func (h *host) post(e event) bool { return h.report(false, e) }
+
+// report is post for a caller that may be idle. See rouse.
+func (h *host) report(idle bool, e event) bool {
+	defer h.rouse(idle)
+	select {
+	case h.events <- e:
+		return true
+	default:
+	}
+	select {
+	case h.events <- e:
+		return true
+	case <-h.ctx.Done():
+		return false
+	}
+}
+
+func (h *host) hearAll() {
+	// Nothing may reach the replica once it is to end: it could acknowledge entries that a snapshot,
+	// judged a moment ago, is about to replace.
+	for n := len(h.events); n > 0 && h.ending == nil; n-- {
+		(<-h.events)(h.replica, h.now())
+	}
+}
+
+func (h *host) takeIn() (more bool) {
+	if h.inbox.empty() {
+		return false
+	}
+	now := h.now()
+	reading, writing := h.poller.Lag()
+	h.metrics.Lagging(reading, writing)
+	lag := max(reading, writing)
+	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []hosting.Arrival) {
+		waited := now.Sub(slices.MinFunc(arrivals, func(a, b hosting.Arrival) int { return cmp.Compare(a.Arrived, b.Arrived) }).Arrived)
+		h.metrics.TookIn(class, waited)
+		lag = max(lag, hosting.Lag(class, waited))
+		for _, a := range arrivals {
+			if a.Relayed == nil {
+				h.replica.Submit(now, a.Request)
+			} else if h.ending == nil {
+				h.replica.Receive(now, a.Relayed)
+			}
+		}
+	})
+	h.shardsChanged = 0
+	h.replica.Lagging(lag)
+	return more
+}
+
+func (h *host) tick() {
+	h.workload.tick()
+	now := h.now()
+	h.replica.Downloading(h.download.progress())
+	h.links.TakePulses(h.replica.Pulsed)
+	h.links.TakeEchoes(h.replica.Echoed)
+	h.replica.Late(h.links.Lateness())
+	reading, writing := h.poller.Lag()
+	h.replica.Queued(reading + h.inbox.renewalsWait(now) + writing)
+	h.replica.Tick(now)
+	h.links.ExpectPauses(h.replica.OwnPause())
+	h.sessions.credit.Store(h.replica.Credit())
+	h.sessions.lagging.Store(h.replica.Lags())
+	if now.Sub(h.publishedAt) >= publishEvery {
+		h.publish()
+	}
+	if h.stoppingSince != mono.Never && hosting.MayStop(now.Sub(h.stoppingSince), h.replica.Idle()) {
+		h.finish(&ending{})
+	}
+}

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"syscall"
+)
+
+// An outlet lies under a link's TLS, if any. Once it is eased, a write never waits: what the kernel has no room for is kept until drain.
+type outlet struct {
+	net.Conn
+	raw syscall.RawConn // Nil until it is eased.
+
+	mu     sync.Mutex
+	unsent []byte
+}
+
+// ease reports false for a connection that is not the kernel's, whose writes go on waiting. Nobody else may be using it.
+func (o *outlet) ease() bool {
+	if tcp, ok := o.Conn.(*net.TCPConn); ok {
+		o.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
+	}
+	return o.raw != nil
+}
+
+// Write leaves any failure for drain to meet again.
+func (o *outlet) Write(b []byte) (int, error) {
+	if o.raw == nil {
+		return o.Conn.Write(b)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	sent := 0
+	if len(o.unsent) == 0 {
+		_ = o.raw.Control(func(fd uintptr) { sent, _ = syscall.Write(int(fd), b) })
+	}
+	o.unsent = append(o.unsent, b[max(sent, 0):]...)
+	return len(b), nil
+}
+
+func (o *outlet) congested() bool { return len(o.after(0)) > 0 }
+
+// drain waits until the kernel has taken everything. Only one goroutine may call it.
+func (o *outlet) drain() error {
+	for rest := o.after(0); len(rest) > 0; rest = o.after(len(rest)) {
+		if _, err := o.Conn.Write(rest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// after returns what is unsent once so many more bytes have gone.
+func (o *outlet) after(sent int) []byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.unsent = o.unsent[sent:]; len(o.unsent) == 0 {
+		o.unsent = nil
+	}
+	return o.unsent
+}

@@ -184,6 +184,7 @@ func (t *Term) Tick() {
 	t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
 	t.readIndex.refuseStalled()
 	t.healer.tick()
+	t.readIndex.ticked = true
 	t.reshape.reconsider = true
 }
 

@@ -27,6 +27,7 @@ type readIndex struct {
 
 	begunAt     mono.Instant
 	crowded     bool // The last batch to begin was.
+	ticked      bool // Since the last flush.
 	confirmedAt mono.Instant
 }
 
@@ -35,6 +36,7 @@ type batch struct {
 	index   uint64
 	calls   []*requests.Call
 	vectors []requests.Vector
+	probes  int // How many of the calls are.
 }
 
 func (b *batch) size() int {
@@ -50,6 +52,9 @@ func (r *readIndex) add(c *requests.Call) {
 	b := r.batchFor(c.Seconded)
 	b.calls = append(b.calls, c)
 	c.Seconded = false
+	if !c.Unary && c.GetGetLease().GetExplain() {
+		b.probes++
+	}
 }
 
 func (r *readIndex) addVector(v requests.Vector) {
@@ -73,10 +78,16 @@ func (r *readIndex) wait() time.Duration {
 }
 
 // begin also begins an empty batch now and then, to keep the lease.Clock going.
+//
+// A fleet probes its spare sessions hundreds of times a second, and among three voters little else needs a round. So a batch of nothing
+// but probes waits for the next tick.
 func (r *readIndex) begin() {
-	size := r.next.size()
+	size, ticked := r.next.size(), r.ticked
+	r.ticked = false
 	switch since := r.Env.Since(r.begunAt); {
 	case size == 0 && since < timing.IdleReadIndex:
+		return
+	case size > 0 && size == r.next.probes && !ticked:
 		return
 	case since < batchOverlap && (r.crowded || len(r.unconfirmed) > 0):
 		return

@@ -39,10 +39,19 @@ type relay struct {
 	room    codec.Room
 }
 
-// Tickets are sent in order from one boot of a relay, in one class.
+// Tickets are sent in order from one boot of a relay, in one class and on one lane.
 type ticketSource struct {
 	boot  uint64
 	class pb.Class
+	lane  wire.Lane
+}
+
+// lane has a question about reads travel with the renewals. It is as small and as quickly answered, and needs no envelope of its own.
+func (c *Call) lane() wire.Lane {
+	if c.GetConfirm() != nil {
+		return wire.Relay
+	}
+	return wire.LaneOf(c.Kind.Class)
 }
 
 func (t *Table) forward(c *Call) {
@@ -55,7 +64,7 @@ func (t *Table) forward(c *Call) {
 	if incarnation := c.Renews(); incarnation != 0 {
 		t.LastSeen.Note(incarnation) // To relay a call may be to confirm it.
 	}
-	e := t.peers.Envelope(t.role.Leader, wire.LaneOf(c.Kind.Class), c.SizeVT())
+	e := t.peers.Envelope(t.role.Leader, c.lane(), c.SizeVT())
 	if calls, _ := e.Relayed(); calls == 0 && t.life.Member() {
 		e.Run = new(t.env.Run)
 	}
@@ -113,7 +122,7 @@ func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall, seconded b
 	}
 	c := &Call{Call: relayed.Call, Kind: relayed.Call.Kind(), from: Origin{session: relayed.Session, via: p.ID, boot: p.Boot}, id: relayed.Ticket}
 	c.Seconded = seconded
-	if t.firstToTake(ticketSource{p.Boot, c.Kind.Class}, relayed.Term, c.id, c.id) {
+	if t.firstToTake(ticketSource{p.Boot, c.Kind.Class, c.lane()}, relayed.Term, c.id, c.id) {
 		t.serveRelayed(c, cmp.Or(mono.Instant(relayed.Arrived), t.env.Now))
 	}
 }
@@ -170,7 +179,7 @@ func (t *Table) TakeReply(reply *wire.RelayedReply) {
 }
 
 func (t *Table) relayBack(c *Call, a *pb.Answer) {
-	e := t.replyEnvelope(c.from.via, wire.LaneOf(c.Kind.Class), effects.Reply{Answer: a}.Size())
+	e := t.replyEnvelope(c.from.via, c.lane(), effects.Reply{Answer: a}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: c.from.boot, Ticket: c.id, Answer: a})
 }
 

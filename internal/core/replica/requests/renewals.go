@@ -46,7 +46,7 @@ func (t *Table) TakeRenewals(p *peers.Peer, renewals *wire.Renewals, seconded bo
 	}
 	v := Vector{renewals, seconded, p.ID, p.Boot}
 	switch {
-	case !t.firstToTake(ticketSource{p.Boot, pb.Renewals}, v.Term, v.Tickets[0], v.Tickets[n-1]):
+	case !t.firstToTake(ticketSource{p.Boot, pb.Renewals, wire.Relay}, v.Term, v.Tickets[0], v.Tickets[n-1]):
 	case t.local == nil || !t.local.ServeRenewals(v):
 		t.Decide(v, func(*Call) *pb.Answer { return nil })
 	}

@@ -122,6 +122,11 @@ func (all *sessionTable) deliver(replies []replica.Reply, spareTime bool) {
 	}
 	to := all.addressees(replies)
 	defer clear(to)
+	for _, s := range to {
+		if s != nil {
+			s.tab.Conn().Open(pb.Renewals) // Few accounts are in a cache, and in so short a loop their misses overlap.
+		}
+	}
 	for i, s := range to {
 		if s != nil {
 			s.add(replies[i])

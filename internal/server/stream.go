@@ -70,7 +70,12 @@ func (c *stream) credit() *pb.Credit {
 
 // Next returns the next *pb.Delivery, or nil.
 func (c *stream) Next() (proto.Message, error) {
-	d := &pb.Delivery{Credit: c.credit(), Crowded: c.callers.Crowded()}
+	whole := new(struct {
+		delivery pb.Delivery
+		answers  [2]*pb.Answer
+	})
+	d := &whole.delivery
+	d.Answers, d.Credit, d.Crowded = whole.answers[:0], c.credit(), c.callers.Crowded()
 	if view := c.sessions.view.Load(); view != c.shown {
 		d.View = view
 		c.shown = view

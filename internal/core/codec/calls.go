@@ -20,7 +20,7 @@ func Call(f Fields) *pb.Call { return (*Room)(nil).Call(f) }
 
 // A Room holds one renewal and its answer at a time, so that neither is an object at all. A nil Room makes new ones.
 type Room struct {
-	heartbeat whole[pb.Call, pb.Call_Heartbeat, pb.HeartbeatRequest]
+	heartbeat whole[pb.Call, pb.Call_Heartbeat, beat]
 	renew     whole[pb.Call, pb.Call_Renew, renewal]
 	kept      whole[pb.Answer, pb.Answer_Heartbeat, pb.HeartbeatResponse]
 	renewed   whole[pb.Answer, pb.Answer_Renew, pb.RenewResponse]
@@ -74,7 +74,7 @@ type whole[Outer, Wrapper, Inner any] struct {
 func (r *Room) request(f *Fields) *pb.Call {
 	switch f.Tag {
 	case 3<<3 | Sized:
-		w := emptied(r, func() *whole[pb.Call, pb.Call_Heartbeat, pb.HeartbeatRequest] { return &r.heartbeat })
+		w := emptied(r, func() *whole[pb.Call, pb.Call_Heartbeat, beat] { return &r.heartbeat })
 		w.outer.Request, w.wrapper.Heartbeat = &w.wrapper, heartbeat(f.Inner(), &w.inner)
 		return &w.outer
 	case 5<<3 | Sized:
@@ -97,13 +97,26 @@ func (r *Room) request(f *Fields) *pb.Call {
 	return c
 }
 
-func heartbeat(f Fields, r *pb.HeartbeatRequest) *pb.HeartbeatRequest {
+// A beat has room for the one token of a renewal by name.
+type beat struct {
+	request pb.HeartbeatRequest
+	token   [1]uint64
+}
+
+func heartbeat(f Fields, into *beat) *pb.HeartbeatRequest {
+	r := &into.request
 	for f.Next() {
 		switch f.Tag {
 		case 1<<3 | Sized:
 			r.Node = f.Text()
 		case 2<<3 | Varint:
 			r.Incarnation = f.Number
+		case 3<<3 | Sized:
+			if token, size := varint(f.Bytes()); size == len(f.Bytes()) && r.Tokens == nil {
+				r.Tokens = append(into.token[:0], token)
+			} else {
+				f.Merge(r)
+			}
 		case 4<<3 | Varint:
 			r.KeepAll = f.Number != 0
 		case 6<<3 | Varint:

@@ -1,6 +1,11 @@
 package lease
 
-import "tenure/internal/core/wire"
+import (
+	"cmp"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
 
 // A storm touches millions of shards, in no order, so nearly all of its time would go on cache misses. One costs about 200 ns. But a
 // processor can wait for twenty at once, if they are close together in the program and do not depend on each other. So before a batch
@@ -69,6 +74,29 @@ func (t *Table) PrefetchFences(commands []*wire.Command) {
 	}
 	clear(shards)
 	t.fenced = shards
+}
+
+// RenewalsAtOnce is the most that PrefetchRenewals takes.
+const RenewalsAtOnce = 16
+
+// PrefetchRenewals fetches the node of each call, and the first lease that a heartbeat names.
+func (t *Table) PrefetchRenewals(calls []*pb.Call) {
+	var nodes [RenewalsAtOnce]*Node
+	var shards [RenewalsAtOnce]ShardID
+	for i, c := range calls {
+		nodes[i] = t.NodeNamed(cmp.Or(c.GetHeartbeat().GetNode(), c.GetRenew().GetNode()))
+	}
+	for i, c := range calls {
+		if tokens := c.GetHeartbeat().GetTokens(); len(tokens) > 0 {
+			shards[i] = t.tokens.shard(Token(tokens[0]))
+		}
+	}
+	t.prefetch(shards[:len(calls)])
+	for _, n := range nodes[:len(calls)] {
+		if n != nil {
+			t.prefetched += int(n.Incarnation) + int(n.SuspectRemainingNs) + int(n.tokenSum) + int(n.kept) + int(t.glances[n.ID].Held)
+		}
+	}
 }
 
 // PrefetchCandidates fetches the shards, and the Glance of each candidate of those that are vacant. It appends the candidates to nodes.

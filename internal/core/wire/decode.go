@@ -8,6 +8,22 @@ func DecodeEnvelope(encoded []byte) (*Envelope, error) {
 	e, f := new(Envelope), codec.FieldsOf(encoded)
 	for f.Next() {
 		switch f.Tag {
+		case 1<<3 | codec.Sized:
+			e.ClusterId = f.Text()
+		case 2<<3 | codec.Fixed64:
+			e.From = f.Number
+		case 3<<3 | codec.Fixed64:
+			e.To = f.Number
+		case 4<<3 | codec.Varint:
+			e.Config = f.Number
+		case 5<<3 | codec.Fixed64:
+			e.Boot = f.Number
+		case 20<<3 | codec.Varint:
+			e.Lane = uint32(f.Number)
+		case 21<<3 | codec.Varint:
+			e.Clock = int64(f.Number)
+		case 150<<3 | codec.Varint:
+			e.Applied = f.Number
 		case 6<<3 | codec.Sized:
 			codec.Element(&f, &e.Raft).parse(f.Inner())
 		case 8<<3 | codec.Sized:

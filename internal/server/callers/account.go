@@ -52,9 +52,10 @@ type account struct {
 
 // A share is what a caller has open of one class.
 type share struct {
-	open  atomic.Int64 // By backpressure.ShareWeight.
-	freed mailbox.Bell
-	next  turns // Held by the one unary call that listens for that.
+	open    atomic.Int64 // By backpressure.ShareWeight.
+	awaited atomic.Bool  // A call may be listening to the bell, which is otherwise not worth a cache miss.
+	freed   mailbox.Bell
+	next    turns // Held by the one unary call that listens for that.
 }
 
 var accountsOpened atomic.Uint64
@@ -71,7 +72,7 @@ func newAccount(k key) *account {
 
 func (s *share) add(weight int) {
 	s.open.Add(int64(weight))
-	if weight < 0 {
+	if weight < 0 && s.awaited.Load() {
 		s.freed.Ring()
 	}
 }

@@ -273,6 +273,8 @@ func (c *Conn) WhenBelow(ctx context.Context, class pb.Class, limit int, submit 
 	s := &c.account.Load().shares[class]
 	if s.next.take(ctx.Done()) {
 		defer s.next.end()
+		s.awaited.Store(true)
+		defer s.awaited.Store(false)
 	}
 	for c.Open(class) >= limit && ctx.Err() == nil {
 		select {

@@ -164,6 +164,7 @@ type reader struct {
 
 	// Lent to one connection at a time: for what the kernel gives, and for what TLS makes of that.
 	arrived, plain []byte
+	found          []*connection // Those of the pass in hand.
 
 	mu          sync.Mutex
 	connections map[int32]*connection // By descriptor. Nil once it has stopped.
@@ -220,23 +221,35 @@ func period(ready int) time.Duration {
 // pass leaves the round unfinished if it may not have been told of every connection that is ready.
 func (r *reader) pass(ctx context.Context, now time.Time, ready []unix.EpollEvent) {
 	r.behind.begin()
-	for _, event := range ready {
-		r.handle(ctx, now, event)
+	for i, c := range r.find(ready) {
+		r.handle(ctx, now, c, ready[i].Events)
 	}
+	clear(r.found)
 	if len(ready) < maxReady {
 		r.behind.end()
 	}
 }
 
-func (r *reader) handle(ctx context.Context, now time.Time, event unix.EpollEvent) {
+// find looks at all the connections before any is read. Few are in a cache, and in short loops their misses overlap.
+func (r *reader) find(ready []unix.EpollEvent) []*connection {
+	r.found = r.found[:0]
 	r.mu.Lock()
-	c := r.connections[event.Fd]
+	for _, event := range ready {
+		r.found = append(r.found, r.connections[event.Fd])
+	}
 	r.mu.Unlock()
-	if event.Events&unix.EPOLLOUT != 0 {
+	for _, c := range r.found {
+		c.socket.InDebt()
+	}
+	return r.found
+}
+
+func (r *reader) handle(ctx context.Context, now time.Time, c *connection, events uint32) {
+	if events&unix.EPOLLOUT != 0 {
 		c.resume()
 	}
 	switch {
-	case event.Events == unix.EPOLLOUT:
+	case events == unix.EPOLLOUT:
 	case c.socket.InDebt():
 		r.remove(c)
 		r.setApart.Go(func() { r.serveApart(ctx, c) })

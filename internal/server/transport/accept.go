@@ -132,7 +132,7 @@ func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (cha
 // receive delivers a lane's envelopes until the connection ends, and reports an end that suggests
 // the sender's death.
 func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
-	frames := &decoder{from: bufio.NewReaderSize(idleReader{l, conn, abandonAfter}, bufferBytes), limit: frame.MaxPayload}
+	frames := &decoder{from: bufio.NewReaderSize(&idleReader{links: l, conn: conn, silence: abandonAfter}, bufferBytes), limit: frame.MaxPayload}
 	first, _, err := frames.next()
 	if err != nil || first != pulseFrame {
 		return // Another dial overtook this one.
@@ -189,9 +189,13 @@ type idleReader struct {
 	links   *Links
 	conn    net.Conn
 	silence time.Duration
+	setAt   time.Time // The deadline. A busy lane would set it thousands of times a second.
 }
 
-func (r idleReader) Read(p []byte) (int, error) {
-	r.conn.SetReadDeadline(time.Now().Add(r.links.allow(r.silence)))
+func (r *idleReader) Read(p []byte) (int, error) {
+	if time.Since(r.setAt) > timing.Pulse {
+		r.setAt = time.Now()
+		r.conn.SetReadDeadline(r.setAt.Add(timing.Pulse + r.links.allow(r.silence)))
+	}
 	return r.conn.Read(p)
 }

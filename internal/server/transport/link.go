@@ -203,7 +203,7 @@ func (k *link) writeAtOnce(e *wire.Envelope) bool {
 
 // awaitSilence returns when the receiver's pulses stop.
 func (k *link) awaitSilence(c *connection) error {
-	pulses := decoder{from: idleReader{k.links, c, maxSilence}, limit: 1 + echoBytes}
+	pulses := decoder{from: &idleReader{links: k.links, conn: c, silence: maxSilence}, limit: 1 + echoBytes}
 	for {
 		switch kind, message, err := pulses.next(); {
 		case err != nil:

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
+	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/peers"
@@ -26,7 +27,8 @@ type relay struct {
 	calls   map[uint64]*Call // By ticket.
 	term    uint64           // All of them went to the leader of this term.
 	retryAt mono.Instant
-	jammed  uint64 // The leader, if the way there loses large packets. See jam.go.
+	vector  *wire.Renewals // The latest that we have begun.
+	jammed  uint64         // The leader, if the way there loses large packets. See jam.go.
 	// How far the leader's clock is ahead of ours, less the time that its last heartbeat took to come.
 	ahead   time.Duration
 	aheadIn uint64 // The term in which that was found.
@@ -34,9 +36,10 @@ type relay struct {
 	ledTerm uint64                          // The last term that this replica has led.
 	served  map[ticketSource]*servedTickets // In that term.
 
-	// The renewal of a Vector that is being decided.
+	// The renewal of a Vector that is being decided, and the few that have been parsed with it.
 	renewal Call
-	room    codec.Room
+	parsed  [lease.RenewalsAtOnce]*pb.Call
+	rooms   [lease.RenewalsAtOnce]codec.Room
 }
 
 // Tickets are sent in order from one boot of a relay, in one class and on one lane.

@@ -2,10 +2,12 @@ package requests
 
 import (
 	"cmp"
+	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/wire"
@@ -27,7 +29,7 @@ type Vector struct {
 // forwardRenewal adds a call to this flush's vector.
 func (t *Table) forwardRenewal(e *wire.Envelope, c *Call, arrived int64) {
 	if last := len(e.Renewals) - 1; last < 0 || e.Renewals[last].Term != t.role.Term {
-		e.Renewals = append(e.Renewals, &wire.Renewals{Term: t.role.Term})
+		e.Renewals = append(e.Renewals, t.newVector())
 	}
 	v := e.Renewals[len(e.Renewals)-1]
 	v.Tickets = append(v.Tickets, c.ticket)
@@ -36,6 +38,17 @@ func (t *Table) forwardRenewal(e *wire.Envelope, c *Call, arrived int64) {
 	v.Arrivals = append(v.Arrivals, arrived)
 	v.Calls = codec.AppendElement(v.Calls, c.Call)
 	v.Weight += uint32(c.Kind.Weight)
+}
+
+// newVector has room for a few more than the last had.
+func (t *Table) newVector() *wire.Renewals {
+	last := t.relay.vector
+	calls := len(last.GetTickets()) * 5 / 4
+	t.relay.vector = &wire.Renewals{
+		Term: t.role.Term, Calls: make([]byte, 0, len(last.GetCalls())*5/4), Arrivals: make([]int64, 0, calls),
+		Tickets: make([]uint64, 0, calls), Sessions: make([]uint64, 0, calls), Incarnations: make([]uint64, 0, calls),
+	}
+	return t.relay.vector
 }
 
 // TakeRenewals takes a vector that another server has passed on.
@@ -56,13 +69,20 @@ func (t *Table) TakeRenewals(p *peers.Peer, renewals *wire.Renewals, seconded bo
 // What it returns need last only until it is called again.
 func (t *Table) Decide(v Vector, answer func(*Call) *pb.Answer) {
 	var answers *wire.Renewed
+	var ahead []*pb.Call
 	calls := codec.FieldsOf(v.Calls)
-	for i := 0; i < len(v.Tickets) && calls.NextElement(); i++ {
+	for i := 0; i < len(v.Tickets); i++ {
+		if len(ahead) == 0 {
+			ahead = t.parseAhead(calls)
+		}
+		if !calls.NextElement() {
+			return
+		}
 		c := &t.relay.renewal
-		*c = Call{Call: t.relay.room.Call(calls.Inner()), from: Origin{session: v.Sessions[i], via: v.via, boot: v.boot}, id: v.Tickets[i]}
+		*c = Call{Call: queue.Shift(&ahead), from: Origin{session: v.Sessions[i], via: v.via, boot: v.boot}, id: v.Tickets[i]}
 		c.Kind = c.Call.Kind()
 		c.Arrived = min(cmp.Or(mono.Instant(v.Arrivals[i]), t.env.Now), t.env.Now)
-		if calls.Err() != nil || c.Kind.Class != pb.Renewals {
+		if c.Kind.Class != pb.Renewals {
 			return // No server sends that.
 		}
 		if !t.tooOld(c) {
@@ -73,6 +93,18 @@ func (t *Table) Decide(v Vector, answer func(*Call) *pb.Answer) {
 		}
 		t.serveRelayed(&Call{Call: codec.Call(calls.Inner()), Kind: c.Kind, from: c.from, id: c.id}, c.Arrived)
 	}
+}
+
+// parseAhead parses the next few calls, and fetches their nodes and leases together. They last until it is called again.
+func (t *Table) parseAhead(calls codec.Fields) []*pb.Call {
+	parsed := t.relay.parsed[:0]
+	for len(parsed) < len(t.relay.rooms) && calls.NextElement() {
+		parsed = append(parsed, t.relay.rooms[len(parsed)].Call(calls.Inner()))
+	}
+	if t.local != nil {
+		t.state.Leases.PrefetchRenewals(parsed)
+	}
+	return parsed
 }
 
 // addRenewed encodes an answer after those so far, unless their envelope is full, and returns what it has added to.
@@ -91,6 +123,7 @@ func (t *Table) addRenewed(answers *wire.Renewed, c *Call, a *pb.Answer) *wire.R
 
 // TakeRenewed takes the leader's answers to a vector of ours.
 func (t *Table) TakeRenewed(r *wire.Renewed) {
+	t.env.Out.Replies = slices.Grow(t.env.Out.Replies, len(r.Tickets))
 	answers := codec.FieldsOf(r.Answers)
 	for i := 0; i < len(r.Tickets) && answers.NextElement(); i++ {
 		if a := codec.Answer(answers.Inner()); answers.Err() == nil {

@@ -58,7 +58,7 @@ func TestLargeReadsAreNotAllHeldAtOnce(t *testing.T) {
 		queries[i].Call = &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: "a", Key: "k"}}}
 	}
 
-	h := &host{store: s, ctx: context.Background(), events: make(chan event, maxEvents)}
+	h := &host{server: new(server), store: s, ctx: context.Background(), events: make(chan event, maxEvents)}
 	if err := h.query(queries); err != nil || len(h.events) != len(queries) {
 		t.Errorf("%d values of the largest size came in %d events (%v)", len(queries), len(h.events), err)
 	}

@@ -49,12 +49,13 @@ type echoServer struct {
 	stop     func()
 	refusing atomic.Bool
 	open     atomic.Int64
+	answers  atomic.Int64
 	cost     atomic.Int64 // What each message is charged.
 	frames   atomic.Int64 // That Receive has taken.
 	taken    atomic.Int64 // Bytes that Next has returned.
 
 	mu       sync.Mutex
-	received []func()
+	received []func() Connection
 }
 
 // bothWays runs a test in plain text and in TLS.
@@ -98,11 +99,19 @@ func (x *echoServer) openSession(connection Connection, _ credentials.AuthInfo) 
 
 func (x *echoServer) afterPass(bool) {
 	x.mu.Lock()
-	defer x.mu.Unlock()
+	var answered []Connection
 	for _, act := range x.received {
-		act()
+		answered = append(answered, act())
 	}
 	x.received = nil
+	x.mu.Unlock()
+	for _, c := range answered { // In both ways, so that the two race.
+		if x.answers.Add(1)%2 == 0 {
+			c.Wake()
+		} else {
+			c.Flush()
+		}
+	}
 }
 
 func (x *echoServer) awaitAllClosed() {
@@ -132,7 +141,7 @@ func (e *echo) Receive(payload []byte) error {
 	e.connection.Account().Spend(time.Duration(e.cost.Load()))
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.received = append(e.received, func() { e.unsent = append(e.unsent, m); e.connection.Wake() })
+	e.received = append(e.received, func() Connection { e.unsent = append(e.unsent, m); return e.connection })
 	return nil
 }
 

@@ -152,6 +152,31 @@ func TestEnvelopesArriveInOrderFromTheFirst(t *testing.T) {
 	}
 }
 
+// There is more than the kernel will hold, and the receiver takes none of it until all has been written.
+func TestAWriteWaitsForNoReceiverAndKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	const envelopes, bytes = 500, 50_000
+	for _, store := range []*certs.Store{nil, issuer(t)(certs.Server)} {
+		a, b := startEnd(t, 1, "c", store), startEnd(t, 2, "c", store)
+		a.Write(2, b.address, wire.Entries, &wire.Envelope{})
+		await(t, b.delivered, "the link")
+		for _, queued := range []int{envelopes, 3} {
+			for i := 1; i < envelopes; i++ {
+				transmit := a.Write
+				if i%queued == 0 {
+					transmit = a.Send
+				}
+				transmit(2, b.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: raftOf(bytes)})
+			}
+			for i := 1; i < envelopes; i++ {
+				if got := await(t, b.delivered, "an envelope"); got.Config != uint64(i) {
+					t.Fatalf("envelope %d arrived in place %d", got.Config, i)
+				}
+			}
+		}
+	}
+}
+
 func TestOnlyTheServerThatWasMeantHears(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

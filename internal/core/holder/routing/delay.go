@@ -106,7 +106,7 @@ func (r *Router) hedgeAt(s, other *session, l calls.Lane) mono.Instant {
 	}
 	expected := min(s.ways[l].pings.usual(), other.ways[l].pings.usual())
 	for _, w := range &other.ways {
-		if w.pings.at >= since { // That is news of how it does now.
+		if w.pings.at >= max(since, r.termBegan.Add(w.pings.last)) { // That is news of how it does now, unless it waited for the election.
 			expected = max(expected, w.pings.last)
 		}
 	}

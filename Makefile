@@ -11,7 +11,7 @@ YIELD ?= nice -n 19
 # Only a hang should use up the time that a package's tests are given, however crowded the machine. Vetting is left to `lint`.
 GO_TEST := go test -timeout 40m -vet=off
 
-.PHONY: build drivers test-drivers bench failover compat compat-short test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
+.PHONY: next build drivers test-drivers bench failover compat compat-short test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
 .PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed packages compiled lint-python release-check
 
 build:
@@ -161,6 +161,10 @@ lint: tools lint-python
 	test -z "$$(gofmt -l .)" || { gofmt -l .; exit 1; }
 	go vet -tags acceptance ./...
 	bin/tools/staticcheck -tags acceptance ./...
+
+# A build of the next version, for tests of upgrades.
+next: tools
+	verify/next/build bin/tenure-next
 
 generate: tools
 	bin/tools/buf generate

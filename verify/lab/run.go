@@ -40,6 +40,7 @@ const (
 type runCommand struct {
 	trialFlags
 	Program string `aliases:"tenure" placeholder:"PATH" help:"The server's program, also given as --tenure (default: the one built into the lab)."`
+	Next    string `type:"existingfile" placeholder:"PATH" help:"The program of servers that are started with 'build: next'."`
 	// TLS gains the handshakes and the encryption that production has; a handshake costs about 0.8 ms of a core. It is off because on one
 	// machine the nodes pay their half from the same cores. Turn it on for storms of connections, and for figures that are to stand for
 	// production. See journal/handshakes.md.
@@ -55,6 +56,9 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 	w, err := r.read(p)
 	if err != nil {
 		return err
+	}
+	if r.Next == "" && w.Any(func(e *workload.Event) bool { return e.Build == workload.BuildNext }) {
+		return fmt.Errorf("%s needs a second program; `make next` builds one to give as --next", w.Name)
 	}
 	if err := checkMachine(w); err != nil {
 		return err
@@ -142,6 +146,7 @@ func (r *runCommand) settle(ctx context.Context, t *trial, addresses []netip.Add
 	for _, a := range addresses[:w.Servers] {
 		s.Voters = append(s.Voters, a.String())
 	}
+	s.Next = r.Next
 	if s.Program = r.Program; aimsAtPhase(w) {
 		s.Linger = linger
 	}

@@ -37,6 +37,7 @@ type Server struct {
 	joined  bool // It has been seen to be a member.
 
 	starting sync.Mutex
+	next     bool       // Guarded by starting.
 	diskMu   sync.Mutex // Copying takes seconds, and must not hold up a signal.
 	disk     *disk.Disk
 	syncs    disk.Syncs
@@ -107,6 +108,15 @@ func (s *Server) Sound() bool {
 	return s.running() && s.life.pauses == 0 && s.cuts == 0 && s.stalls == 0
 }
 
+// Install chooses the build for the server's next start.
+func (s *Server) Install(build string) {
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	if build == workload.BuildFirst || build == workload.BuildNext {
+		s.next = build == workload.BuildNext
+	}
+}
+
 // Start starts the server, unless it is running, on a disk that is kept, empty or a copy.
 func (s *Server) Start(onDisk string) error {
 	s.starting.Lock()
@@ -160,7 +170,9 @@ func (s *Server) expect() error {
 
 func (s *Server) spawn(newcomer bool) error {
 	rig := s.cluster.rig
-	cmd, err1 := rig.System.Command(s.Server)
+	place := s.Server
+	place.RunsNext = s.next
+	cmd, err1 := rig.System.Command(place)
 	log, err2 := os.OpenFile(s.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	output, input, err3 := os.Pipe()
 	if err := errors.Join(err1, err2, err3); err != nil {

@@ -52,6 +52,8 @@ func (c *Conductor) prepare(e *event, due history.Time) (action, error) {
 			return c.rebalance(ctx, e)
 		case workload.Transfer:
 			return c.transfer(ctx, e)
+		case workload.Upgrade:
+			return c.upgrade(ctx, e)
 		case workload.Elsewhere:
 			return func() bool { return true }, nil
 		}
@@ -106,6 +108,7 @@ func (c *Conductor) kill(ctx context.Context, e *event) (func() bool, error) {
 
 func (c *Conductor) start(ctx context.Context, e *event, disk string) (func() bool, error) {
 	for _, s := range e.target.servers {
+		s.Install(e.Build)
 		if s.Running() && disk != workload.DiskKept {
 			c.rig.Remark("%s: %s is running, and keeps its disk", e.Label(), s.Name)
 		}

@@ -110,6 +110,7 @@ func (c *Conductor) reconfigure(ctx context.Context, e *event) (func() bool, err
 	err := added.each(func(s *cluster.Server) error {
 		exited, _ := s.Kill(workload.Crash) // It may be left over from an earlier change.
 		exited()
+		s.Install(e.Build)
 		return s.Start(workload.DiskEmpty)
 	}, nil)
 
@@ -154,7 +155,7 @@ func (c *Conductor) ask(ctx context.Context, e *event, asked *moment) (voters []
 	clock.Every(ctx, pollEvery, func() bool {
 		voters = c.wanted(e)
 		err := c.atLeader(ctx, func(ctx context.Context, leader system.Contact) (err error) {
-			change, err = leader.Reshape(ctx, c.places(voters))
+			change, err = c.begin(ctx, leader, e, voters)
 			return err
 		})
 		refused, _ := errors.AsType[*system.Refused](err)

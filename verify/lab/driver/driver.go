@@ -108,6 +108,9 @@ func (t *tenure) Command(s system.Server) (*exec.Cmd, error) {
 	} else if !s.Address.Addr().IsLoopback() {
 		args = append(args, "--insecure")
 	}
+	if s.RunsNext {
+		return exec.Command(t.Next, args...), nil
+	}
 	if t.Program != "" {
 		return exec.Command(t.Program, args...), nil
 	}

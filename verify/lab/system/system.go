@@ -38,6 +38,8 @@ type Settings struct {
 	Dir string
 	// Program is the server's program, if the user named one.
 	Program string
+	// Next is the program of a server that is started with `build: next`.
+	Next string
 	// Style picks one of the system's ways of keeping leases, if it has several.
 	Style string
 	// Authority is the directory of a certificate authority, or empty for plain text.
@@ -75,6 +77,8 @@ type Server struct {
 	// port after Address. The two differ when the lab relays between them.
 	Peer, PeerListen netip.AddrPort
 	DataDir          string
+	// RunsNext means that it is to run Settings.Next.
+	RunsNext bool
 }
 
 // Addresses returns the address for nodes of each server.
@@ -131,6 +135,18 @@ type Rebalancer interface {
 type Transferrer interface {
 	// Transfer asks the leader for that. It may be repeated.
 	Transfer(ctx context.Context, to string) error
+}
+
+// An Upgrader is a Contact of a system whose next version is turned on by an operator.
+type Upgrader interface {
+	// Upgrade asks the leader for that. It may be repeated, and fails unless some server knows two versions.
+	Upgrade(context.Context) error
+}
+
+// A Healer is a Contact of a system that replaces a dead voter unasked.
+type Healer interface {
+	// Heal names a spare, unless that has been done. It fails until the system has begun a change that brings it in.
+	Heal(ctx context.Context, spare Server, deadAfter time.Duration) (Change, error)
 }
 
 // A Drainer is a Contact of a system that can move every shard off a node.

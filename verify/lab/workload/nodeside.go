@@ -78,6 +78,9 @@ func (w *Workload) CheckApart() error {
 		return &Error{w.Delays[0].Line, "the lab makes delays only on one machine; leave them out, and put the machines that far apart"}
 	}
 	for _, e := range w.Timeline {
+		if e.Build == BuildNext || e.Do == Upgrade {
+			return &Error{e.Line, "the lab changes builds only on one machine"}
+		}
 		someNodes := slices.ContainsFunc(w.nodeWords(e.From), func(word string) bool { return word != AllNodes })
 		if len(e.From) > 0 && (len(w.nodeWords(e.Target)) > 0 || someNodes) {
 			return &Error{e.Line, "nodes share their machine's address, so on many machines only servers can be cut, from servers or from all nodes"}

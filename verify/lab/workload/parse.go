@@ -277,10 +277,14 @@ func parseAction(e *Event, f *fields) {
 	case Reconfigure:
 		e.Add, e.Remove = f.optional("add").words(), f.optional("remove").words()
 		e.Expect = f.optional("expect").oneOf(ExpectDone, ExpectRefused, ExpectCancelled)
+		e.Build = f.optional("build").oneOf(BuildSame, BuildFirst, BuildNext)
+		e.DeadAfter = f.optional("dead_after_s").duration(time.Second, forever)
+	case Upgrade:
 	case Kill:
 		e.How = f.optional("how").oneOf(Crash, Power, Term)
 	case Start:
 		e.Disk = f.optional("disk").oneOf(DiskKept, DiskEmpty, DiskCopy)
+		e.Build = f.optional("build").oneOf(BuildSame, BuildFirst, BuildNext)
 	case Cut:
 		e.From, e.OneWay = parseTarget(f.required("from")), f.optional("one_way").flag()
 	case LosePackets:

@@ -111,10 +111,12 @@ func (p *parser) checkAction(w *Workload, e *Event) {
 		p.fail(e.Line, "disk: copy needs an earlier copy_disk")
 	case e.Do == Transfer && (len(e.Target) != 1 || e.Target[0] == AllServers):
 		p.fail(e.Line, "a transfer goes to one server")
+	case e.DeadAfter > 0 && (len(e.Add) != 1 || len(e.Remove) != 1):
+		p.fail(e.Line, "with dead_after_s, one server is added and one removed")
 	case e.Do != Undo:
 	case undone == nil:
 		p.fail(e.Line, "event: no event has the id %q", e.Undoes)
-	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain, Rebalance, Transfer}, undone.Do):
+	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain, Rebalance, Transfer, Upgrade}, undone.Do):
 		p.fail(e.Line, "a %s cannot be undone", undone.Do)
 	}
 }

@@ -128,6 +128,7 @@ const (
 	Drain       Action = "drain"
 	Rebalance   Action = "rebalance"
 	Transfer    Action = "transfer"
+	Upgrade     Action = "upgrade"
 
 	// Elsewhere is in no file. NodeSide puts it in place of an action that is left to the user.
 	Elsewhere Action = "elsewhere"
@@ -143,7 +144,7 @@ const (
 	Done    Stage = "done"
 )
 
-// The values of `expect`, `how` and `disk`.
+// The values of `expect`, `how`, `disk` and `build`.
 const (
 	ExpectDone      = "done"
 	ExpectRefused   = "refused"
@@ -156,6 +157,10 @@ const (
 	DiskKept  = "kept"
 	DiskEmpty = "empty"
 	DiskCopy  = "copy"
+
+	BuildSame  = "same"
+	BuildFirst = "first"
+	BuildNext  = "next"
 )
 
 // The words of a target that are not names.
@@ -188,6 +193,8 @@ type Event struct {
 	Expect       string
 	How          string
 	Disk         string
+	Build        string
+	DeadAfter    time.Duration // If it is set, a reconfigure only names its newcomer as a spare.
 	OneWay       bool
 	Percent      float64 // Of the packets that are longer than OverBytes.
 	OverBytes    int

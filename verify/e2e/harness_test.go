@@ -195,6 +195,7 @@ type member struct {
 	cluster         *cluster
 	name, host, dir string
 	certs           string
+	build           string // The program of its next start, if that is not the test's own.
 }
 
 // The ports are below those of outgoing connections, and are the same at every address.
@@ -266,8 +267,12 @@ func (m *member) launch() {
 	if m.cluster.etcd {
 		env = append(slices.Clip(env), "TENURE_ETCD_LISTEN="+m.etcdAddress())
 	}
-	m.process = launch(m.cluster.t, env, "serve", "--name", m.name, "--zone", "zone-"+m.name,
-		"--data-dir", m.dir, "--listen", m.address(), "--certs", m.certs)
+	args := []string{"serve", "--name", m.name, "--zone", "zone-" + m.name, "--data-dir", m.dir, "--listen", m.address(), "--certs", m.certs}
+	if m.build == "" {
+		m.process = launch(m.cluster.t, env, args...)
+	} else {
+		m.process = start(m.cluster.t, exec.Command(m.build, args...))
+	}
 }
 
 // wipe kills the server, and starts it again on an empty directory.

@@ -7,16 +7,13 @@ import (
 
 // gate turns away the calls that need a later version than the cluster's. It stands where a call comes in, since a leader
 // with an older build would not know what it was relayed. The version that this server has heard of is committed, and never falls.
-//
-// Hosts drop unknown fields, but not unknown enum values, at which another build would stop. No request of a node's has
-// an enum, so those need no look once the cluster is at our newest version.
 func (t *Table) gate(c *Call) *pb.Refusal {
 	known := t.peers.Known()
 	if known == nil { // A spare serves nothing.
 		return nil
 	}
 	version, needs := known.VersionInForce(), c.NeedsVersion
-	if version < t.env.Build.Newest || c.Kind.Is(pb.Logged) && c.Kind.By != pb.ByNode {
+	if version < t.env.Build.Newest || c.mayLogAnEnum() {
 		t.encoded = wire.Append(t.encoded[:0], c.Call)
 		found, err := wire.Needs(t.encoded, c.Call)
 		if err != nil {
@@ -28,4 +25,10 @@ func (t *Table) gate(c *Call) *pb.Refusal {
 		return pb.Refuse(pb.Reason_UNSUPPORTED, "the call needs version %d, and the cluster is at version %d; see `tenure cluster upgrade`", needs, version)
 	}
 	return nil
+}
+
+// mayLogAnEnum reports whether a call needs a look even at our newest version. Hosts drop unknown fields, but not unknown enum
+// values, at which another build would stop.
+func (c *Call) mayLogAnEnum() bool {
+	return c.Kind.Is(pb.Logged) && (c.Kind.By != pb.ByNode || c.GetRelease() != nil || c.GetReleaseMany() != nil)
 }

@@ -56,3 +56,16 @@ And after the leader's loss its session is replaced 7.5 s later, and not 4.2 s, 
 - `TestAStreamIsServedOnlyOnTheWordOfAConfirmedLeader` forbade a follower to serve a backup. It now requires that backup to hold the write acknowledged just before. A server that is cut off must still refuse.
 - `TestANodeThatRestartsNamesItsShardsOnlyIfTheyHaveChanged` expected a full page, which the contract does not promise. It now counts every page.
 - One seed had stopped showing [runs-of-terms](bug-runs-of-terms.md), which is not fixed. The test now searches for it.
+
+## A second reading
+
+These were compared with the tests that they replaced, line by line. The rest of the tables above has had one reading only.
+
+| test | verdict |
+|---|---|
+| `TestWritesReturnToAStuckFollowerInANewTerm`, `TestCallsAreSharedEvenlyAmongFollowers`, `TestStandsLeaveTheInboxFasterThanTheyAreApplied` | the same scenarios and limits |
+| `TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting` | the old load is played after a long turn of applying, and no longer after none |
+| `TestASuspectedSessionIsTriedAgainInANewTerm` | as strict about old slowness. The absolute limit is 100 ms and was 10, as said above |
+| `TestVeryManyCandidaciesHoldUpNoHeartbeat`, as the first of the second table is now called | the same stands, and none may be refused |
+| `TestAMassExpiryIsPacedByTheLog` | the same assertions. It now has enough leases and sweeps to reach the bound, so it is stricter |
+| `TestAReaderSeesTheLeaderThroughAFollowerAndCanDoNoMore` | the same count is now sought at every server, since it is kept where the session is. The leader's metrics are still read through a follower |

@@ -21,6 +21,7 @@ type evidence struct {
 	*record
 	writes         []call            // One for each request, with the outcome of all its copies together.
 	acquires       []call            // With the parts of Accepts.
+	stewarded      []call            // The acquires of the steward's nodes.
 	renewals       map[string][]call // By node: each call that may have renewed a lease.
 	statuses       []call
 	facts          []fact
@@ -90,6 +91,7 @@ func weigh(r *record) *evidence {
 	e.mergeWrites()
 	parts := splitAccepts(r.calls)
 	e.acquires = append(where(r.calls, is[*pb.AcquireRequest]), parts...)
+	e.stewarded = where(e.acquires, isStewarded)
 	e.renewals = groupBy(where(r.calls, mayRenew), func(c call) string { return c.who })
 	e.statuses = where(r.calls, func(c call) bool { _, ok := c.reply.(*pb.StatusResponse); return ok })
 	for _, calls := range [][]call{r.calls, parts} {

@@ -112,7 +112,7 @@ func play(dir string) *record {
 func workers(ctx context.Context, operator caller, s scribe) []func(context.Context) {
 	c := operator.cluster
 	sweeper := newOnlooker(c, "sweeper")
-	all := []func(context.Context){s.pester, c.readStateFiles, sweeper.beat, sweeper.sweep,
+	all := []func(context.Context){s.pester, c.readStateFiles, sweeper.beat, sweeper.sweep, newSteward(operator).work,
 		func(ctx context.Context) { meddle(ctx, operator) }, func(ctx context.Context) { revoke(ctx, operator) },
 		func(ctx context.Context) { trespass(ctx, s) }}
 	for i := range plainNodes {

@@ -41,6 +41,7 @@ type vacancy struct {
 	shard   string
 	next    *grant   // Nil for the last.
 	failing []string // The nodes that may have had their tries: none is known to have released any of its last three leases of the shard.
+	since   uint64   // The revision at which the last lease ended, or zero.
 }
 
 func (e *evidence) vacancies(shards []string) (all []vacancy) {
@@ -49,11 +50,11 @@ func (e *evidence) vacancies(shards []string) (all []vacancy) {
 		released[claimOf(c.request).token] = true
 	}
 	for _, shard := range shards {
-		v := vacancy{span{start: e.loaded.start}, shard, nil, nil}
+		v := vacancy{span{start: e.loaded.start}, shard, nil, nil, 0}
 		unreleased := map[string]int{}
 		for _, g := range e.shards[shard] {
-			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.failing})
-			v.start = g.dead.at
+			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.failing, v.since})
+			v.start, v.since = g.dead.at, g.to
 			unreleased[g.node]++
 			if released[g.token] {
 				unreleased[g.node] = 0
@@ -86,12 +87,12 @@ func furthestChosen(e *evidence, t *tally) {
 	const brief = 200 * time.Millisecond
 	type bid struct {
 		call
-		position uint64
+		position, canvassedAt uint64
 	}
 	bids := map[string][]bid{}
 	for _, c := range where(e.calls, func(c call) bool { return is[*pb.BidRequest](c) && !strings.HasPrefix(c.who, intruder) }) {
 		for _, b := range c.request.(*pb.BidRequest).Bids {
-			bids[b.Shard] = append(bids[b.Shard], bid{c, b.Position})
+			bids[b.Shard] = append(bids[b.Shard], bid{c, b.Position, b.CanvassedAt})
 		}
 	}
 	for _, v := range where(e.vacancies(offeredShards), func(v vacancy) bool { return v.next != nil && v.end-v.start < brief && e.undisturbed(v.span) }) {
@@ -100,7 +101,13 @@ func furthestChosen(e *evidence, t *tally) {
 		}), v.next, "had not bid for the vacancy", v.span)
 		// A node that bid twice, or whose bid straddles the start, may have been judged by either position.
 		byNode := groupBy(where(bids[v.shard], func(b bid) bool { return b.overlap(v.span) > 0 }), func(b bid) string { return b.who })
+		// So may a winner that bid for this vacancy before the audit knew of it. Only the further of its positions is held against it.
 		own := byNode[v.next.node]
+		for _, b := range bids[v.shard] {
+			if len(own) == 1 && b.who == v.next.node && v.since != 0 && b.canvassedAt >= v.since && b.end <= v.start {
+				own[0].position = max(own[0].position, b.position)
+			}
+		}
 		for node, other := range byNode {
 			if !slices.Contains(v.failing, node) && len(own) == 1 && len(other) == 1 && other[0].reply != nil && other[0].within(span{v.start, own[0].start}) {
 				t.expect(other[0].position <= own[0].position, v.next, own[0].call, other[0].call)

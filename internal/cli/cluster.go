@@ -148,6 +148,8 @@ func stateOf(s *pb.StatusResponse, server *pb.Server) string {
 		return ""
 	case s.Progress[i].Deaf:
 		return s.Progress[i].Reason
+	case !s.Progress[i].Live && strings.Contains(s.Progress[i].Reason, "lost its data"):
+		return "not heard from; " + s.Progress[i].Reason
 	case !s.Progress[i].Live:
 		return "not heard from"
 	case server.Name == s.Leader && s.Progress[i].Reason != "":

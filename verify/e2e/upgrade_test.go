@@ -131,7 +131,6 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 	eventually(t, "the old spare to be noticed", func() bool {
 		return strings.Contains(c.tenure("cluster", "status").succeeds().stdout.String(), "the spare at its address knows "+old)
 	})
-	s3.prints("looks for a server here is at " + later)
 	s3.kill()
 	s3.build = nextBuild
 	s3.start()

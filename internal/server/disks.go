@@ -21,11 +21,12 @@ import (
 )
 
 const (
-	tidyEvery    = time.Second
-	fetchBytes   = 2 << 20               // Read from the log at a time, for a follower that is behind.
-	reportBytes  = 256 << 10             // Of answers read from the store, in one event.
-	reportEvery  = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
-	queryWorkers = 8                     // Enough reads at once to hide a disk's latency.
+	tidyEvery     = time.Second
+	fetchBytes    = 2 << 20               // Read from the log at a time, for a follower that is behind.
+	reportBytes   = 256 << 10             // Of answers read from the store, in one event.
+	reportEvery   = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
+	reportUpdates = 4                     // Are written together. A store that is behind waits in proportion to what it is given.
+	queryWorkers  = 8                     // Enough reads at once to hide a disk's latency.
 
 	// A page of a list ends after pageTime, in which a sound server reads several of the largest. Lists have workers of their own, so no other
 	// read waits for one, and they cannot take every core. All 32 that can be open are answered in under half a second.
@@ -111,7 +112,7 @@ func (h *host) passOn(updates []*state.Update) {
 // writeState reports as it goes. A burst that was written in one piece could not be told from a disk that has stalled.
 func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 	for len(updates) > 0 {
-		written, err := h.writeSome(storer, updates)
+		written, err := h.writeSome(storer, updates[:min(len(updates), reportUpdates)])
 		if err != nil {
 			return err
 		}

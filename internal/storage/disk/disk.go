@@ -56,6 +56,8 @@ type Disk struct {
 	Unreadable func(error)
 	// Fatal, if set, takes the place of ending the process. It must not return.
 	Fatal func(error)
+	// Wrote, if set, hears of each write to one of Pebble's files.
+	Wrote func(bytes int)
 	// FlushEvery, if set, is how often a store on it flushes when it has no other reason to.
 	FlushEvery time.Duration
 	// BufferBytes, if set, is how much a store on it gathers before Pebble is given any.

@@ -45,6 +45,9 @@ type watchedFile struct {
 
 func (f watchedFile) Write(b []byte) (int, error) {
 	n, err := f.File.Write(b)
+	if wrote := f.fs.disk.Wrote; wrote != nil {
+		wrote(n)
+	}
 	return n, f.fs.written(f.path, err)
 }
 

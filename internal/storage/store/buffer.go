@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +29,7 @@ func (c change) weight() int {
 type buffer struct {
 	db   *pebble.DB
 	size int
+	pace *pace
 
 	// committing is held from the sealing of some changes until Pebble has them, so they reach it in order.
 	committing sync.Mutex
@@ -43,15 +45,20 @@ type buffer struct {
 // add makes an update visible, all at once. It waits only if Pebble is a whole buffer behind.
 func (b *buffer) add(update *changes) error {
 	b.mu.Lock()
+	added := 0
 	update.each(0, func(_ place, c change) {
+		added += len(c)
 		copy(b.open.extend(len(c)), c)
 		b.weight += c.weight()
 		b.stems.open = b.stems.open.with(c.key())
 	})
 	b.open.index()
-	full, err := b.weight >= b.size, b.err
+	weight, err := b.weight, b.err
 	b.mu.Unlock()
-	if full && b.seal() {
+	switch {
+	case weight < b.size:
+	case weight < 2*b.size && b.pace.earn(added):
+	case b.seal():
 		go b.commit()
 	}
 	return err
@@ -118,11 +125,13 @@ func (b *buffer) seal() bool {
 	b.open = changes{}
 	b.stems.sealed, b.stems.open = b.stems.open, nil
 	b.weight = 0
+	b.pace.setCommitting(true)
 	return true
 }
 
 func (b *buffer) commit() {
 	defer b.committing.Unlock()
+	defer b.pace.setCommitting(false)
 	err := commitInOrder(b.db, &b.sealed)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -135,16 +144,14 @@ func (b *buffer) commit() {
 }
 
 func commitInOrder(db *pebble.DB, cs *changes) error {
-	items := cs.inOrder()
-	size := 0
-	for _, item := range items {
-		size += len(cs.at(item.at))
-	}
-	batch := db.NewBatchWithSize(size + 64)
+	batch := db.NewBatchWithSize(cs.lastBytes + 64)
 	defer batch.Close()
-	for _, item := range items {
-		if err := cs.at(item.at).addTo(batch); err != nil {
-			return err
+	for group := range slices.Chunk(cs.inOrder(), fetchedTogether) {
+		cs.fetchWhole(group)
+		for _, item := range group {
+			if err := cs.at(item.at).addTo(batch); err != nil {
+				return err
+			}
 		}
 	}
 	return batch.Commit(pebble.NoSync)

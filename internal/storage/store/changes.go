@@ -68,10 +68,11 @@ func hashOf(key []byte) slot { return slot(maphash.Bytes(hashSeed, key)) >> plac
 type changes struct {
 	chunks [][]byte
 
-	slots   []slot // A hash table with linear probing. It is at most half full, and its size is a power of two.
-	keys    int
-	indexed place // The changes from here on are not in the index.
-	fetched slot  // Never read. Without it the compiler would drop what index does to fetch slots.
+	slots     []slot // A hash table with linear probing. It is at most half full, and its size is a power of two.
+	keys      int
+	lastBytes int   // Of the last change to each.
+	indexed   place // The changes from here on are not in the index.
+	fetched   slot  // Never read. Without it the compiler would drop the loops that only fetch.
 }
 
 func (cs *changes) at(p place) change { return firstChange(cs.chunks[p>>chunkBits][p%chunkBytes:]) }
@@ -117,9 +118,12 @@ func (cs *changes) each(from place, visit func(place, change)) place {
 	return from
 }
 
+// fetchedTogether is about how many misses of the cache a processor can wait for at once.
+const fetchedTogether = 32
+
 // index brings the index up to date. Each change costs two misses of the cache, so they are taken in groups, whose misses overlap.
 func (cs *changes) index() {
-	var group [32]slot
+	var group [fetchedTogether]slot
 	n := 0
 	cs.indexed = cs.each(cs.indexed, func(p place, c change) {
 		group[n] = hashOf(c.key()) | slot(p+1)
@@ -143,10 +147,14 @@ func (cs *changes) enter(group []slot) {
 		}
 	}
 	for _, s := range group {
-		i := cs.search(s, cs.at(s.place()).key())
+		c := cs.at(s.place())
+		i := cs.search(s, c.key())
 		if cs.slots[i] == 0 {
 			cs.keys++
+		} else {
+			cs.lastBytes -= len(cs.at(cs.slots[i].place()))
 		}
+		cs.lastBytes += len(c)
 		cs.slots[i] = s
 	}
 }

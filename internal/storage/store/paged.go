@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/storage/disk"
 )
 
@@ -32,14 +33,28 @@ type pagedStore struct {
 }
 
 func (s pagedStore) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	if s.buffer.ahead(from, to) > manyKeys {
-		go s.use(s.buffer.drain) // The next update reports a failure.
-		return ErrBusy
-	}
-	if err := s.drainFor(from, to); err != nil {
+	if err := s.drainSoon(s.buffer.ahead(from, to)); err != nil {
 		return err
 	}
 	return reader{s.Store, s.db}.scanWithin(s.within, from, to, visit)
+}
+
+// drainSoon starts so many keys on their way to Pebble. Even a few may have to wait for a flush.
+func (s *Store) drainSoon(keys int) error {
+	if keys == 0 {
+		return nil
+	}
+	drained := make(chan error, 1) // If nobody takes a failure from here, the next update reports it.
+	go func() { drained <- s.use(s.buffer.drain) }()
+	if keys > manyKeys {
+		return ErrBusy
+	}
+	select {
+	case err := <-drained:
+		return err
+	case <-time.After(timing.Stall / 2):
+		return ErrBusy
+	}
 }
 
 // Paged is as Store.Paged.

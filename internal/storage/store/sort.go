@@ -35,6 +35,9 @@ func (cs *changes) inOrder() []sortItem {
 func (cs *changes) sortFrom(depth int, items, scratch []sortItem) {
 	longest := 0
 	for i := range items {
+		if i%fetchedTogether == 0 {
+			cs.fetchKeys(items[i:min(i+fetchedTogether, len(items))])
+		}
 		key := cs.at(items[i].at).key()
 		longest = max(longest, len(key))
 		items[i].word = wordAt(key, depth)
@@ -54,6 +57,28 @@ func (cs *changes) sortFrom(depth int, items, scratch []sortItem) {
 		}
 		items = items[n:]
 	}
+}
+
+// fetchKeys brings the start of each change into the cache, with misses that overlap, and fetchWhole all of a short one.
+func (cs *changes) fetchKeys(items []sortItem) {
+	var sum byte
+	for _, item := range items {
+		sum += cs.chunks[item.at>>chunkBits][item.at%chunkBytes]
+	}
+	cs.fetched = slot(sum)
+}
+
+func (cs *changes) fetchWhole(items []sortItem) {
+	const cacheLine, short = 64, 512
+	cs.fetchKeys(items)
+	var sum byte
+	for _, item := range items {
+		c := cs.at(item.at)
+		for i := min(len(c), short) - 1; i > 0; i -= cacheLine {
+			sum += c[i]
+		}
+	}
+	cs.fetched = slot(sum)
 }
 
 func wordAt(key []byte, depth int) uint64 {

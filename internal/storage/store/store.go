@@ -88,12 +88,14 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 		}
 	}})
 	o.MaxOpenFiles = cmp.Or(d.OpenFiles, DefaultOpenFiles)
+	pace := newPace()
+	d.Wrote = pace.wrote
 	db, err := d.OpenPebble(dir, o)
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
 	s.db = db
-	s.buffer = &buffer{db: db, size: cmp.Or(d.BufferBytes, bufferTables*int(d.Shares().MemTable))}
+	s.buffer = &buffer{db: db, pace: pace, size: cmp.Or(d.BufferBytes, bufferTables*int(d.Shares().MemTable))}
 	s.readOnly = o.ReadOnly
 	if err := s.findSynced(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the state: %w", err), db.Close())

@@ -61,10 +61,16 @@ func (t *Table) PrefetchFences(commands []*wire.Command) {
 	for _, cmd := range commands {
 		if put := cmd.GetCall().GetPut(); put != nil {
 			shards = append(shards, put.Shard)
+			t.prefetched += len(put.Key) + int(put.RequestId)
 		}
 	}
 	if len(shards) < 4 {
 		return
+	}
+	for _, name := range shards {
+		if name != "" {
+			t.prefetched += int(name[0])
+		}
 	}
 	ids := t.ShardsNamed(shards)
 	for _, id := range ids {

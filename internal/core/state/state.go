@@ -25,6 +25,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -197,6 +198,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 		case cmd.GetStep().GetKind() == wire.Step_BARRIER:
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
+			m.writes = slices.Grow(m.writes, len(batch.Commands)-i)
 			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited})
 			m.Keyspace.Applied(cmd.GetCall())
 		case cmd.GetCall().GetSetSpares() != nil:

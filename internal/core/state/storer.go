@@ -30,7 +30,13 @@ func NewStorer() *Storer { return &Storer{receipts: map[string]*receipts{}, larg
 // Store writes an update, and returns the answers to its awaited writes, in order.
 func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	forgotten := u.Forgotten
-	for _, write := range u.Writes {
+	for i, write := range u.Writes {
+		if i%writesFetched == 0 {
+			s.prefetchWrites(u.Writes[i:min(i+writesFetched, len(u.Writes))])
+		}
+		if write.Awaited {
+			answers = slices.Grow(answers, len(u.Writes)-i)
+		}
 		// Servers cut the log into updates at different places, so this must keep the log's order.
 		forgotten = s.forgetBefore(w, write.Revision, forgotten)
 		if req := write.Call.GetKeyspace(); req != nil {
@@ -142,6 +148,25 @@ func (s *Storer) prefetchNames(shards []lease.ShardRecord) {
 	for i := range shards {
 		if name := shards[i].Name; name != "" {
 			sum += int(name[0]) + int(name[len(name)-1])
+		}
+	}
+	s.prefetched = sum
+}
+
+// writesFetched puts have about as many lines of the cache as a batch of shards.
+const writesFetched = 32
+
+// prefetchWrites does the same for puts, which another core has parsed.
+func (s *Storer) prefetchWrites(writes []Write) {
+	sum := 0
+	for _, write := range writes {
+		if put := write.Call.GetPut(); put != nil {
+			sum += len(put.Shard) + len(put.Key) + int(put.SettledBelow)
+		}
+	}
+	for _, write := range writes {
+		if put := write.Call.GetPut(); put != nil && put.Shard != "" && len(put.Value) > 0 {
+			sum += int(put.Shard[0] + put.Value[0] + put.Value[len(put.Value)/3] + put.Value[len(put.Value)*2/3] + put.Value[len(put.Value)-1])
 		}
 	}
 	s.prefetched = sum
@@ -295,6 +320,9 @@ func (r receipt) outcome() (uint64, *pb.Refusal, error) {
 }
 
 func (r *receipts) find(id uint64) (int, bool) {
+	if n := len(r.kept); n == 0 || r.kept[n-1].id < id { // As for nearly every write.
+		return n, false
+	}
 	return slices.BinarySearchFunc(r.kept, id, func(k receipt, id uint64) int { return cmp.Compare(k.id, id) })
 }
 
@@ -313,8 +341,10 @@ func (r *receipts) add(incarnation lease.Incarnation, settledBelow uint64, done 
 	if len(r.kept) > pb.WriteWindow {
 		r.floor = max(r.floor, r.kept[0].id+1)
 	}
-	i, _ = r.find(r.floor)
-	r.kept = slices.Delete(r.kept, 0, i)
+	if r.kept[0].id < r.floor {
+		i, _ = r.find(r.floor)
+		r.kept = slices.Delete(r.kept, 0, i)
+	}
 }
 
 func (r *receipts) encode(b []byte) []byte {

@@ -17,7 +17,7 @@ import (
 // Tick sends heartbeats when they are due.
 func (n *Node) Tick() { n.raft.Tick() }
 
-// Propose and ProposeStep must not be called during a transfer, when the library drops proposals.
+// Propose and ProposeStep must not be called during a transfer, when the library drops proposals. It copies the batch.
 func (n *Node) Propose(batch []byte) { n.proposed(n.raft.Propose(batch)) }
 
 func (n *Node) ProposeStep(step *wire.Step) {

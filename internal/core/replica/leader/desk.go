@@ -224,9 +224,10 @@ func (d *desk) proposePut(c *requests.Call) {
 	}
 }
 
-// applied answers the calls behind an entry, and returns the writes among them.
+// applied answers the calls behind an entry, and returns the writes among them, in the same memory.
 func (d *desk) applied(calls []*requests.Call, answers []*pb.Answer) (writes []*requests.Call) {
 	d.unblock = true
+	writes = calls[:0]
 	for i, c := range calls {
 		switch {
 		case c == nil:

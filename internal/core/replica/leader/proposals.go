@@ -32,6 +32,7 @@ type proposals struct {
 	entries      []entry    // Until they are applied.
 	backlogBytes int        // Of all those.
 	gatherUntil  mono.Instant
+	encoded      []byte // Room for the next entry.
 }
 
 // A proposal is a call, and the form in which it goes into the log.
@@ -111,13 +112,15 @@ func (p *proposals) flush(office *lease.Office) {
 	if p.Env.Now < p.gatherUntil && p.writes == len(office.Queued()) && p.kib < maxEntryKiB {
 		return
 	}
+	room := p.waiting[:0]
+	defer func() { p.waiting = append(room, p.waiting...) }()
 	for commands := office.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
 		batch := &wire.Batch{Commands: commands[:len(calls)], Rules: p.State.Rules(), Schema: wire.Schema, UnixMs: p.Wall().UnixMilli(), Proposer: p.Env.Boot}
-		encoded := wire.Encode(batch)
-		p.checkVersion(encoded, batch)
-		p.Raft.Propose(encoded)
-		p.record(batch, calls, len(encoded))
+		p.encoded = wire.Append(p.encoded[:0], batch)
+		p.checkVersion(p.encoded, batch)
+		p.Raft.Propose(p.encoded)
+		p.record(batch, calls, len(p.encoded))
 		commands = commands[len(calls):]
 		if fromCrowd(calls) {
 			p.gatherUntil = p.Env.Now.Add(gatherWrites)

@@ -97,7 +97,7 @@ func uncertain(err error) error {
 // Cluster says how to find and reach the servers. At least one of Servers, Discovery and StateFile
 // must lead to a server.
 type Cluster struct {
-	// Servers are addresses to start from, as host:port. Any one that runs is enough, even a retired one.
+	// Servers are addresses to start from, as host:port, or host for port 7400. Any one that runs is enough, even a retired one.
 	Servers []string
 	// Discovery is asked for more addresses whenever no known server answers.
 	//

@@ -9,11 +9,16 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tenure/internal/hostport"
 	"tenure/internal/lookup"
 )
 
@@ -57,7 +62,7 @@ func (c *Cluster) discover(ctx context.Context) ([]string, error) {
 
 // ParseSource makes a Source from the way that a flag would give it:
 //
-//	dns:tenure.example.com:7400          A and AAAA records, and a port
+//	dns:tenure.example.com:7400          A and AAAA records, and a port, which is 7400 if left out
 //	srv:_tenure._tcp.example.com         SRV records
 //	dns://10.0.0.2:53/tenure.internal:7400     either of them, from that resolver
 //	https://example.com/tenure.txt       a list, as for File
@@ -75,8 +80,10 @@ func ParseSource(text string) (Source, error) {
 		return File(u.Opaque + u.Path), nil
 	case u.Scheme == "srv" && name != "":
 		return SRV(name, u.Host), nil
-	case u.Scheme == "dns" && checkAddress(name) == nil:
-		return DNS(name, u.Host), nil
+	case u.Scheme == "dns":
+		if address, err := hostport.Parse(name); err == nil {
+			return DNS(address, u.Host), nil
+		}
 	}
 	return nil, fmt.Errorf("%q is not dns:HOST:PORT, srv:NAME, file:PATH or an HTTP URL", text)
 }
@@ -134,8 +141,8 @@ func resolverAt(address string) lookup.Service {
 	if address == "" {
 		return new(lookup.Machine)
 	}
-	if checkAddress(address) != nil {
-		address = net.JoinHostPort(strings.Trim(address, "[]"), "53")
+	if whole, err := hostport.ParseWith(address, "53"); err == nil {
+		address = whole
 	}
 	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
 		found, err := lookup.System.Resolve(ctx, address)
@@ -146,8 +153,8 @@ func resolverAt(address string) lookup.Service {
 	}}
 }
 
-// File finds servers in a file with one host:port on each line, where # begins a comment.
-// [WriteServers] writes one.
+// File finds servers in a file with one host:port on each line, where # begins a comment. The port is 7400 if left out.
+// A line that is no address is reported, and the others are used. [WriteServers] writes one.
 func File(path string) Source {
 	return SourceFunc(func(context.Context) ([]string, error) {
 		f, err := os.Open(path)
@@ -184,40 +191,35 @@ func URL(url string) Source {
 }
 
 func readList(from string, r io.Reader) (addresses []string, err error) {
-	text, err := io.ReadAll(io.LimitReader(r, maxListBytes+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxListBytes+1))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", from, err)
 	}
 	if len(text) > maxListBytes {
 		return nil, fmt.Errorf("%s: more than %d bytes is no list of servers", from, maxListBytes)
 	}
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range lineEnd.Split(string(text), -1) {
 		line, _, _ = strings.Cut(line, "#")
-		line = strings.TrimSpace(line)
-		if line == "" {
-			continue
+		// Not at spaces, or each word of a page that was served by mistake would be a host.
+		for item := range strings.SplitSeq(line, ",") {
+			if address, mistake := hostport.Parse(item); mistake == nil {
+				addresses = append(addresses, address)
+			} else if err == nil && strings.TrimSpace(item) != "" {
+				err = fmt.Errorf("%s, line %d: %w", from, i+1, mistake)
+			}
 		}
-		if err := checkAddress(line); err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", from, i+1, err)
-		}
-		addresses = append(addresses, line)
 	}
-	return addresses, nil
+	return addresses, err
 }
 
-func checkAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if _, badPort := strconv.ParseUint(port, 10, 16); err != nil || badPort != nil || strings.ContainsAny(host, " \t") {
-		return fmt.Errorf("%.80q is not host:port", address)
-	}
-	return nil
-}
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
 
 // WriteServers replaces, in one step, the file that [File] reads or that is served for [URL].
 func WriteServers(path string, addresses []string) error {
 	text := "# Tenure's servers.\n"
 	for _, address := range addresses {
-		if err := checkAddress(address); err != nil {
+		address, err := hostport.Parse(address)
+		if err != nil {
 			return err
 		}
 		text += address + "\n"

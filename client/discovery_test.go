@@ -24,17 +24,22 @@ func TestSources(t *testing.T) {
 	defer web.Close()
 	check(t, client.WriteServers(filepath.Join(dir, "written"), []string{"a:1", "[::1]:2"}))
 	check(t, os.WriteFile(filepath.Join(dir, "by-hand"), []byte("# Rack 4\r\n\r\n  a:1 # new\r\nb:2"), 0o644))
+	check(t, os.WriteFile(filepath.Join(dir, "notepad"), []byte("\ufeff# Rack 4\r\na\r\nb:2, c:3,\r\n"), 0o644))
+	check(t, os.WriteFile(filepath.Join(dir, "powershell"), []byte("\xff\xfea\x00:\x001\x00"), 0o644))
 	check(t, os.WriteFile(filepath.Join(dir, "garbled"), []byte("a:1\n<html>\n"), 0o644))
 
 	for _, c := range []struct{ source, addresses, complaint string }{
 		{"file:" + dir + "/written", "[::1]:2 a:1", ""},
 		{"file:" + dir + "/by-hand", "a:1 b:2", ""},
-		{"file:" + dir + "/garbled", "", `line 2: "<html>" is not host:port`},
+		{"file:" + dir + "/garbled", "a:1", `line 2: "<html>" is not host:port`},
 		{web.URL + "/written", "[::1]:2 a:1", ""},
 		{web.URL + "/missing", "", "404"},
 		{"dns://" + resolver + "/tenure.test.:7400", "10.0.0.1:7400 10.0.0.2:7400", ""},
 		{"srv://" + resolver + "/_tenure._tcp.test.", "10.0.0.1:7500 10.0.0.2:7500", ""},
-		{"dns:tenure.test", "", "is not dns:HOST:PORT"},
+		{"file:" + dir + "/notepad", "a:7400 b:2 c:3", ""},
+		{"file:" + dir + "/powershell", "a:1", ""},
+		{"dns://" + resolver + "/tenure.test.", "10.0.0.1:7400 10.0.0.2:7400", ""},
+		{"dns:tenure.test:port", "", "is not dns:HOST:PORT"},
 	} {
 		var addresses []string
 		source, err := client.ParseSource(c.source)

@@ -9,12 +9,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/hostport"
 )
 
 // The whole fleet hears of a configuration within milliseconds, and nodes may share machines and disks. So
@@ -50,8 +52,9 @@ func (c *Cluster) open() (_ *stateFile, known *pb.Configuration, err error) {
 			return nil, nil, err
 		}
 	}
-	for _, address := range c.Servers {
-		if err := checkAddress(address); err != nil {
+	c.Servers = slices.Clone(c.Servers)
+	for i, address := range c.Servers {
+		if c.Servers[i], err = hostport.Parse(address); err != nil {
 			return nil, nil, fmt.Errorf("the list of servers: %w", err)
 		}
 	}

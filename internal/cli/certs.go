@@ -11,15 +11,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/xhit/go-str2duration/v2"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 )
 
 type certsCommands struct {
 	Dir      string   `default:"certs" placeholder:"DIR" help:"Where the authority and the certificates are kept (default: ${default})."`
-	Hosts    []string `placeholder:"HOST" help:"A server's names and addresses besides loopback, for curl and grpcurl to verify (default: those of the certificate that is renewed)."`
+	Hosts    []string `type:"names" placeholder:"HOST" help:"A server's names and addresses besides loopback, for curl and grpcurl to verify (default: those of the certificate that is renewed)."`
 	Lifetime lifetime `default:"365d" help:"How long a certificate is good for, such as 12h or 90d."`
 
 	Init  certsInit  `cmd:"" default:"withargs" help:"Make an authority, and certificates for the servers, an operator and a reader."`
@@ -32,10 +30,10 @@ type certsCommands struct {
 type lifetime time.Duration
 
 func (l *lifetime) UnmarshalText(text []byte) error {
-	d, err := str2duration.ParseDuration(string(text))
+	d, err := parseDuration(string(text))
 	switch {
 	case err != nil:
-		return fmt.Errorf("%q is not a duration such as 12h, 90d or 52w", text)
+		return err
 	case d < time.Second: // A certificate's dates are in whole seconds.
 		return fmt.Errorf("a certificate that is good for %s would have expired already; the lifetime must be positive, and at least 1s", text)
 	}
@@ -64,7 +62,7 @@ func (s scope) prefixes() (all pb.Prefixes) {
 }
 
 type certsInit struct {
-	Nodes []string `placeholder:"NAME" help:"Also make certificates for these nodes."`
+	Nodes []string `type:"names" placeholder:"NAME" help:"Also make certificates for these nodes."`
 	scope
 }
 
@@ -95,7 +93,7 @@ func (c *certsInit) Run(p *program) error {
 
 type certsIssue struct {
 	Role  certs.Role `arg:"" enum:"server,operator,node,reader,backup,etcd" help:"One of ${enum}."`
-	Names []string   `arg:"" name:"name" help:"A node may act only under the name in its certificate."`
+	Names []string   `arg:"" type:"names" name:"name" help:"A node may act only under the name in its certificate."`
 	scope
 }
 

@@ -13,11 +13,13 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -27,7 +29,8 @@ import (
 
 // A program is one run of tenure.
 type program struct {
-	Servers []string `placeholder:"ADDR" help:"Where to ask. Any one server that runs is enough (default: those of 'tenure dev')."`
+	Config  string   `placeholder:"FILE" help:"A YAML file of flags and their values. The command line and TENURE_* variables come before it."`
+	Servers []string `type:"addresses" placeholder:"ADDR" help:"Where to ask, as HOST:PORT, or HOST for port 7400. Any one server that runs is enough (default: those of 'tenure dev')."`
 	// Discovery gains a way back when every known server has been replaced: a simulated node had registered after 0.36 s. It is off because
 	// only the operator has a source. Turn it on wherever a caller may be away for a whole swap. See journal/rediscovery.md.
 	Discovery string `placeholder:"SOURCE" help:"Where to look if none answers: dns:HOST:PORT, srv:NAME, file:PATH or a URL."`
@@ -43,6 +46,7 @@ type program struct {
 
 	Dev          dev             `cmd:"" help:"Run three servers and some sample nodes on this machine."`
 	Serve        serve           `cmd:"" help:"Run a server."`
+	Health       health          `cmd:"" help:"Say whether the cluster is healthy, degraded or unavailable, and fail if it is the last."`
 	Cluster      clusterCommands `cmd:"" help:"Found, inspect and reshape the cluster of servers."`
 	Lease        leaseCommands   `cmd:"" help:"See who holds each shard and why, and move, pause or retire shards."`
 	Node         nodeCommands    `cmd:"" help:"See, drain and forget the database nodes."`
@@ -57,6 +61,7 @@ type program struct {
 	Recover      recoverCommand  `cmd:"" help:"Write a backup from a stopped survivor, when a majority is lost for good."`
 	Vouch        vouchCommand    `cmd:"" help:"Let a stopped server keep its id after its data directory was moved."`
 	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS, and ban them."`
+	Completion   completion      `cmd:"" help:"Print the script with which a shell completes these commands."`
 	Version      version         `cmd:"" help:"Print the version of this program and of its formats."`
 
 	stdin          io.Reader
@@ -82,7 +87,7 @@ func Main(args []string, adjust func(*server.Options)) int {
 }
 
 func (p *program) run(ctx context.Context, args []string) int {
-	parser := kong.Must(p,
+	parser := kong.Must(p, append(slices.Clip(asTyped),
 		kong.Name("tenure"),
 		kong.Description("Tenure decides which database node leads each shard."),
 		kong.DefaultEnvars("TENURE"),
@@ -90,7 +95,8 @@ func (p *program) run(ctx context.Context, args []string) int {
 		kong.Writers(p.stdout, p.stderr),
 		kong.BindFor(ctx),
 		kong.BindToProvider(p.connect),
-	)
+	)...)
+	kongplete.Complete(parser) // If a shell is asking, this answers it and exits.
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}

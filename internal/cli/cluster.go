@@ -30,7 +30,7 @@ type clusterCommands struct {
 }
 
 type clusterInit struct {
-	Addresses []string `arg:"" name:"addr" help:"Where each founder listens."`
+	Addresses []string `arg:"" type:"addresses" name:"addr" help:"Where each founder listens."`
 }
 
 func (c *clusterInit) Run(ctx context.Context, p *program) error {
@@ -59,41 +59,8 @@ func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) 
 		}
 		return p.printStatus(status)
 	}
-	if r := pb.RefusalOf(err); r != nil && !r.Reason.Transient() {
-		return err
-	}
-	found := o.Survey(ctx, surveyPatience)
-	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
-	if slices.ContainsFunc(found, awaitsOthers) {
-		p.say("%s", waitingAdvice)
-	}
-	switch {
-	case slices.ContainsFunc(found, hasAsides):
-		p.explainAsides(found, asidesWithNoLeader)
-		return errors.New("no leader answers, and servers have set their data aside")
-	case !slices.ContainsFunc(found, mayHaveServed):
-		return errors.New("these servers belong to no cluster. Found one with `tenure cluster init`, or give a member's address as --servers")
-	case slices.ContainsFunc(found, hasServed) && slices.ContainsFunc(found, isSpare):
-		p.say("%s", sparesBesideAMember)
-		return errors.New("no leader answers, and some of the servers have no data")
-	}
-	return err
+	return p.explainNoLeader(ctx, o, err)
 }
-
-const sparesBesideAMember = `There is a cluster already, so do not found another. If a spare should be a member, see that its disk is mounted and that its
---data-dir is right, and start it again. If a majority has lost its data, stop every server, run ` + "`tenure recover FILE --data-dir DIR`" + `
-on those that have some, and ` + "`tenure restore`" + ` into new directories the file that its output says to choose.
-`
-
-func isSpare(f operator.Finding) bool { return f.Err == nil && f.Configuration == nil }
-
-// hasServed leaves out a founder that an interrupted init has only reserved.
-func hasServed(f operator.Finding) bool {
-	return f.GetAppliedIndex() > 0 || f.GetConfiguration() != nil && !f.Configuration.First()
-}
-
-// mayHaveServed includes a server that does not answer, which may have the only copy.
-func mayHaveServed(f operator.Finding) bool { return f.Err != nil || hasServed(f) }
 
 const surveyPatience = time.Second
 

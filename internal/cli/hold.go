@@ -67,6 +67,11 @@ type holdCommand struct {
 }
 
 func (c *holdCommand) Validate() error {
+	for _, shard := range c.Shards {
+		if shard != strings.Trim(shard, ",") { // It would lead "orders," beside the node that leads "orders".
+			return fmt.Errorf("%q would be a shard with a comma in its name; put only spaces between shards", shard)
+		}
+	}
 	switch {
 	case min(c.DemoteTime, c.StopTime) < sidecar.MinHookTime:
 		return fmt.Errorf("--demote-time and --stop-time must each be at least %v", sidecar.MinHookTime)
@@ -109,6 +114,9 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 		},
 	}
 	for _, shard := range c.Shards {
+		if strings.Contains(shard, ",") {
+			host.Log.Warn("this is one shard, with a comma in its name; put spaces between several", "shard", shard)
+		}
 		o.Candidacies = append(o.Candidacies, client.Candidacy{Shard: shard, Priority: c.Priority, MaxLag: c.MaxLag})
 	}
 	for {

@@ -21,7 +21,7 @@ type reshapeFlags struct {
 }
 
 type clusterReshape struct {
-	Voters []string `arg:"" name:"addr" help:"All 3 to 7 voters. Those that are not members must be running spares."`
+	Voters []string `arg:"" type:"addresses" name:"addr" help:"All 3 to 7 voters. Those that are not members must be running spares."`
 	reshapeFlags
 }
 
@@ -35,7 +35,7 @@ func (c *clusterReshape) Run(ctx context.Context, p *program, o *operator.Operat
 
 type clusterReplace struct {
 	Old     string `arg:"" help:"The name or address of the voter to remove."`
-	Address string `arg:"" name:"addr" help:"The spare to take its place."`
+	Address string `arg:"" type:"address" name:"addr" help:"The spare to take its place."`
 	reshapeFlags
 }
 
@@ -44,7 +44,7 @@ func (c *clusterReplace) Run(ctx context.Context, p *program, o *operator.Operat
 }
 
 type clusterAdd struct {
-	Addresses []string `arg:"" name:"addr"`
+	Addresses []string `arg:"" type:"addresses" name:"addr"`
 	reshapeFlags
 }
 
@@ -53,7 +53,7 @@ func (c *clusterAdd) Run(ctx context.Context, p *program, o *operator.Operator) 
 }
 
 type clusterRemove struct {
-	Names []string `arg:"" name:"name"`
+	Names []string `arg:"" type:"names" name:"name"`
 	reshapeFlags
 }
 

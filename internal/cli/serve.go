@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/hostport"
 	"tenure/internal/hugepages"
 	"tenure/internal/logqueue"
 	"tenure/internal/lookup"
@@ -41,9 +43,9 @@ type serve struct {
 	Restart         string        `enum:"strict,majority" default:"strict" help:"After a reboot, 'strict' votes once a leader or all the other voters have confirmed this disk. 'majority' settles for a bare majority, and loses data if the disk is old."`
 	WitnessDir      string        `placeholder:"DIR" help:"A folder in memory that outlasts the process, by which a restart without a reboot need not wait (default: /dev/shm)."`
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
-	SnapshotRate    int64         `placeholder:"BYTES" help:"The most bytes a second of a snapshot."`
-	WatchRate       int64         `placeholder:"BYTES" help:"The most bytes a second for all watchers and backups together (default: 500 MiB)."`
-	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up (default: what a download needs, if the disk has room)."`
+	SnapshotRate    int64         `type:"rate" placeholder:"SIZE" help:"The most bytes a second of a snapshot (default: 500MiB)."`
+	WatchRate       int64         `type:"rate" placeholder:"SIZE" help:"The most bytes a second for all watchers and backups together (default: 500MiB)."`
+	LogLimit        int64         `type:"size" placeholder:"SIZE" help:"The most log to keep for a server that is catching up, such as 2GiB (default: what a download needs, if the disk has room)."`
 
 	LogFormat string     `enum:"text,json" default:"text" help:"One of ${enum}."`
 	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn and error."`
@@ -53,8 +55,11 @@ func (c *serve) Validate() error {
 	if c.Listen == "" { // As from a shell variable that is not set. It would mean every interface.
 		return errors.New("--listen is empty; give HOST:PORT")
 	}
-	if c.ElectionTimeout < 0 || c.SnapshotRate < 0 || c.LogLimit < 0 {
-		return errors.New("--election-timeout, --snapshot-rate and --log-limit cannot be negative")
+	if err := c.completeAddresses(); err != nil {
+		return err
+	}
+	if c.ElectionTimeout < 0 {
+		return errors.New("--election-timeout cannot be negative")
 	}
 	for flag, address := range map[string]string{"--etcd-listen": c.EtcdListen, "--etcd-advertise": c.EtcdAdvertise} {
 		if _, _, err := net.SplitHostPort(address); address != "" && (err != nil || strings.Contains(address, "/")) {
@@ -65,9 +70,47 @@ func (c *serve) Validate() error {
 		return errors.New("--etcd-advertise needs --etcd-listen")
 	}
 	if c.WatchRate != 0 && c.WatchRate < 1<<20 { // One page of a list would hold up the news for seconds.
-		return fmt.Errorf("--watch-rate is %d bytes a second; give at least 1048576", c.WatchRate)
+		return fmt.Errorf("--watch-rate is %d bytes a second; give at least 1048576, which is 1MiB", c.WatchRate)
+	}
+	for flag, size := range map[string]int64{"--snapshot-rate": c.SnapshotRate, "--log-limit": c.LogLimit} {
+		if size != 0 && size < 1<<10 {
+			return fmt.Errorf("%s is %d bytes, with which no server could catch up; give a unit, as in %[2]dMiB or %[2]dGiB", flag, size)
+		}
 	}
 	return nil
+}
+
+// completeAddresses gives an address that has no port the one which it would have had by default.
+func (c *serve) completeAddresses() error {
+	first, _ := strconv.Atoi(hostport.DefaultPort)
+	for offset, port := range []struct {
+		flags             string
+		listen, advertise *string
+	}{{"--", &c.Listen, &c.Advertise}, {"--raft-", &c.RaftListen, &c.RaftAdvertise}, {"--http-", &c.HTTPListen, &c.HTTPAdvertise}} {
+		number, err := completeAddress(port.listen, first+offset)
+		if err != nil {
+			return fmt.Errorf("%slisten: %w", port.flags, err)
+		}
+		if _, err := completeAddress(port.advertise, number); err != nil {
+			return fmt.Errorf("%sadvertise: %w", port.flags, err)
+		}
+		if offset == 0 {
+			first = number
+		}
+	}
+	return nil
+}
+
+// completeAddress returns the port that is in force.
+func completeAddress(address *string, port int) (_ int, err error) {
+	if *address == "" {
+		return port, nil
+	}
+	if *address, err = hostport.ParseWith(*address, strconv.Itoa(port)); err != nil {
+		return 0, err
+	}
+	_, given, _ := net.SplitHostPort(*address)
+	return strconv.Atoi(given)
 }
 
 func (c *serve) Run(ctx context.Context, p *program) (err error) {

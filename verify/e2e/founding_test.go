@@ -99,7 +99,7 @@ func TestServeSaysWhyItCannotStart(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(cluttered, "file"), nil, 0o600))
 	serve("--data-dir", filepath.Join(cluttered, "file")).fails("not a directory")
 	serve("--name", "two words").fails("has a space")
-	serve("--listen", "nowhere").fails("HOST:PORT")
+	serve("--listen", "7400").fails("--listen", "is not host:port")
 	serve("--listen", "").fails("--listen is empty", "HOST:PORT")
 	serve("--zone", "\x1b[2J").fails("unprintable")
 	serve("--listen", ":17400").fails("not a loopback address", "--certs", "--insecure")

@@ -11,6 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/hostport"
 	"tenure/internal/lookup"
 )
 
@@ -110,7 +111,11 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 	}
 	gone := "" // One that was removed before.
 	for _, old := range e.Remove {
-		is := func(s *pb.Server) bool { return s.Name == old || SamePlace(s.Address, old) }
+		address := old
+		if named := func(s *pb.Server) bool { return s.Name == old }; !slices.ContainsFunc(history.Configurations, func(c *pb.Configuration) bool { return slices.ContainsFunc(c.Servers, named) }) {
+			address, _ = hostport.Parse(old) // Only now, since one server's name may be another's host.
+		}
+		is := func(s *pb.Server) bool { return s.Name == old || SamePlace(s.Address, address) }
 		had := func(c *pb.Configuration) bool {
 			return slices.ContainsFunc(c.Servers, func(s *pb.Server) bool { return s.Role == pb.Voter && is(s) })
 		}

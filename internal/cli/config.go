@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"go.yaml.in/yaml/v3"
+)
+
+// settings are what a configuration file says, by the TENURE_* variable that each stands in for. So the command line comes
+// first, then a variable, and then the file; and a flag that has no variable, such as a confirmation, cannot be set in one.
+type settings map[string]*yaml.Node
+
+// BeforeResolve reads the file. It is the program's hook and not the flag's, which would miss TENURE_CONFIG.
+func (p *program) BeforeResolve(parsed *kong.Context) error {
+	flags := parsed.Flags()
+	flag := flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == "config" })]
+	path := cmp.Or(parsed.FlagValue(flag).(string), p.Config)
+	// What `tenure hold` starts inherits the variable, and must be able to stop a database whatever has become of the file.
+	if command := parsed.Selected(); path == "" || command == nil || command.Hidden {
+		return nil
+	}
+	s, err := readSettings(path, variablesOf(parsed.Model.Node))
+	if err != nil {
+		return fmt.Errorf("the configuration file %s: %w", path, err)
+	}
+	parsed.AddResolver(kong.ResolverFunc(s.resolve))
+	return nil
+}
+
+// readSettings refuses a name that no command knows, since a misspelt setting would be a default in disguise.
+func readSettings(path string, known []string) (settings, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	defer f.Close()
+	for s, documents := (settings{}), yaml.NewDecoder(f); ; {
+		var document yaml.Node
+		if err := documents.Decode(&document); err == io.EOF {
+			return s, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if err := s.add(document.Content[0], known); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s settings) add(lines *yaml.Node, known []string) error {
+	if lines.Kind != yaml.MappingNode && lines.Tag != "!!null" {
+		return fmt.Errorf("line %d: write each setting in YAML, as in `data-dir: /var/lib/tenure`", lines.Line)
+	}
+	for line := range slices.Chunk(lines.Content, 2) {
+		name, value := line[0], cmp.Or(line[1].Alias, line[1])
+		variable := "TENURE_" + strings.ToUpper(strings.ReplaceAll(name.Value, "-", "_"))
+		switch {
+		case !slices.Contains(known, variable) || variable == "TENURE_CONFIG":
+			return fmt.Errorf("line %d: %q is not a flag that a file may set", name.Line, name.Value)
+		case s[variable] != nil:
+			return fmt.Errorf("line %d: %s was already set on line %d", name.Line, name.Value, s[variable].Line)
+		case value.Tag == "!!null":
+			return fmt.Errorf("line %d: %s has no value", name.Line, name.Value)
+		}
+		s[variable] = value
+	}
+	return nil
+}
+
+// variablesOf returns those of a command and of the commands under it.
+func variablesOf(command *kong.Node) (names []string) {
+	for _, flag := range command.Flags {
+		names = append(names, flag.Envs...)
+	}
+	for _, child := range command.Children {
+		names = append(names, variablesOf(child)...)
+	}
+	return names
+}
+
+// resolve returns the text as it was written, for the flag's own parser: to YAML, a zone named 01 is the number 1.
+func (s settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	for _, variable := range flag.Envs {
+		value := s[variable]
+		if _, set := os.LookupEnv(variable); set || value == nil {
+			continue
+		}
+		if value.Kind == yaml.ScalarNode {
+			return value.Value, nil
+		}
+		var items []string
+		if !flag.IsSlice() || value.Decode(&items) != nil {
+			return nil, fmt.Errorf("line %d of the configuration file has a list or a map; if it is text, put it in quotes", value.Line)
+		}
+		return strings.Join(items, ","), nil
+	}
+	return nil, nil
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
+	"github.com/xhit/go-str2duration/v2"
+
+	"tenure/internal/hostport"
+)
+
+// asTyped reads values as people type them. A field chooses one of the named kinds with a tag, such as `type:"size"`.
+var asTyped = []kong.Option{
+	kong.TypeMapper(reflect.TypeFor[time.Duration](), one(parseDuration)),
+	kong.NamedMapper("size", one(parseSize)),
+	kong.NamedMapper("rate", one(func(text string) (int64, error) { return parseSize(strings.TrimSuffix(text, "/s")) })),
+	kong.NamedMapper("address", one(hostport.Parse)),
+	kong.NamedMapper("addresses", several(hostport.Parse)),
+	kong.NamedMapper("names", several(func(name string) (string, error) { return name, nil })),
+}
+
+func one[T any](parse func(string) (T, error)) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		token, err := ctx.Scan.PopValue("a")
+		if err != nil {
+			return err
+		}
+		value, err := parse(strings.TrimSpace(token.String()))
+		target.Set(reflect.ValueOf(value))
+		return err
+	}
+}
+
+// several takes a flag's one value, or all of the arguments. Each may be a list.
+func several(parse func(string) (string, error)) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		for more := true; more; more = ctx.Value.Flag == nil && ctx.Scan.Peek().IsValue() {
+			token, err := ctx.Scan.PopValue("a")
+			if err != nil {
+				return err
+			}
+			// As from a shell variable that is not set. To pass over it would reshape to fewer voters than were meant.
+			if ctx.Value.Flag == nil && strings.TrimSpace(token.String()) == "" {
+				return errors.New("an argument is empty")
+			}
+			for _, text := range hostport.Split(token.String()) {
+				item, err := parse(text)
+				if err != nil {
+					return err
+				}
+				target.Set(reflect.Append(target, reflect.ValueOf(item)))
+			}
+		}
+		return nil
+	}
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	d, err := str2duration.ParseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a duration with its unit, such as 500ms, 10s, 12h or 90d", text)
+	}
+	return d, nil
+}
+
+func parseSize(text string) (int64, error) {
+	n, err := humanize.ParseBytes(text)
+	switch {
+	case strings.HasPrefix(text, "-"):
+		return 0, fmt.Errorf("%q is a size, and cannot be negative", text)
+	case strings.Contains(text, ","): // The library would take 1,5GiB for 15.
+		return 0, fmt.Errorf("the comma in %q could mean two things; write 1500MiB or 1.5GiB", text)
+	case err != nil || n > math.MaxInt64:
+		return 0, fmt.Errorf("%q is not a size in bytes, such as 500MiB or 2GB", text)
+	}
+	return int64(n), nil
+}

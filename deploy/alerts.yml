@@ -116,3 +116,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 14 days.
+
+      - alert: TenureBackupOld
+        # A server says zero from its start until the next backup.
+        expr: time() - max by (job) (max_over_time(tenure_last_backup_timestamp_seconds[1d])) > 86400
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup has been stored and verified for over a day.

@@ -141,3 +141,11 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TenureCallerAhead", alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: 'count(ALERTS{alertname="TenureCallerAhead", alertstate="firing"})', eval_time: 50m, exp_samples: []}
+
+  - name: the last backup is 23 hours old, and then the server restarts # The clock starts at 0, so 1970 is -2e9.
+    interval: 5m
+    input_series:
+      - {series: 'tenure_last_backup_timestamp_seconds{job="tenure", instance="s1"}', values: -82800x3 -2000000000x40}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureBackupOld"})', eval_time: 55m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TenureBackupOld", alertstate="firing"})', eval_time: 3h5m, exp_samples: [{labels: '{}', value: 1}]}

@@ -95,6 +95,20 @@ func (s *Store) ServerConfig() *tls.Config {
 	return c
 }
 
+// ServerConfigForProbes also accepts a caller that shows no certificate at all. A bad one is still refused.
+func (s *Store) ServerConfigForProbes() *tls.Config {
+	c := s.ServerConfig()
+	c.ClientAuth = tls.RequestClientCert
+	verify := c.VerifyConnection
+	c.VerifyConnection = func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		return verify(state)
+	}
+	return c
+}
+
 // ClientConfig returns a new configuration that accepts any server, at any address, and nobody else.
 func (s *Store) ClientConfig() *tls.Config {
 	c := baseConfig()

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 	"tenure/internal/storage/backup"
 	"tenure/internal/storage/datadir"
@@ -24,25 +25,64 @@ import (
 type backupCommand struct {
 	File   string `arg:"" help:"Where to write it. A file that is there is replaced only by a whole backup."`
 	Verify bool   `help:"Only check the file, and say what it is a backup of."`
+	Keep   *int   `placeholder:"N" help:"The path is a folder: add a dated file to it, and then delete this cluster's oldest until N are left."`
+}
+
+func (c *backupCommand) Validate() error {
+	info, err := os.Stat(c.File)
+	switch folder := err == nil && info.IsDir(); {
+	case c.File == "-":
+		return errors.New("a backup is read back to be verified, so it cannot go to standard output; name a file")
+	case c.Verify:
+	case c.Keep == nil && folder:
+		return fmt.Errorf("%s is a folder; name a file, or give --keep N to keep dated files in it", c.File)
+	case c.Keep != nil && !folder:
+		return fmt.Errorf("with --keep, %s must be a folder that exists", c.File)
+	case c.Keep != nil && *c.Keep < 1:
+		return errors.New("--keep counts the new backup too, so it must be at least 1")
+	}
+	return nil
 }
 
 func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	var summary backup.Summary
-	var err error
-	if c.Verify {
-		err = readFile(c.File, func(f *os.File) error { summary, err = backup.Verify(f); return err })
-	} else {
-		summary, err = p.writeBackup(c.File, func(w io.Writer) error { return o.Backup(ctx, w) })
+	switch {
+	case c.Verify:
+		return readFile(c.File, func(f *os.File) error {
+			summary, err := backup.Verify(f)
+			if err != nil {
+				return err
+			}
+			return p.print(summary, describeBackup(c.File, summary))
+		})
+	case c.Keep == nil:
+		return p.takeBackup(ctx, o, c.File, c.File+".next")
 	}
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
 	}
-	return p.print(summary, describeBackup(c.File, summary))
+	kept := series{c.File, status.ClusterId}
+	path := kept.pathAt(time.Now())
+	if err := p.takeBackup(ctx, o, path, kept.unfinished()); err != nil {
+		return err
+	}
+	return kept.prune(*c.Keep, path)
+}
+
+func (p *program) takeBackup(ctx context.Context, o *operator.Operator, path, unfinished string) error {
+	summary, err := p.writeBackup(path, unfinished, func(w io.Writer) error { return o.Backup(ctx, w) })
+	if err != nil {
+		return err
+	}
+	if err := o.NoteBackup(ctx, summary.ClusterID); err != nil {
+		p.say("warning: the backup is whole, but the servers' metrics will not show it: %s", explain(err))
+	}
+	return p.print(summary, describeBackup(path, summary))
 }
 
 // writeBackup gives the path a backup that has been read back and found whole. It is private, like a data directory.
-func (p *program) writeBackup(path string, write func(io.Writer) error) (summary backup.Summary, err error) {
-	err = p.replaceFile(path, func(f *os.File) error {
+func (p *program) writeBackup(path, unfinished string, write func(io.Writer) error) (summary backup.Summary, err error) {
+	err = p.replaceFileBy(path, unfinished, func(f *os.File) error {
 		w := &syncingWriter{file: f}
 		if err := errors.Join(write(w), w.syncs.Wait()); err != nil {
 			return err
@@ -145,7 +185,7 @@ func (c *recoverCommand) Run(p *program) error {
 		return err
 	}
 	var r backup.Recovery
-	_, err := p.writeBackup(c.File, func(w io.Writer) (err error) {
+	_, err := p.writeBackup(c.File, c.File+".next", func(w io.Writer) (err error) {
 		r, err = backup.Recover(p.disk(), c.Disaster.DataDir, c.From, w, time.Now())
 		return err
 	})

@@ -14,7 +14,11 @@ import (
 // It refuses while another is replacing the same path. If both went on, the one that began first could finish last,
 // and put older contents in the place of those that the other had reported.
 func (p *program) replaceFile(path string, write func(*os.File) error) error {
-	next := path + ".next"
+	return p.replaceFileBy(path, path+".next", write)
+}
+
+// replaceFileBy is told what the file is called while it is written.
+func (p *program) replaceFileBy(path, next string, write func(*os.File) error) error {
 	f, err := claimFile(next)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return fmt.Errorf("another process is writing %s: wait for it, stop it, or name another file", path)

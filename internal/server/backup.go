@@ -101,3 +101,11 @@ func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingS
 		}
 	}
 }
+
+func (s clusterService) NoteBackup(ctx context.Context, _ *pb.NoteBackupRequest) (*pb.NoteBackupResponse, error) {
+	if _, err := s.require(ctx, certs.Caller.MayBackUp); err != nil {
+		return nil, err
+	}
+	s.backedUpAt.Store(time.Now().Unix())
+	return &pb.NoteBackupResponse{}, nil
+}

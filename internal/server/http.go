@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -43,24 +42,17 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeRefusal(w, r, pb.Refuse(pb.Reason_NOT_FOUND, "there is no call %s %q; calls are POST /v1/NOUN/VERB", r.Method, r.URL.Path))
 	})
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if d := s.description(); !s.ready() {
-			http.Error(w, fmt.Sprintf("not ready until it keeps up with a leader: stage %v, leader %q, applied %d", d.Stage, d.Leader, d.AppliedIndex), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ready")
-	})
+	s.handleProbes(mux)
 	s.handleObservers(mux)
 	h := &http.Server{
 		// A browser that has a certificate for the status page would show it for any other site's form too.
-		Handler:  metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), mux))),
+		Handler:  s.onlyProbesForStrangers(metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), mux)))),
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
 	}
 	listener = curtListener{s.callers.Listen(listener)}
 	if s.Certs != nil {
-		listener = tls.NewListener(listener, s.Certs.ServerConfig())
+		listener = tls.NewListener(listener, s.Certs.ServerConfigForProbes())
 	}
 	go h.Serve(listener)
 	return func() { h.Close() }

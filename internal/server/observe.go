@@ -69,7 +69,7 @@ func (s *server) member(name string) (address string, ok bool) {
 }
 
 func (s *server) reading() metrics.Reading {
-	r := metrics.Reading{Status: s.status.Load(), Sessions: s.sessions.count()}
+	r := metrics.Reading{Status: s.status.Load(), Sessions: s.sessions.count(), BackedUpAt: s.backedUpAt.Load()}
 	r.NewsTime, r.BulkTime = s.budget.Used(budget.News), s.budget.Used(budget.Bulk)
 	r.EtcdTime = s.budget.Used(budget.Etcd)
 	if hub := s.host.Load().hub; hub != nil {

@@ -115,6 +115,7 @@ type server struct {
 
 	baton       mailbox.Baton // See loop.go.
 	batonPassed mailbox.Bell  // To the goroutine in run.
+	backedUpAt  atomic.Int64  // In Unix seconds; see NoteBackup.
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]

@@ -28,7 +28,7 @@ var rights = map[string]string{
 	"node": `node/register node/deregister node/heartbeat node/stand node/bid lease/acquire lease/accept lease/renew lease/release lease/releasemany node/leave
 		meta/put meta/delete`,
 	"operator": `cluster/reshape cluster/cancel cluster/transfer cluster/ban cluster/bans cluster/seen cluster/acceptrisk cluster/acceptloss cluster/reserve cluster/found lease/move lease/revoke lease/rebalance lease/pause lease/resume lease/retire node/forget node/drain`,
-	"backup":   `cluster/backup`,
+	"backup":   `cluster/backup cluster/notebackup`,
 }
 
 // everyMethod leaves out sessions, whose calls are judged one by one; see TestLoadGivesNobodyMoreRights.

@@ -146,7 +146,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Server struct {
@@ -1980,6 +1980,78 @@ func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
+type NoteBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupRequest) Reset() {
+	*x = NoteBackupRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupRequest) ProtoMessage() {}
+
+func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
+func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+type NoteBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupResponse) Reset() {
+	*x = NoteBackupResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupResponse) ProtoMessage() {}
+
+func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupResponse.ProtoReflect.Descriptor instead.
+func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
 // A BackupChunk is the next bytes of the file. Only the file's own digest shows that it is whole.
 type BackupChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1990,7 +2062,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2074,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2087,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -2039,7 +2111,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2123,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2136,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Certificate) GetRole() string {
@@ -2109,7 +2181,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2193,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2206,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ban) GetRole() string {
@@ -2180,7 +2252,7 @@ type BanRequest struct {
 
 func (x *BanRequest) Reset() {
 	*x = BanRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2264,7 @@ func (x *BanRequest) String() string {
 func (*BanRequest) ProtoMessage() {}
 
 func (x *BanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2277,7 @@ func (x *BanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanRequest.ProtoReflect.Descriptor instead.
 func (*BanRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BanRequest) GetRole() string {
@@ -2244,7 +2316,7 @@ type BanResponse struct {
 
 func (x *BanResponse) Reset() {
 	*x = BanResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2328,7 @@ func (x *BanResponse) String() string {
 func (*BanResponse) ProtoMessage() {}
 
 func (x *BanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2341,7 @@ func (x *BanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanResponse.ProtoReflect.Descriptor instead.
 func (*BanResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type BansRequest struct {
@@ -2280,7 +2352,7 @@ type BansRequest struct {
 
 func (x *BansRequest) Reset() {
 	*x = BansRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2364,7 @@ func (x *BansRequest) String() string {
 func (*BansRequest) ProtoMessage() {}
 
 func (x *BansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2377,7 @@ func (x *BansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BansRequest.ProtoReflect.Descriptor instead.
 func (*BansRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 type BansResponse struct {
@@ -2318,7 +2390,7 @@ type BansResponse struct {
 
 func (x *BansResponse) Reset() {
 	*x = BansResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2402,7 @@ func (x *BansResponse) String() string {
 func (*BansResponse) ProtoMessage() {}
 
 func (x *BansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2415,7 @@ func (x *BansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BansResponse.ProtoReflect.Descriptor instead.
 func (*BansResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BansResponse) GetBans() []*Ban {
@@ -2363,7 +2435,7 @@ type SeenRequest struct {
 
 func (x *SeenRequest) Reset() {
 	*x = SeenRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2447,7 @@ func (x *SeenRequest) String() string {
 func (*SeenRequest) ProtoMessage() {}
 
 func (x *SeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2460,7 @@ func (x *SeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
 func (*SeenRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SeenRequest) GetRole() string {
@@ -2414,7 +2486,7 @@ type SeenResponse struct {
 
 func (x *SeenResponse) Reset() {
 	*x = SeenResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2498,7 @@ func (x *SeenResponse) String() string {
 func (*SeenResponse) ProtoMessage() {}
 
 func (x *SeenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2511,7 @@ func (x *SeenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenResponse.ProtoReflect.Descriptor instead.
 func (*SeenResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SeenResponse) GetSeen() bool {
@@ -2459,7 +2531,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2543,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2556,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -2524,7 +2596,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2608,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2621,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Description) GetServer() *Server {
@@ -2679,7 +2751,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2763,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2776,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Aside) GetDirectory() string {
@@ -2771,7 +2843,7 @@ type AcceptRiskRequest struct {
 
 func (x *AcceptRiskRequest) Reset() {
 	*x = AcceptRiskRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2855,7 @@ func (x *AcceptRiskRequest) String() string {
 func (*AcceptRiskRequest) ProtoMessage() {}
 
 func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2868,7 @@ func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRiskRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 type AcceptRiskResponse struct {
@@ -2807,7 +2879,7 @@ type AcceptRiskResponse struct {
 
 func (x *AcceptRiskResponse) Reset() {
 	*x = AcceptRiskResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2891,7 @@ func (x *AcceptRiskResponse) String() string {
 func (*AcceptRiskResponse) ProtoMessage() {}
 
 func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2904,7 @@ func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskResponse.ProtoReflect.Descriptor instead.
 func (*AcceptRiskResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 type ReserveRequest struct {
@@ -2844,7 +2916,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2928,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2941,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -2887,7 +2959,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2971,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2984,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 type FoundRequest struct {
@@ -2924,7 +2996,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3008,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3021,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -2967,7 +3039,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3051,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3064,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 type StatusResponse_Unled struct {
@@ -3005,7 +3077,7 @@ type StatusResponse_Unled struct {
 
 func (x *StatusResponse_Unled) Reset() {
 	*x = StatusResponse_Unled{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3089,7 @@ func (x *StatusResponse_Unled) String() string {
 func (*StatusResponse_Unled) ProtoMessage() {}
 
 func (x *StatusResponse_Unled) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3131,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3143,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3191,7 @@ type Healing_Spare struct {
 
 func (x *Healing_Spare) Reset() {
 	*x = Healing_Spare{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3203,7 @@ func (x *Healing_Spare) String() string {
 func (*Healing_Spare) ProtoMessage() {}
 
 func (x *Healing_Spare) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3272,7 @@ type Healing_Dead struct {
 
 func (x *Healing_Dead) Reset() {
 	*x = Healing_Dead{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3284,7 @@ func (x *Healing_Dead) String() string {
 func (*Healing_Dead) ProtoMessage() {}
 
 func (x *Healing_Dead) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3478,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x04Dead\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\"\x0f\n" +
-	"\rBackupRequest\"!\n" +
+	"\rBackupRequest\"\x13\n" +
+	"\x11NoteBackupRequest\"\x14\n" +
+	"\x12NoteBackupResponse\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"y\n" +
 	"\vCertificate\x12\x12\n" +
@@ -3481,7 +3555,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\x9b\b\n" +
+	"\rFoundResponse2\xe6\b\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
@@ -3498,7 +3572,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x04Seen\x12\x16.tenure.v1.SeenRequest\x1a\x17.tenure.v1.SeenResponse\x12>\n" +
 	"\bDescribe\x12\x1a.tenure.v1.DescribeRequest\x1a\x16.tenure.v1.Description\x12I\n" +
 	"\n" +
-	"AcceptRisk\x12\x1c.tenure.v1.AcceptRiskRequest\x1a\x1d.tenure.v1.AcceptRiskResponse\x12@\n" +
+	"AcceptRisk\x12\x1c.tenure.v1.AcceptRiskRequest\x1a\x1d.tenure.v1.AcceptRiskResponse\x12I\n" +
+	"\n" +
+	"NoteBackup\x12\x1c.tenure.v1.NoteBackupRequest\x1a\x1d.tenure.v1.NoteBackupResponse\x12@\n" +
 	"\aReserve\x12\x19.tenure.v1.ReserveRequest\x1a\x1a.tenure.v1.ReserveResponse\x12:\n" +
 	"\x05Found\x12\x17.tenure.v1.FoundRequest\x1a\x18.tenure.v1.FoundResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
@@ -3515,7 +3591,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -3546,79 +3622,81 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*SetSparesResponse)(nil),         // 26: tenure.v1.SetSparesResponse
 	(*Healing)(nil),                   // 27: tenure.v1.Healing
 	(*BackupRequest)(nil),             // 28: tenure.v1.BackupRequest
-	(*BackupChunk)(nil),               // 29: tenure.v1.BackupChunk
-	(*Certificate)(nil),               // 30: tenure.v1.Certificate
-	(*Ban)(nil),                       // 31: tenure.v1.Ban
-	(*BanRequest)(nil),                // 32: tenure.v1.BanRequest
-	(*BanResponse)(nil),               // 33: tenure.v1.BanResponse
-	(*BansRequest)(nil),               // 34: tenure.v1.BansRequest
-	(*BansResponse)(nil),              // 35: tenure.v1.BansResponse
-	(*SeenRequest)(nil),               // 36: tenure.v1.SeenRequest
-	(*SeenResponse)(nil),              // 37: tenure.v1.SeenResponse
-	(*DescribeRequest)(nil),           // 38: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 39: tenure.v1.Description
-	(*Aside)(nil),                     // 40: tenure.v1.Aside
-	(*AcceptRiskRequest)(nil),         // 41: tenure.v1.AcceptRiskRequest
-	(*AcceptRiskResponse)(nil),        // 42: tenure.v1.AcceptRiskResponse
-	(*ReserveRequest)(nil),            // 43: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 44: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 45: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 46: tenure.v1.FoundResponse
-	(*StatusResponse_Unled)(nil),      // 47: tenure.v1.StatusResponse.Unled
-	(*ReshapeResponse_Tolerance)(nil), // 48: tenure.v1.ReshapeResponse.Tolerance
-	(*Healing_Spare)(nil),             // 49: tenure.v1.Healing.Spare
-	(*Healing_Dead)(nil),              // 50: tenure.v1.Healing.Dead
-	(*durationpb.Duration)(nil),       // 51: google.protobuf.Duration
-	(*Rebalancing)(nil),               // 52: tenure.v1.Rebalancing
-	(*Pause)(nil),                     // 53: tenure.v1.Pause
-	(*Fleet)(nil),                     // 54: tenure.v1.Fleet
+	(*NoteBackupRequest)(nil),         // 29: tenure.v1.NoteBackupRequest
+	(*NoteBackupResponse)(nil),        // 30: tenure.v1.NoteBackupResponse
+	(*BackupChunk)(nil),               // 31: tenure.v1.BackupChunk
+	(*Certificate)(nil),               // 32: tenure.v1.Certificate
+	(*Ban)(nil),                       // 33: tenure.v1.Ban
+	(*BanRequest)(nil),                // 34: tenure.v1.BanRequest
+	(*BanResponse)(nil),               // 35: tenure.v1.BanResponse
+	(*BansRequest)(nil),               // 36: tenure.v1.BansRequest
+	(*BansResponse)(nil),              // 37: tenure.v1.BansResponse
+	(*SeenRequest)(nil),               // 38: tenure.v1.SeenRequest
+	(*SeenResponse)(nil),              // 39: tenure.v1.SeenResponse
+	(*DescribeRequest)(nil),           // 40: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 41: tenure.v1.Description
+	(*Aside)(nil),                     // 42: tenure.v1.Aside
+	(*AcceptRiskRequest)(nil),         // 43: tenure.v1.AcceptRiskRequest
+	(*AcceptRiskResponse)(nil),        // 44: tenure.v1.AcceptRiskResponse
+	(*ReserveRequest)(nil),            // 45: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 46: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 47: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 48: tenure.v1.FoundResponse
+	(*StatusResponse_Unled)(nil),      // 49: tenure.v1.StatusResponse.Unled
+	(*ReshapeResponse_Tolerance)(nil), // 50: tenure.v1.ReshapeResponse.Tolerance
+	(*Healing_Spare)(nil),             // 51: tenure.v1.Healing.Spare
+	(*Healing_Dead)(nil),              // 52: tenure.v1.Healing.Dead
+	(*durationpb.Duration)(nil),       // 53: google.protobuf.Duration
+	(*Rebalancing)(nil),               // 54: tenure.v1.Rebalancing
+	(*Pause)(nil),                     // 55: tenure.v1.Pause
+	(*Fleet)(nil),                     // 56: tenure.v1.Fleet
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	51, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	53, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
 	22, // 6: tenure.v1.Progress.build:type_name -> tenure.v1.Build
-	51, // 7: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	53, // 7: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 8: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 9: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 10: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	47, // 11: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
+	49, // 11: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
 	13, // 12: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	52, // 13: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
-	53, // 14: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
-	54, // 15: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
+	54, // 13: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
+	55, // 14: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
+	56, // 15: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
 	9,  // 16: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
 	27, // 17: tenure.v1.StatusResponse.healing:type_name -> tenure.v1.Healing
 	10, // 18: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
-	51, // 19: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	53, // 19: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
 	4,  // 20: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	48, // 21: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	48, // 22: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	48, // 23: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	50, // 21: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	50, // 22: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	50, // 23: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
 	4,  // 24: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
 	4,  // 25: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
 	3,  // 26: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	51, // 27: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
-	51, // 28: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
-	49, // 29: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
-	51, // 30: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
-	51, // 31: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
-	51, // 32: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
-	50, // 33: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
-	31, // 34: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	53, // 27: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
+	53, // 28: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
+	51, // 29: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
+	53, // 30: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
+	53, // 31: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
+	53, // 32: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
+	52, // 33: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
+	33, // 34: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
 	2,  // 35: tenure.v1.Description.server:type_name -> tenure.v1.Server
 	1,  // 36: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
 	3,  // 37: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
 	6,  // 38: tenure.v1.Description.download:type_name -> tenure.v1.Download
 	3,  // 39: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	40, // 40: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	42, // 40: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
 	22, // 41: tenure.v1.Description.build:type_name -> tenure.v1.Build
 	3,  // 42: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
 	22, // 43: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
-	51, // 44: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
+	53, // 44: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
 	7,  // 45: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
 	14, // 46: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
 	16, // 47: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
@@ -3628,31 +3706,33 @@ var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	25, // 51: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
 	11, // 52: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
 	28, // 53: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	32, // 54: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
-	34, // 55: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
-	36, // 56: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
-	38, // 57: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	41, // 58: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	43, // 59: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	45, // 60: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 61: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	15, // 62: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	17, // 63: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	19, // 64: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	21, // 65: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	24, // 66: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
-	26, // 67: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
-	12, // 68: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
-	29, // 69: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	33, // 70: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
-	35, // 71: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
-	37, // 72: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
-	39, // 73: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	42, // 74: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	44, // 75: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	46, // 76: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	61, // [61:77] is the sub-list for method output_type
-	45, // [45:61] is the sub-list for method input_type
+	34, // 54: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	36, // 55: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	38, // 56: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
+	40, // 57: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	43, // 58: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	29, // 59: tenure.v1.ClusterService.NoteBackup:input_type -> tenure.v1.NoteBackupRequest
+	45, // 60: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	47, // 61: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 62: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	15, // 63: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	17, // 64: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	19, // 65: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	21, // 66: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	24, // 67: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
+	26, // 68: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
+	12, // 69: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	31, // 70: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	35, // 71: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	37, // 72: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	39, // 73: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
+	41, // 74: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	44, // 75: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	30, // 76: tenure.v1.ClusterService.NoteBackup:output_type -> tenure.v1.NoteBackupResponse
+	46, // 77: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	48, // 78: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	62, // [62:79] is the sub-list for method output_type
+	45, // [45:62] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
 	45, // [45:45] is the sub-list for extension extendee
 	0,  // [0:45] is the sub-list for field type_name
@@ -3671,7 +3751,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,7 @@ const (
 	ClusterService_Seen_FullMethodName       = "/tenure.v1.ClusterService/Seen"
 	ClusterService_Describe_FullMethodName   = "/tenure.v1.ClusterService/Describe"
 	ClusterService_AcceptRisk_FullMethodName = "/tenure.v1.ClusterService/AcceptRisk"
+	ClusterService_NoteBackup_FullMethodName = "/tenure.v1.ClusterService/NoteBackup"
 	ClusterService_Reserve_FullMethodName    = "/tenure.v1.ClusterService/Reserve"
 	ClusterService_Found_FullMethodName      = "/tenure.v1.ClusterService/Found"
 )
@@ -72,6 +73,9 @@ type ClusterServiceClient interface {
 	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
 	// writes are lost if that disk is old. It holds until the server has its vote back, or its process ends.
 	AcceptRisk(ctx context.Context, in *AcceptRiskRequest, opts ...grpc.CallOption) (*AcceptRiskResponse, error)
+	// NoteBackup tells the server that is asked that a backup has just been stored and verified, for its metrics.
+	// Having sent one, a server cannot know that.
+	NoteBackup(ctx context.Context, in *NoteBackupRequest, opts ...grpc.CallOption) (*NoteBackupResponse, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
 	// a first configuration that lists its id. Found, sent once every listed server is reserved,
 	// starts it. Both may be repeated.
@@ -236,6 +240,16 @@ func (c *clusterServiceClient) AcceptRisk(ctx context.Context, in *AcceptRiskReq
 	return out, nil
 }
 
+func (c *clusterServiceClient) NoteBackup(ctx context.Context, in *NoteBackupRequest, opts ...grpc.CallOption) (*NoteBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteBackupResponse)
+	err := c.cc.Invoke(ctx, ClusterService_NoteBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReserveResponse)
@@ -291,6 +305,9 @@ type ClusterServiceServer interface {
 	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
 	// writes are lost if that disk is old. It holds until the server has its vote back, or its process ends.
 	AcceptRisk(context.Context, *AcceptRiskRequest) (*AcceptRiskResponse, error)
+	// NoteBackup tells the server that is asked that a backup has just been stored and verified, for its metrics.
+	// Having sent one, a server cannot know that.
+	NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
 	// a first configuration that lists its id. Found, sent once every listed server is reserved,
 	// starts it. Both may be repeated.
@@ -347,6 +364,9 @@ func (UnimplementedClusterServiceServer) Describe(context.Context, *DescribeRequ
 }
 func (UnimplementedClusterServiceServer) AcceptRisk(context.Context, *AcceptRiskRequest) (*AcceptRiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptRisk not implemented")
+}
+func (UnimplementedClusterServiceServer) NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteBackup not implemented")
 }
 func (UnimplementedClusterServiceServer) Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reserve not implemented")
@@ -620,6 +640,24 @@ func _ClusterService_AcceptRisk_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_NoteBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).NoteBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_NoteBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).NoteBackup(ctx, req.(*NoteBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_Reserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReserveRequest)
 	if err := dec(in); err != nil {
@@ -714,6 +752,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptRisk",
 			Handler:    _ClusterService_AcceptRisk_Handler,
+		},
+		{
+			MethodName: "NoteBackup",
+			Handler:    _ClusterService_NoteBackup_Handler,
 		},
 		{
 			MethodName: "Reserve",

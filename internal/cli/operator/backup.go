@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
@@ -51,6 +53,25 @@ func (o *Operator) Backup(ctx context.Context, w io.Writer) error {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// NoteBackup tells every server that runs, so that the time outlasts a restart of any. It fails if none could be told.
+func (o *Operator) NoteBackup(ctx context.Context, cluster string) error {
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, cluster), time.Second)
+	defer cancel()
+	var asking errgroup.Group
+	var told atomic.Bool
+	for _, address := range *o.heardOf.Load() {
+		asking.Go(func() error {
+			_, err := callAt(ctx, o, address, pb.ClusterServiceClient.NoteBackup, &pb.NoteBackupRequest{})
+			told.CompareAndSwap(false, err == nil)
+			return err
+		})
+	}
+	if err := asking.Wait(); !told.Load() {
+		return err
+	}
+	return nil
 }
 
 // beginAtFollower spares the leader, if the follower that lags least can be reached and soon begins.

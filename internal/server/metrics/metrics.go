@@ -29,6 +29,8 @@ type Reading struct {
 	NewsTime, BulkTime, EtcdTime time.Duration
 	// When its certificate expires; zero for plain text.
 	Expires time.Time
+	// When it was last told of a whole backup, in Unix seconds.
+	BackedUpAt int64
 }
 
 // Metrics are those of one server. They are safe for concurrent use.
@@ -165,6 +167,7 @@ func (s scrape) server(r Reading) {
 	}
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused because their nodes were told of history that the cluster lacks.", r.Counts.Ahead)
+	s.gauge("last_backup_timestamp_seconds", "When a backup was last stored and verified. Zero if none has been since this server started.", float64(r.BackedUpAt))
 	if !r.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires, or its authority if that is sooner.", float64(r.Expires.Unix()))
 	}

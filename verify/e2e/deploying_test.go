@@ -1,0 +1,60 @@
+//go:build linux
+
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestWithoutACertificateOnlyTheProbesAnswer(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	member, spare, kubelet := c.servers[0], c.spares(1)[0], curl{t, c.presenting("")}
+	get := func(m *member, path string) int { return must(kubelet.try(m, http.MethodGet, path, "")).status }
+	eventually(t, "a member to be ready", func() bool { return get(member, "/readyz") == http.StatusOK })
+	equal(t, []int{get(spare, "/livez"), get(spare, "/readyz")}, []int{http.StatusOK, http.StatusServiceUnavailable})
+	for _, path := range []string{"/", "/metrics", "/debug/pprof/", "/livez/"} {
+		equal(t, get(member, path), http.StatusUnauthorized)
+	}
+	for name := range everyMethod() {
+		kubelet.post(member, name, "").refused(http.StatusUnauthorized, "UNAUTHENTICATED")
+	}
+}
+
+func TestScheduledBackupsPushOutOnlyTheirOwnOldestAndAreShownInTheMetrics(t *testing.T) {
+	c, dir := newCluster(t).steady().founded(), t.TempDir()
+	metrics := func() (all string) {
+		for _, m := range c.servers {
+			response := must((&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + m.httpAddress() + "/metrics"))
+			all += string(must(io.ReadAll(response.Body)))
+			response.Body.Close()
+		}
+		return all
+	}
+	ours := "tenure-" + c.status().ClusterId
+	stays := map[string]bool{
+		ours + "-20200101T000000Z.backup": false, ours + "-29980101T000000Z.backup": false, ours + "-29990101T000000Z.backup": true, // The clock was wrong.
+		ours + "-20190101T000000Z.backup.gz": true, "tenure-0123456789abcdef-20100101T000000Z.backup": true,
+	}
+	for name := range stays {
+		check(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+	}
+	c.tenure("backup", dir).fails("is a folder")
+	c.tenure("backup", dir, "--keep=0").fails("at least 1")
+	c.tenure("backup", "-").fails("standard output")
+	c.tenure("backup", dir, "--keep=1", "--timeout=100ms", "--servers", c.subnet+"9").fails("gave up")
+	equal(t, len(must(os.ReadDir(dir))), len(stays))
+	matches(t, metrics(), `(?s)(\ntenure_last_backup_timestamp_seconds 0\n.*){3}`)
+
+	c.tenure("backup", dir, "--keep=2").succeeds(ours + `-2\d{7}T\d{6}Z.backup holds`)
+	for name, want := range stays {
+		if _, err := os.Stat(filepath.Join(dir, name)); (err == nil) != want {
+			t.Errorf("%s: %v, and it should stay: %v", name, err, want)
+		}
+	}
+	equal(t, len(must(os.ReadDir(dir))), 4)
+	matches(t, metrics(), `\ntenure_last_backup_timestamp_seconds [1-9]`)
+}

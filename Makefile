@@ -14,8 +14,33 @@ GO_TEST := go test -timeout 40m -vet=off
 .PHONY: next build drivers test-drivers bench failover compat compat-short test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
 .PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed packages compiled lint-python release-check
 
+.PHONY: install uninstall dist rename
+
+VERSION ?= $(shell tools/version.sh)
+GO_BUILD = go build -trimpath -ldflags "-X $$(go list -m)/internal/cli.packaged=$(VERSION)"
+
+# The lab needs Linux.
 build:
-	go build -trimpath -o bin/ ./cmd/...
+	$(GO_BUILD) -o bin/ $(if $(filter linux,$(shell GOOS=$(GOOS) go env GOOS)),./cmd/...,./cmd/tenure)
+
+# The program, its completions and, for Linux, its units. Nothing is enabled or started. DESTDIR is for packagers.
+PREFIX ?= /usr/local
+install:
+	$(GO_BUILD) -o out/install/tenure ./cmd/tenure
+	tools/install.sh install "$(DESTDIR)" "$(PREFIX)" out/install/tenure
+
+uninstall:
+	tools/install.sh uninstall "$(DESTDIR)" "$(PREFIX)"
+
+# Archives, Debian packages and the Python wheel, in dist/. It needs dpkg-deb, and pip, setuptools and wheel for PYTHON.
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+PYTHON ?= /usr/bin/python3
+dist:
+	PYTHON="$(PYTHON)" tools/dist.sh "$(VERSION)" $(PLATFORMS)
+
+# Gives the module the path at which it will be published, as in MODULE=github.com/you/tenure.
+rename:
+	tools/rename.sh "$(MODULE)"
 
 # The lab's programs for `--system etcd` and `--system echo`. etcd's modules stay out of go.mod.
 drivers:

@@ -4,10 +4,12 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /image/tenure ./cmd/tenure && mkdir /image/data
+RUN make install PREFIX=/image && mkdir /image/data
 
 FROM scratch
-COPY --from=build /image/tenure /tenure
+COPY --from=build /image/bin/tenure /tenure
+# For --discovery https://...
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /image/data /data
 USER 65532:65532
 ENV TENURE_DATA_DIR=/data TENURE_LISTEN=0.0.0.0:7400 TENURE_LOG_FORMAT=json

@@ -1,14 +1,12 @@
 package cli
 
-import "fmt"
+import "embed"
 
 // Each script has the shell run this program with the unfinished line in COMP_LINE, and program.run answers that
 // from the commands' own declarations. So a script never goes out of date.
-var completionScripts = map[string]string{
-	"bash": "complete -o default -C tenure tenure",
-	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C tenure tenure",
-	"fish": "complete -c tenure -f -a '(COMP_LINE=(commandline -cp) tenure | string match -r .+; or __fish_complete_path (commandline -ct))'",
-}
+//
+//go:embed completions
+var completions embed.FS
 
 type completion struct {
 	Shell string `arg:"" enum:"bash,zsh,fish" help:"One of ${enum}."`
@@ -19,6 +17,9 @@ func (completion) Help() string {
 }
 
 func (c *completion) Run(p *program) error {
-	_, err := fmt.Fprintln(p.stdout, completionScripts[c.Shell])
+	script, err := completions.ReadFile("completions/" + c.Shell)
+	if err == nil {
+		_, err = p.stdout.Write(script)
+	}
 	return err
 }

@@ -12,15 +12,15 @@ import (
 
 func TestWithoutACertificateOnlyTheProbesAnswer(t *testing.T) {
 	c := newCluster(t).secured().founded()
-	member, spare, kubelet := c.servers[0], c.spares(1)[0], curl{t, c.presenting("")}
+	voter, spare, kubelet := c.servers[0], c.spares(1)[0], curl{t, c.presenting("")}
 	get := func(m *member, path string) int { return must(kubelet.try(m, http.MethodGet, path, "")).status }
-	eventually(t, "a member to be ready", func() bool { return get(member, "/readyz") == http.StatusOK })
+	eventually(t, "a member to be ready", func() bool { return get(voter, "/readyz") == http.StatusOK })
 	equal(t, []int{get(spare, "/livez"), get(spare, "/readyz")}, []int{http.StatusOK, http.StatusServiceUnavailable})
 	for _, path := range []string{"/", "/metrics", "/debug/pprof/", "/livez/"} {
-		equal(t, get(member, path), http.StatusUnauthorized)
+		equal(t, get(voter, path), http.StatusUnauthorized)
 	}
 	for name := range everyMethod() {
-		kubelet.post(member, name, "").refused(http.StatusUnauthorized, "UNAUTHENTICATED")
+		kubelet.post(voter, name, "").refused(http.StatusUnauthorized, "UNAUTHENTICATED")
 	}
 }
 

@@ -170,17 +170,16 @@ acceptance: tools
 
 # All that .ci/run needs.
 packages:
-	$(call need,$(ACCEPTANCE_PACKAGES) $(AUDIT_PACKAGES) $(PYTHON_PACKAGES) btrfs-progs gcc libc6-dev)
+	$(call need,$(ACCEPTANCE_PACKAGES) $(AUDIT_PACKAGES) $(PYTHON_PACKAGES) btrfs-progs gcc libc6-dev $(MORE_PACKAGES))
 
-# Every Python file must be annotated throughout, and so must the client in writing-a-node.md, which the tests import as `page`.
+# Every Python file must be annotated throughout.
 PYTHON_PACKAGES := mypy protobuf-compiler protobuf-compiler-grpc libprotobuf-dev
 lint-python:
 	$(call need,$(PYTHON_PACKAGES))
 	mkdir -p out/python
 	protoc -I api -I examples/python --plugin=protoc-gen-grpc=/usr/bin/grpc_python_plugin --pyi_out=out/python --grpc_out=out/python \
 		api/tenure/v1/*.proto examples/python/status.proto
-	sed -n '/^```python$$/,/^```$$/{/^```/!p}' docs/use/writing-a-node.md >out/python/page.txt
-	/usr/bin/mypy --config-file verify/lint/mypy.ini --shadow-file verify/e2e/testdata/page.py out/python/page.txt $$(git ls-files -co --exclude-standard '*.py')
+	/usr/bin/mypy --config-file verify/lint/mypy.ini $$(git ls-files -co --exclude-standard '*.py')
 
 lint: tools lint-python
 	test -z "$$(gofmt -l .)" || { gofmt -l .; exit 1; }

@@ -7,7 +7,7 @@ included: with the leader frozen and a ttl of 5 s, a third of the nodes drew it 
 
 It also names its cluster in each call, since an old address may be another cluster's by now; dates its registration; and draws its request id from `secrets`, which no `random.seed` can repeat.
 
-`TestThePagesPythonClientFollowsAReshapeAndLeavesAServerThatFails` shows it. It cost 25 lines, and a description a second for each node.
+`TestThePythonClientFollowsAReshapeAndLeavesAServerThatFails` shows it. It cost 25 lines, and a description a second for each node.
 
 **Later.** An answer that was cut short within its headers looked whole, with an empty body. A success then killed the client, and `WRONG_CLUSTER` was taken for final. Only a body that parses now counts.
-`TestThePagesPythonClientOutlivesAnAnswerThatIsCutShortAnywhere` in `verify/e2e` cuts three answers at every byte.
+`TestThePythonClientOutlivesAnAnswerThatIsCutShortAnywhere` in `verify/e2e` cuts three answers at every byte.

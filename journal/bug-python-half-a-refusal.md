@@ -5,6 +5,6 @@ Found by a tester who had not written the code, by reading.
 
 **Fix.** Such a refusal counts as no answer, and the call is tried at another server.
 
-**Test.** `TestThePagesPythonClientTakesHalfARefusalForNoAnswer` in `verify/e2e`.
+**Test.** `TestThePythonClientTakesHalfARefusalForNoAnswer` in `verify/e2e`.
 
 **Cost.** None.

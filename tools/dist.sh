@@ -5,7 +5,7 @@ umask 022
 version=${1#v}
 [[ $version =~ ^[0-9]+\.[0-9]+\.[0-9]+(-(alpha|beta|rc)\.?[0-9]+)?(\+[0-9a-z.]+)?$ ]] ||
 	{ echo "the version \"$1\" is not like v1.2.0 or v1.2.0-rc1, which dpkg and pip both understand; tag the commit, or give VERSION" >&2; exit 2; }
-command -v dpkg-deb >/dev/null && "$PYTHON" -W ignore -c 'import pip, setuptools, wheel' ||
+command -v dpkg-deb >/dev/null && "$PYTHON" -W ignore -c 'import setuptools, wheel, pip' ||
 	{ echo "make dist needs dpkg-deb, and pip, setuptools and wheel for $PYTHON: apt-get install python3-pip python3-wheel, or give PYTHON" >&2; exit 2; }
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,13 +18,27 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
 )
 
-const nodePage = "../../docs/use/writing-a-node.md"
+// python runs a program that imports the client.
+func python(t *testing.T, args ...string) *exec.Cmd {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("this needs python3")
+	}
+	for _, pattern := range []string{"../../python/*/*.py", "testdata/*.py"} {
+		for _, path := range must(filepath.Glob(pattern)) {
+			must(os.ReadFile(path)) // So that a cached result does not outlive it.
+		}
+	}
+	cmd := exec.Command("python3", args...)
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "PYTHONPATH=../../python", "PYTHONDONTWRITEBYTECODE=1"}
+	return cmd
+}
 
 var pythonShards = []string{"s/1", "s/2", "s/3", "s/4"}
 
-// A pythonFleet is three nodes that run the client in writing-a-node.md, and stand for the same shards.
+// A pythonFleet is three nodes that run the Python client, and stand for the same shards.
 type pythonFleet struct {
 	*cluster
 	names []string
@@ -35,7 +50,6 @@ func newPythonFleet(t *testing.T, rule string) *pythonFleet {
 	if _, err := exec.LookPath("python3"); err != nil || testing.Short() {
 		t.Skip("this needs python3, and up to half a minute")
 	}
-	must(os.ReadFile(nodePage)) // So that a cached result does not outlive the page.
 	f := &pythonFleet{cluster: newCluster(t).founded(), names: []string{"a", "b", "c"}}
 	seed := rand.Uint64()
 	t.Log("the faults are drawn from seed", seed)
@@ -45,9 +59,8 @@ func newPythonFleet(t *testing.T, rule string) *pythonFleet {
 		urls = append(urls, "http://"+m.httpAddress())
 	}
 	for _, name := range f.names {
-		cmd := exec.Command("python3", "testdata/python_node.py", nodePage, fmt.Sprint(seed, name), rule, name,
+		cmd := python(t, "testdata/python_node.py", fmt.Sprint(seed, name), rule, name,
 			strings.Join(urls, ","), strings.Join(pythonShards, ","))
-		cmd.Env = []string{"PATH=" + os.Getenv("PATH")} // And no proxy.
 		f.nodes = append(f.nodes, start(t, cmd))
 	}
 	return f
@@ -147,7 +160,7 @@ func (f *pythonFleet) steer() {
 	time.Sleep(700 * time.Millisecond)
 }
 
-func TestThePagesPythonClientNeverSharesAShard(t *testing.T) {
+func TestThePythonClientNeverSharesAShard(t *testing.T) {
 	f := newPythonFleet(t, "page")
 	eventually(t, "the first grants", func() bool { return len(f.acts()) > 0 })
 	for range 3 {
@@ -182,29 +195,21 @@ func TestThePagesPythonClientNeverSharesAShard(t *testing.T) {
 	t.Log(handovers, "handovers")
 }
 
-func TestThePagesPythonClientFollowsAReshapeAndLeavesAServerThatFails(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("this needs python3")
-	}
+func TestThePythonClientFollowsAReshapeAndLeavesAServerThatFails(t *testing.T) {
 	t.Parallel()
-	must(os.ReadFile(nodePage)) // So that a cached result does not outlive the page.
-	if out, err := exec.Command("python3", "testdata/python_servers.py", nodePage).CombinedOutput(); err != nil {
+	if out, err := python(t, "testdata/python_servers.py").CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}
 }
 
-func TestThePagesPythonClientOutlivesAnAnswerThatIsCutShortAnywhere(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("this needs python3")
-	}
+func TestThePythonClientOutlivesAnAnswerThatIsCutShortAnywhere(t *testing.T) {
 	t.Parallel()
-	must(os.ReadFile(nodePage)) // So that a cached result does not outlive the page.
-	if out, err := exec.Command("python3", "testdata/python_cuts.py", nodePage).CombinedOutput(); err != nil {
+	if out, err := python(t, "testdata/python_cuts.py").CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}
 }
 
-// This shows that TestThePagesPythonClientNeverSharesAShard can fail, and why the page does not have a simple client release what it has not heard of.
+// This shows that TestThePythonClientNeverSharesAShard can fail, and why the page does not have a simple client release what it has not heard of.
 func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 	f := newPythonFleet(t, "orphans")
 	f.mend()
@@ -217,25 +222,66 @@ func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 }
 
 // The server dies between the head of a refusal and its body, which would have said whether it is final.
-func TestThePagesPythonClientTakesHalfARefusalForNoAnswer(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("this needs python3")
-	}
+func TestThePythonClientTakesHalfARefusalForNoAnswer(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Length", "100")
 		w.WriteHeader(http.StatusConflict)
 	}))
 	defer server.Close()
-	_, code, _ := strings.Cut(string(must(os.ReadFile(nodePage))), "```python\n")
-	code, _, _ = strings.Cut(code, "```")
-	cmd := exec.Command("python3", "-c", code+fmt.Sprintf(`
-node = Node.__new__(Node)
-node.url, node.urls, node.me, node.headers, node.tls, node.interval, node.lock = %[1]q, [%[1]q], {}, {}, None, 0, threading.Lock()
-with contextlib.suppress(TryAgain):
-    node.call("node/heartbeat")
-`, server.URL))
-	cmd.Env = []string{"PATH=" + os.Getenv("PATH")} // And no proxy.
+	cmd := python(t, "-c", `
+import sys, tenure_client
+try:
+    tenure_client.Node(sys.argv[1], "n", [], len, timeout=0)
+except TimeoutError as error:
+    assert "IncompleteRead" in str(error), error
+`, server.URL)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
+	}
+}
+
+// pythonHolder stands for orders/1, and prints each change of its token.
+func (c *cluster) pythonHolder(name, certs string) *process {
+	return start(c.t, python(c.t, "testdata/python_holder.py", strings.Join(addresses(c.servers), ", "), name, certs))
+}
+
+// The newcomers' certificates name none of their hosts, and the ttl is too long for an expiry to pass for a handover.
+func TestAPythonNodeFollowsASwapOfAllServersUnderTLSAndHandsOverWhenClosed(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	a := c.pythonHolder("a", c.issue(certs.Request{Role: certs.Node, Name: "a"}))
+	a.prints(`(?m)^token \d+`)
+	newcomers := c.spares(3)
+	old := c.servers[:3]
+	for _, m := range newcomers {
+		m.kill()
+		m.certs = old[0].certs
+		m.start()
+	}
+	c.tenure(append([]string{"cluster", "reshape"}, addresses(newcomers)...)...).succeeds()
+	a.prints("the servers are .*" + newcomers[0].httpAddress())
+	for _, m := range old {
+		m.kill()
+	}
+	b := c.pythonHolder("b", c.issue(certs.Request{Role: certs.Node, Name: "b"}))
+	b.prints("token None")
+	a.signal(syscall.SIGTERM)
+	a.succeeds()
+	b.prints(`(?m)^token \d+`)
+
+	c.pythonHolder("b", c.issue(certs.Request{Role: certs.Node, Name: "b"}))
+	b.fails("node b has ended.*STALE_INCARNATION")
+}
+
+func TestAPythonNodeThatCanNeverJoinSaysWhy(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	for cause, dir := range map[string]string{
+		`FORBIDDEN: node b may not act as node "a"`:    c.issue(certs.Request{Role: certs.Node, Name: "b"}),
+		"FORBIDDEN: .* outside the prefixes":           c.issue(certs.Request{Role: certs.Node, Name: "a", Prefixes: pb.Prefixes{"users/"}}),
+		"UNAUTHENTICATED: .*BAD_CERTIFICATE":           c.issue(certs.Request{Role: certs.Node, Name: "a", Lifetime: -time.Minute}),
+		"UNAUTHENTICATED: .*CERTIFICATE_VERIFY_FAILED": anotherCluster(t).secured().issue(certs.Request{Role: certs.Node, Name: "a"}),
+		"UNAUTHENTICATED: .*give certs":                "",
+		"must have ca.crt":                             t.TempDir(),
+	} {
+		c.pythonHolder("a", dir).fails(cause)
 	}
 }

@@ -1,11 +1,12 @@
-"""python_cuts.py PAGE cuts answers short at every byte, and fails if the client that PAGE shows takes one for a final refusal, or dies."""
-import contextlib, socket, sys, threading, time, urllib.request
+"""python_cuts.py cuts answers short at every byte, and fails if the Python client takes one for a final refusal, or dies."""
+import contextlib, socket, sys, threading, time
 
-from page import Node, TryAgain
+from tenure_client.cluster import Cluster, TryAgain
+from tenure_client.connections import Connections
 
 
 def answer(status: str, header: str, body: str) -> bytes:
-    return f"HTTP/1.1 {status}\r\n{header}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+    return f"HTTP/1.1 {status}\r\nConnection: close\r\n{header}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
 
 
 def serve() -> None:
@@ -19,11 +20,8 @@ def serve() -> None:
 
 listener = socket.create_server(("127.0.0.1", 0))
 threading.Thread(target=serve, daemon=True).start()
-urllib.request.install_opener(urllib.request.build_opener(urllib.request.ProxyHandler({})))
 time.sleep = lambda _: None
-node = Node.__new__(Node)
-node.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
-node.urls, node.me, node.headers, node.tls, node.lock, node.interval = [node.url], {}, {}, None, threading.Lock(), 0
+cluster = Cluster(f"http://127.0.0.1:{listener.getsockname()[1]}", Connections(None, None), 0)
 for whole in (
     answer("200 OK", "Content-Type: application/json", '{"kept": true}'),
     answer("409 Conflict", "Content-Type: application/json", '{"reason": "WRONG_CLUSTER"}'),
@@ -32,10 +30,10 @@ for whole in (
     for length in range(len(whole)):
         sent = whole[:length]
         try:
-            sys.exit(f"{sent!r} was taken for {node.call('node/heartbeat')}")
+            sys.exit(f"{sent!r} was taken for {cluster.call('node/heartbeat')}")
         except TryAgain:
             pass
 
 sent = answer("409 Conflict", "Content-Type: application/json", '{"reason": "STALE_INCARNATION"}')
 with contextlib.suppress(RuntimeError):
-    sys.exit(f"a final refusal was taken for {node.call('node/heartbeat')}")
+    sys.exit(f"a final refusal was taken for {cluster.call('node/heartbeat')}")

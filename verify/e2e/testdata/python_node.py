@@ -1,4 +1,4 @@
-"""python_node.py PAGE SEED RULE NAME URLS SHARDS runs the client that PAGE shows, on a bad network until SIGUSR1.
+"""python_node.py SEED RULE NAME URLS SHARDS runs the Python client on a bad network until SIGUSR1.
 Even after that, the grants of node a come late, and just ahead of the answer to a heartbeat.
 
 For each time that it may act it prints: SHARD TOKEN FROM TO, in seconds of the machine's boot clock.
@@ -7,9 +7,10 @@ With the RULE "orphans" it releases the leases that a complete list leaves out, 
 import contextlib, random, signal, sys, threading, time
 from typing import Any, Callable, Sequence
 
-from page import Node, TryAgain, now
+from tenure_client import Node, TryAgain
+from tenure_client.clock import now
 
-seed, rule, name, urls, shards = sys.argv[2:]
+seed, rule, name, urls, shards = sys.argv[1:]
 TTL, MARGIN = 2, 0.1
 dice, mended = random.Random(seed), threading.Event()
 signal.signal(signal.SIGUSR1, lambda *_: mended.set())

@@ -1,35 +1,33 @@
-"""python_servers.py PAGE runs the client that PAGE shows against make-believe servers, and fails if it chooses among them badly."""
-import contextlib, io, json, sys, threading
-from typing import Any
+"""python_servers.py runs the Python client against make-believe servers, and fails if it chooses among them badly."""
+import contextlib, http.client, json, sys, threading
 from unittest import mock
 
-from page import Node, TryAgain
+from tenure_client import Node, TryAgain
+from tenure_client.connections import Reply
 
 servers, number, failing, asked = ["a", "b", "c"], 1, set[str](), list[str]()
 described = threading.Semaphore(0)
+stamped = http.client.HTTPMessage()
+stamped["tenure-stamp"] = "02"
 
 
-class Response(io.StringIO):
-    headers = {"tenure-stamp": "02"}
-
-
-def urlopen(post: Any, *_: object, **__: object) -> Response:
-    server, _, path = getattr(post, "full_url", post).removeprefix("http://").partition("/v1/")
+def post(_: object, server: str, path: str, body: bytes, headers: dict[str, str]) -> Reply:
+    server, path = server.removeprefix("http://").removesuffix(":7402"), path.removeprefix("/v1/")
     if path == "lease/get":
         asked.append(server)
-        if (stamp := post.get_header("Tenure-stamp")) != "02":
+        if (stamp := headers.get("tenure-stamp")) != "02":
             sys.exit(f"it sends the stamp {stamp}, which is not the greatest that it was given")
-        Response.headers = {"tenure-stamp": "01"}
+        stamped.replace_header("tenure-stamp", "01")
     if server in failing:
         raise OSError
-    listed = [{"http_address": name} for name in servers]
+    listed = [{"http_address": f"{name}:7402"} for name in servers]
     if path == "cluster/describe":
         described.release()
-    return Response(json.dumps({
+    return Reply(200, stamped, json.dumps({
         "cluster/status": {"cluster_id": "ours", "config": number, "revision": "5", "servers": listed},
         "cluster/describe": {"configuration": {"number": number, "servers": listed}},
         "node/register": {"incarnation": "6"},
-    }.get(path, {})))
+    }.get(path, {})).encode())
 
 
 def tries() -> list[str]:
@@ -42,11 +40,11 @@ def tries() -> list[str]:
     sys.exit(f"it has lost the cluster, and asks {asked}")
 
 
-mock.patch("urllib.request.urlopen", urlopen).start()
-mock.patch("page.Node.heartbeats", lambda self: threading.Event().wait()).start()
+mock.patch("tenure_client.connections.Connections.post", post).start()
+mock.patch("tenure_client.Node._heartbeats", lambda self: threading.Event().wait()).start()
 node = Node([f"http://{name}" for name in servers], "n", [], lambda shard: 0)
 for _ in range(30):
-    failing = {node.url.removeprefix("http://")}
+    failing = {node._cluster.url.removeprefix("http://").removesuffix(":7402")}
     if len(tries()) > 2:
         sys.exit(f"it went back to the server that had just failed: {asked}")
 

@@ -200,11 +200,10 @@ func readList(from string, r io.Reader) (addresses []string, err error) {
 	}
 	for i, line := range lineEnd.Split(string(text), -1) {
 		line, _, _ = strings.Cut(line, "#")
-		// Not at spaces, or each word of a page that was served by mistake would be a host.
-		for item := range strings.SplitSeq(line, ",") {
+		for _, item := range hostport.Split(line) {
 			if address, mistake := hostport.Parse(item); mistake == nil {
 				addresses = append(addresses, address)
-			} else if err == nil && strings.TrimSpace(item) != "" {
+			} else if err == nil {
 				err = fmt.Errorf("%s, line %d: %w", from, i+1, mistake)
 			}
 		}

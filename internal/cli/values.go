@@ -64,7 +64,7 @@ func several(parse func(string) (string, error)) kong.MapperFunc {
 func parseDuration(text string) (time.Duration, error) {
 	d, err := str2duration.ParseDuration(text)
 	if err != nil {
-		return 0, fmt.Errorf("%q is not a duration with its unit, such as 500ms, 10s, 12h or 90d", text)
+		return 0, fmt.Errorf("%q is not a duration with its unit, such as 12h, 90d, 10s or 500ms", text)
 	}
 	return d, nil
 }

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"unicode"
 )
 
 // DefaultPort is that of a server's --listen.
@@ -39,7 +38,12 @@ func ParseWith(text, defaultPort string) (string, error) {
 	return net.JoinHostPort(host, port), nil
 }
 
-// Split returns the items of a list that has commas or spaces between them, or both.
-func Split(list string) []string {
-	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+// Split returns what is between the commas of a list. It does not split at spaces, or each word of a sentence would be a host.
+func Split(list string) (items []string) {
+	for item := range strings.SplitSeq(list, ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
 }

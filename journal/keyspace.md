@@ -44,6 +44,9 @@ Refusing a call costs nearly as much as serving it, so the door now holds a call
 **A wrong guess** was that the ledger's charges were about right. A put is charged 60 µs and takes 135 over three servers, so the budget's third was in truth 83% of the cores. That is too much beside nodes, and right for a cluster that has none,
 so the price goes by whether it has any. Charging under a third as much again gained 9% more writes, and was not worth the lost slack.
 
+A flood still slows renewals. Second by second beside 2,000 nodes, their p99 was 10 to 15 ms with none, 20 to 65 ms under small calls, with one second of 150, and up to 125 ms under puts of 1 MiB. That fits the collector, whose
+marking took 25 to 75 ms, once or twice a second under small calls and six times under large ones. No scheduling of ours reaches that. Less garbage would, or a door in a process of its own, and neither has been tried.
+
 ## Leases at a server that is behind
 
 Each door gossips the instant through which it has answered every keep-alive and given every connection its turn, and the leader counts as of the earliest. A report that is itself held up thus counts as a delay.
@@ -63,6 +66,7 @@ A write of Patroni's is one call and three events. At the least that is a read a
 | the loop | 5% |
 | the collector, partly within the above | 15% |
 
+The storer takes 11 µs and 5.8 KB for a put (`BenchmarkPut`), of which two fifths of the bytes are copies of the trees' nodes.
 We estimated that an HTTP/2 server of our own, with no goroutine for a stream, would reach 1.5 times etcd, and did not build it. 3,000 clusters need 1,200 writes a second.
 
 ## Retries

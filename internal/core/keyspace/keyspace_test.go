@@ -342,3 +342,43 @@ func TestASpanIsWithinAPrefixJustWhenAllOfItsKeysAre(t *testing.T) {
 		}
 	}
 }
+
+type nowhere struct{}
+
+func (nowhere) Set(_, _ []byte) {}
+func (nowhere) Delete([]byte)   {}
+
+// Every server carries out every write. These are Patroni's, twenty to an update.
+func BenchmarkPut(b *testing.B) {
+	const members = 9000
+	r, err := Load(memory{}, &wire.Head{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	var batch *Batch
+	var serial uint64
+	write := func(req *pb.KeyspaceRequest) {
+		if serial%20 == 0 {
+			batch.Finish()
+			r.Stored(0, serial)
+			r.written = true
+			batch = r.TakeBatch(&wire.Head{Applied: &wire.EntryID{Index: serial}})
+		}
+		serial++
+		req.Session, req.Sequence, req.SettledBelow = 1, serial, serial
+		if got := batch.Write(nowhere{}, req, serial, false).GetKeyspace(); got.Failure != none {
+			b.Fatal(got)
+		}
+	}
+	write(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_SESSION})
+	var puts []*pb.KeyspaceRequest
+	for i := range int64(members) {
+		write(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_GRANT, Lease: 1 + i, Ttl: 30})
+		txn := &etcd.TxnRequest{Success: []*etcd.RequestOp{put(fmt.Sprint("/service/members/", i*7919%members), 270, 1+i)}}
+		puts = append(puts, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_PUT, Txn: wire.Encode(txn)})
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		write(puts[serial%members])
+	}
+}

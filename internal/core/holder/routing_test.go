@@ -256,6 +256,26 @@ func TestAFollowerThatReturnsGetsItsShareBack(t *testing.T) {
 	}
 }
 
+func TestTheLastTwoServersShareTheFleet(t *testing.T) {
+	atLeader := 0
+	for seed := range uint64(fleet) {
+		w := warmedUp(t, seed, Config{})
+		w.states["s2"], w.missed = down, []uint64{serverID("s2")}
+		w.advance(10 * time.Second)
+		if _, carrier := w.carriers(); carrier == w.leader {
+			atLeader++
+		}
+		w.states["s2"], w.missed = "up", nil
+		w.advance(10 * time.Second)
+		if _, carrier := w.carriers(); carrier == w.leader {
+			t.Fatalf("seed %d: the node stays with the leader once there are two followers", seed)
+		}
+	}
+	if atLeader < fleet*4/10 || atLeader > fleet*6/10 {
+		t.Errorf("the leader has the calls of %d nodes of %d", atLeader, fleet)
+	}
+}
+
 // A heartbeat out of turn may leave just after another. Two that are unanswered are then no better than one.
 func TestASteadyDelayOfOverHalfTheTTLCostsNoLease(t *testing.T) {
 	const step = 5 * time.Millisecond

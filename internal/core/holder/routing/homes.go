@@ -76,7 +76,8 @@ func (r *Router) preference(s *session) int {
 	switch {
 	case slices.ContainsFunc(r.open, unheard): // Or when a node's other server is elected, its calls would go to one that died with the last leader.
 		return 0
-	case r.leads(s): // Even a follower that is leaving comes first, or the fleet would gather while all were being replaced.
+	case r.leads(s) && !s.lastTwo():
+		// Even a follower that is leaving comes first, or the fleet would gather while all were being replaced. But the last follower would have it all.
 		return 1
 	case s.view.Server == r.homes[0]:
 		return 5

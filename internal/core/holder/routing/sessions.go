@@ -42,15 +42,25 @@ func (s *session) isSound() bool { return s.sound }
 
 // lostQuorum reports whether the session's server says that most of the voters are silent.
 func (s *session) lostQuorum() bool {
-	margin := 0
+	heard, silent := s.voters()
+	return silent > heard
+}
+
+// lastTwo reports whether it says that just two are left, and are a majority.
+func (s *session) lastTwo() bool {
+	heard, silent := s.voters()
+	return heard == 2 && silent < heard
+}
+
+func (s *session) voters() (heard, silent int) {
 	for _, server := range s.view.GetConfiguration().GetServers() {
 		if server.Role == pb.Voter && slices.Contains(s.view.Silent, server.Id) {
-			margin--
+			silent++
 		} else if server.Role == pb.Voter {
-			margin++
+			heard++
 		}
 	}
-	return margin < 0
+	return heard, silent
 }
 
 func (r *Router) session(id calls.SessionID) *session {

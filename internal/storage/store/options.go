@@ -26,7 +26,7 @@ func options(d disk.Disk) *pebble.Options {
 		DisableWAL:                  true,
 		CacheSize:                   memoryBudget,
 		MemTableStopWritesThreshold: maxMemTables,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       16,  // Eight overlapping flushes. Each compaction of them rewrites all of the next level.
 		L0StopWritesThreshold:       200, // Slower reads are better than a stalled state.
 		MaxManifestFileSize:         4 << 20,
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -150,6 +151,9 @@ func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		}
 	}
 	f, err := p.FS.Create(path, category)
+	if ext := filepath.Ext(path); err == nil && (ext == tableExt || ext == valuesExt) {
+		f = gatheredFile{f, bufio.NewWriterSize(f, gatheredBytes)}
+	}
 	return p.watch(path, f, err)
 }
 

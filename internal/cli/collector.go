@@ -12,8 +12,8 @@ import (
 // its time would go on finding them.
 const hugeHeap = 1<<31 - 1
 
-// minGarbage is about seven seconds of a busy leader's, so that under one call in a hundred meets a collection at any server.
-const minGarbage = 512 << 20
+// minGarbage is over three seconds of a busy server's. Marking takes about 10 ms, so under one call in a hundred meets it at its relay or its leader.
+const minGarbage = 256 << 20
 
 // paceCollector sets how much garbage may gather between two collections, unless the operator has.
 //
@@ -36,8 +36,8 @@ func paceCollector(ctx context.Context) {
 	}
 }
 
-// garbagePercent is a multiple of ten, and lets no heap more than treble.
+// garbagePercent is a multiple of ten, and never above Go's own.
 func garbagePercent(live, withPointers uint64) int {
 	tenths := 10*max(withPointers, minGarbage)/max(live, 1) + 1
-	return 10 * int(min(tenths, 20))
+	return 10 * int(min(tenths, 10))
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const gatheredBytes = 128 << 10
+const gatheredBytes = 64 << 10 // With more, a store that keeps in step with a slow disk would move in jerks.
 
 // A gatheredFile is a table, or a file of values, that is being written. Pebble would make a system call for each block of 4 KB.
 type gatheredFile struct {

@@ -86,6 +86,21 @@ groups:
         annotations:
           summary: "{{ $labels.server }} is down or more than a second behind."
 
+      - alert: TenureNoSpareReady
+        expr: max by (job) (tenure_spares_ready) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Healing is on, and no spare could replace a dead voter.
+
+      - alert: TenureUpgradeUnfinished
+        # Only the leader reports these, and an election must not start the day again.
+        expr: max by (job) (max_over_time(tenure_newest_version[10m])) > max by (job) (max_over_time(tenure_cluster_version[10m]))
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: For a day, some server has known a newer version than the cluster is at.
+
       - alert: TenureDiskSlow
         expr: >
           max by (job, instance) (

@@ -149,3 +149,15 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TenureBackupOld"})', eval_time: 55m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="TenureBackupOld", alertstate="firing"})', eval_time: 3h5m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: the last spare is used up, and an upgrade is left unfinished through an election
+    interval: 1m
+    input_series:
+      - {series: 'tenure_spares_ready{job="tenure", instance="s1"}', values: 1x20 0x20}
+      - {series: 'tenure_newest_version{job="tenure", instance="s1"}', values: 9x700 stale 9x800}
+      - {series: 'tenure_cluster_version{job="tenure", instance="s1"}', values: 8x700 stale 8x760 9x39}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureNoSpareReady", alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TenureNoSpareReady", alertstate="firing"})', eval_time: 40m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished", alertstate="firing"})', eval_time: 1450m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished", alertstate="firing"})', eval_time: 1470m, exp_samples: []}

@@ -115,8 +115,13 @@ const (
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
-	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
-	r.Trace, r.Verbose = trace, verbose
+	w := world.New(seed)
+	w.Trace, w.Verbose = trace, verbose
+	return playIn(w, seed, v)
+}
+
+func playIn(w *world.World, seed uint64, v variant) (Tally, error) {
+	r := &run{World: w, tally: Tally{Runs: 1}}
 	r.drawKnobs()
 	r.Replica.Crowded = v == crowded
 	if v == brief || v == crowded || v == tended && r.Chance(0.7) {

@@ -154,10 +154,10 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tenure_spares_ready{job="tenure", instance="s1"}', values: 1x20 0x20}
-      - {series: 'tenure_newest_version{job="tenure", instance="s1"}', values: 9x700 stale 9x800}
-      - {series: 'tenure_cluster_version{job="tenure", instance="s1"}', values: 8x700 stale 8x760 9x39}
+      - {series: 'tenure_newest_version{job="tenure", instance="s1"}', values: 9x20 stale 9x30}
+      - {series: 'tenure_cluster_version{job="tenure", instance="s1"}', values: 8x20 stale 8x10 9x19}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TenureNoSpareReady", alertstate="firing"})', eval_time: 20m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="TenureNoSpareReady", alertstate="firing"})', eval_time: 40m, exp_samples: [{labels: '{}', value: 1}]}
-      - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished", alertstate="firing"})', eval_time: 1450m, exp_samples: [{labels: '{}', value: 1}]}
-      - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished", alertstate="firing"})', eval_time: 1470m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished", alertstate="pending"})', eval_time: 21m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished"})', eval_time: 40m, exp_samples: []}

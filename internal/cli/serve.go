@@ -118,7 +118,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		return refusal
 	}
 	options := server.Options{
-		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir,
+		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir, Release: release(),
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
 		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
 		EtcdListen: c.EtcdListen, EtcdAdvertise: c.EtcdAdvertise,

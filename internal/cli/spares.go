@@ -14,7 +14,7 @@ import (
 )
 
 type clusterSpares struct {
-	Addresses   []string       `arg:"" optional:"" name:"addr" help:"All the spares, in place of those named before. With no arguments they are listed."`
+	Addresses   []string       `arg:"" optional:"" type:"addresses" name:"addr" help:"All the spares, in place of those named before. With no arguments they are listed."`
 	DeadAfter   *time.Duration `placeholder:"DURATION" help:"Replace a voter that no server has heard from for this long (at first 5m)."`
 	AtMostEvery *time.Duration `placeholder:"DURATION" help:"The least time between two replacements (at first 30m)."`
 	Off         bool           `help:"Forget the spares, so that no voter is replaced unasked."`

@@ -7,19 +7,21 @@ import (
 	"runtime/debug"
 
 	"tenure/internal/core/wire"
-	"tenure/internal/storage/datadir"
 )
 
 // packaged is set by the Makefile, so that the program and its package agree. Under `go install` it is empty.
 var packaged string
 
+func release() string {
+	if build, ok := debug.ReadBuildInfo(); ok && packaged == "" {
+		return build.Main.Version
+	}
+	return cmp.Or(packaged, "(unknown)")
+}
+
 type version struct{}
 
 func (version) Run(p *program) error {
-	release := cmp.Or(packaged, "(unknown)")
-	if build, ok := debug.ReadBuildInfo(); ok && packaged == "" {
-		release = build.Main.Version
-	}
-	return p.print(map[string]any{"version": release, "format": wire.Version, "data_format": datadir.Format, "go": runtime.Version()},
-		fmt.Sprintf("tenure %s, format %d, data format %d, %s", release, wire.Version, datadir.Format, runtime.Version()))
+	return p.print(map[string]any{"version": release(), "format": wire.Version, "data_format": wire.Version, "oldest_format": wire.Oldest, "go": runtime.Version()},
+		fmt.Sprintf("tenure %s, format %d, data format %[2]d, %s; serves clusters at %s", release(), wire.Version, runtime.Version(), wire.Build().Versions()))
 }

@@ -26,11 +26,11 @@ func TestANamedSpareReplacesADeadLeader(t *testing.T) {
 	c.tenure("cluster", "spares", c.subnet+"99:17400", spare.address()).succeeds("1 of 2 spares ready", "dead for 5m0s", "s4 .* ready", "no server answers")
 
 	leader.kill()
-	c.tenure("cluster", "spares", "--dead-after=1s").succeeds("dead for 1s")
+	c.tenure("cluster", "spares", "--dead-after=1s", "--at-most-every=1d").succeeds("dead for 1s", "once in 24h")
 	c.settles(append(others, spare)...)
 	stillHeld(t, lease)
 	c.tenure("cluster", "history").succeeds("a spare for a dead voter")
-	if h := result(c.tenure("cluster", "spares", "--json"), &pb.Healing{}); len(h.Spares) != 1 || h.RestsFor.AsDuration() < 25*time.Minute {
+	if h := result(c.tenure("cluster", "spares", "--json"), &pb.Healing{}); len(h.Spares) != 1 || h.RestsFor.AsDuration() < 23*time.Hour {
 		t.Errorf("afterwards: %v", h)
 	}
 	c.tenure("cluster", "spares", "--off").succeeds("no spares are named")

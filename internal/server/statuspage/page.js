@@ -116,7 +116,7 @@ function drawChange(status) {
       byName(servers).map((s) => el(`span.chip.${toneOf(progressOf(status, s))}`, s.name)));
   };
   show("#change",
-    heading(`Change ${change.id}`, change.repair ? "a repair, begun by the leader" : `asked for by ${change.by}`),
+    heading(`Change ${change.id}`, change.spares ? "a spare for a dead voter" : change.repair ? "a repair, begun by the leader" : `asked for by ${change.by}`),
     el("div.phases", PHASES.map((phase, i) => el(`span.${i < now ? "past" : i === now ? "now" : ""}`, words(phase)))),
     el("div.sides",
       side("Old voters", change.from, ["they decide alone", "both must agree", "both must agree", "keep them running"][now]),

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// Format is the least that this program marks a directory with. The mark then follows the cluster's version.
-	Format = wire.Oldest
+	// Format is the least that this program marks a directory with. The mark then follows the cluster's version, and not
+	// the program's, so this number stays as it is.
+	Format = 8
 	// Those from oldestFormat on are read too. The entries of its log have no links, and stay as they are until they are cut.
 	oldestFormat = 5
 

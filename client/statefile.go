@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -127,7 +129,7 @@ func (f *stateFile) writePending() {
 	if config == nil {
 		return
 	}
-	text, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(config)
+	text, err := spell(config)
 	if err == nil {
 		err = replaceFile(f.path, text)
 	}
@@ -141,6 +143,24 @@ func (f *stateFile) writePending() {
 		f.pending = cmp.Or(f.pending, config)
 		f.writeAfter(retrySaveAfter)
 	}
+}
+
+// A spelling is a configuration as it is sent, and as it is saved.
+type spelling struct{ wire, text []byte }
+
+// lastSpelling is shared by a process's Nodes and Conns, which all save the same. The JSON is a third of the cost of that.
+var lastSpelling atomic.Pointer[spelling]
+
+func spell(config *pb.Configuration) ([]byte, error) {
+	wire, _ := config.MarshalVT() // Generated code has no way to fail.
+	if last := lastSpelling.Load(); last != nil && bytes.Equal(last.wire, wire) {
+		return last.text, nil
+	}
+	text, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(config)
+	if err == nil {
+		lastSpelling.Store(&spelling{wire, text})
+	}
+	return text, err
 }
 
 // close writes without more delay everything saved so far, for the last time, and returns when that is done.

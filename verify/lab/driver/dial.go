@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tenure/internal/spool"
 )
@@ -39,7 +40,7 @@ func (t *tenure) throughGate(dial dialFunc) dialFunc {
 	}
 }
 
-// A gate lets one process's costly work through a piece at a time, each behind all that is ready to run. A fleet that restarts has seconds of
+// A gate lets one process's costly work through a piece at a time, and after each turn goes behind all that is ready to run. A fleet that restarts has seconds of
 // handshakes and notices to deal with, and Go has no priorities: were they all runnable at once, each heartbeat would queue behind them.
 //
 // It waits only for the CPU, so the servers are sent work as fast as the cores can make it. What waits here counts against them.
@@ -47,7 +48,12 @@ type gate struct {
 	mu      sync.Mutex
 	busy    bool
 	waiting [urgencies][]chan struct{}
+
+	turnBegan time.Time // It belongs to whoever has entered.
 }
+
+// gateTurn is a tenth of what makes a request late. With one piece to a turn, a busy process would all but cease to read.
+const gateTurn = 5 * time.Millisecond
 
 type urgency int
 
@@ -63,7 +69,10 @@ const (
 
 func (g *gate) pass(u urgency) {
 	g.enter(u)
-	runtime.Gosched()
+	if time.Since(g.turnBegan) >= gateTurn {
+		runtime.Gosched()
+		g.turnBegan = time.Now()
+	}
 	g.leave()
 }
 
@@ -93,8 +102,9 @@ func (g *gate) leave() {
 	g.busy = false
 }
 
-// costlyBytes is less than a server's handshake, or the tokens of a hundred grants, and more than most other answers.
-const costlyBytes = 320
+// costlyBytes is less than a server's handshake, or a notice of a hundred shards. It is more than a view, which every session is sent
+// in a reshape, with renewals' answers behind it.
+const costlyBytes = 800
 
 type gated struct {
 	spool.Conn

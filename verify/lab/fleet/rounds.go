@@ -14,14 +14,14 @@ const (
 	largeWorker = 1000
 	// A round begins this often. So a request may leave this late, and its answer be read as late again. Both count against the servers.
 	roundEvery = 2 * time.Millisecond
-	// A round that has lasted this long gets more threads, and they stay for at least helpFor.
+	// A round that has lasted this long gets a second thread, which stays for at least helpFor.
 	helpAfter, helpFor = 15 * time.Millisecond, 100 * time.Millisecond
 )
 
 // workInRounds has the whole process do what has gathered, on one thread, and then sleep until the next round. Left to itself the runtime wakes a
 // thread for each packet and each timer, and another to look for more, which costs as much as the work. It has no setting for that,
 // so this goroutine sleeps without giving up the only processor. It returns only if it fails.
-func workInRounds(threads int) error {
+func workInRounds() error {
 	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func workInRounds(threads int) error {
 		return !rung
 	}
 	runtime.GOMAXPROCS(1)
-	help := time.AfterFunc(helpAfter, func() { runtime.GOMAXPROCS(threads) })
+	help := time.AfterFunc(helpAfter, func() { runtime.GOMAXPROCS(2) })
 	for err == nil {
 		began := time.Now()
 		help.Reset(helpAfter)

@@ -89,7 +89,7 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	defer stop()
 	failed := make(chan error, len(c.nodes)+c.Routers.Len()+1)
 	if len(c.nodes)+c.Routers.Len() >= largeWorker {
-		go func() { failed <- workInRounds(runtime.GOMAXPROCS(0)) }()
+		go func() { failed <- workInRounds() }()
 	}
 	for _, n := range c.nodes {
 		go func() {
@@ -243,6 +243,7 @@ func (c *crew) follow(o orders) {
 	}
 	if o.Route && !c.Orders.Route {
 		close(c.routing)
+		go runtime.GC() // While routers fill. Or the garbage of loading would be collected early in the timed period, by all workers at once.
 	}
 	if o.Load != nil && c.Orders.Load == nil {
 		c.began = o.End - c.Plan.Duration

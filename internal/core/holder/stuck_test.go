@@ -230,3 +230,25 @@ func (w *world) answerPastStuckFollowers(lag time.Duration, arrived map[*pb.Call
 		})
 	}
 }
+
+// After an election the write is relayed again, by another link.
+func TestAProbeDoesNotVouchForAWriteBeyondItsTerm(t *testing.T) {
+	for seed := range uint64(10) {
+		w := warmedUp(t, seed, Config{})
+		leader, follower := w.leader, w.follower()
+		write := put("k", 1)
+		w.node.Submit(w.now, write)
+		w.advance(500 * time.Millisecond)
+		w.states[follower] = choked
+		w.elect(leader)
+		w.advance(250 * time.Millisecond)
+		for _, server := range []string{"s1", "s2", "s3"} {
+			if server != follower {
+				w.answer(server, "put", &pb.Answer{})
+			}
+		}
+		if !write.Done() || write.Err != nil {
+			t.Errorf("seed %d: a quarter of a second after the election the write has not succeeded: %v", seed, write.Err)
+		}
+	}
+}

@@ -58,6 +58,9 @@ func (s *Stream) Unvouched(l Lane) (since mono.Instant, any bool) {
 	return since, since != mono.Never
 }
 
+// Unvouch is for when the stream's calls have taken another way, of which the pings so far say nothing.
+func (s *Stream) Unvouch() { s.vouched = [classes]uint64{} }
+
 func (s *Stream) pinged(l Lane, c Copy, id uint64) {
 	s.pings[l] = append(s.pings[l], c.Sent)
 	for class := range classes {

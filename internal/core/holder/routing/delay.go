@@ -92,7 +92,8 @@ func (r *Router) checkAt(s *session, l calls.Lane) mono.Instant {
 	if _, owes := s.asked(l); !waits || owes || w.beaten {
 		return mono.Never
 	}
-	return max(s.retryAt, since.Add(r.limit(max(w.work.usual(), s.delay(since, calls.Leases), 2*w.checkedAt.Sub(s.stream.OwedSince())))))
+	since, owed := max(since, s.reroutedAt), max(s.stream.OwedSince(), s.reroutedAt)
+	return max(s.retryAt, since.Add(r.limit(max(w.work.usual(), s.delay(since, calls.Leases), 2*w.checkedAt.Sub(owed)))))
 }
 
 // hedgeAt is when a late ping is sent by another session too. One that was slow may have recovered, but one that owes a ping has been asked already.
@@ -190,6 +191,15 @@ func (r *Router) beginTerm(now mono.Instant) {
 	}
 }
 
+// reroute is for when a session's server has a new leader, and has relayed all that it owes afresh. That is judged as if it had just been sent.
+func (s *session) reroute(now mono.Instant) {
+	s.reroutedAt = now
+	s.stream.Unvouch()
+	for l := range s.ways {
+		s.ways[l].work = estimate{}
+	}
+}
+
 // noticePause keeps the node's own pause out of its estimates. The answers that have waited for it all look as slow as that was long,
 // and if their server has died meanwhile, it would be waited for twelve times as long.
 func (r *Router) noticePause(now mono.Instant) {
@@ -229,7 +239,9 @@ func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 		return
 	}
 	if !ping {
-		w.work.add(now, took)
+		if c.Sent >= s.reroutedAt {
+			w.work.add(now, took)
+		}
 		return
 	}
 	w.pings.add(now, took)

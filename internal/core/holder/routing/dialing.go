@@ -165,6 +165,9 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 			}
 		}
 	}
+	if !first && view.Term > s.view.Term {
+		s.reroute(now)
+	}
 	if view.Term > s.view.GetTerm() || view.Serving != s.view.GetServing() {
 		s.refusing = false
 		s.retryAt = 0

@@ -19,7 +19,8 @@ type session struct {
 	member     *pb.Server // Its server in the newest configuration, if it is there.
 	measured   bool       // Its place has a distance from it.
 
-	ways [calls.Lanes]way
+	ways       [calls.Lanes]way
+	reroutedAt mono.Instant // When its server last told of a new term.
 	// It reaches a leader, however slowly, for all that we know. Another would cost a busy cluster a handshake.
 	sound     bool
 	refusing  bool         // Its server has said that it has no leader.

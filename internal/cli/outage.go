@@ -40,6 +40,9 @@ func (p *program) explainNoLeader(ctx context.Context, o *operator.Operator, err
 		return err
 	}
 	found := o.Survey(ctx, surveyPatience)
+	if len(found) == 0 {
+		return err
+	}
 	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
 	if slices.ContainsFunc(found, awaitsOthers) {
 		p.say("%s", waitingAdvice)

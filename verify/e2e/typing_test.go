@@ -96,6 +96,9 @@ func TestHealthSaysWhetherTheClusterServesAndWhetherAServerMayBeStopped(t *testi
 	health := c.tenure("health", "--timeout=1s")
 	health.fails("The majority is lost.*1 of those must come back")
 	matches(t, health.stdout.String(), "^unavailable")
+
+	launch(t, nil, "health", "--timeout=1s", "--discovery=file:"+saved(t, strings.Join(addresses(c.servers), "\n"))).fails("The majority is lost")
+	launch(t, nil, "health", "--timeout=1s", "--discovery=file:"+saved(t, "")).fails("the source names no server")
 }
 
 func TestAShellIsToldHowALineMayGoOn(t *testing.T) {

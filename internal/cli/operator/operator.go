@@ -34,6 +34,7 @@ type Operator struct {
 	Conn *client.Conn
 
 	addresses []string
+	discovery client.Source // It may be nil.
 	patience  time.Duration
 	// heardOf has the servers in the latest answer. They are the way back to a cluster whose every
 	// known server has been replaced and switched off.
@@ -42,7 +43,7 @@ type Operator struct {
 
 // Dial returns an Operator, which connects when it is first used.
 func Dial(cluster client.Cluster, patience time.Duration) (*Operator, error) {
-	o := &Operator{addresses: cluster.Servers, patience: patience}
+	o := &Operator{addresses: cluster.Servers, discovery: cluster.Discovery, patience: patience}
 	o.heardOf.Store(&cluster.Servers)
 	sources := []client.Source{client.SourceFunc(func(context.Context) ([]string, error) { return *o.heardOf.Load(), nil })}
 	if cluster.Discovery != nil {
@@ -96,9 +97,15 @@ type Finding struct {
 	Err error
 }
 
-// Survey asks the servers at the operator's addresses, and then any more that those know of.
+// Survey asks the servers at the operator's addresses, or else at those that it discovers, and then any more that those know of.
 func (o *Operator) Survey(ctx context.Context, within time.Duration) []Finding {
-	found := o.describe(ctx, o.addresses, within)
+	addresses := o.addresses
+	if len(addresses) == 0 && o.discovery != nil {
+		ctx, cancel := context.WithTimeout(ctx, within)
+		defer cancel()
+		addresses, _ = o.discovery.Addresses(ctx) // A call's error says why there are none.
+	}
+	found := o.describe(ctx, addresses, within)
 	var more []string
 	for _, f := range found {
 		for _, s := range f.GetConfiguration().GetServers() {

@@ -75,6 +75,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [compatibility](compatibility.md) | etcd's API is tested by other projects' suites, and against etcd itself | stands |  |
 | [callers](callers.md) | each caller has an account, with a pace and a share | stands |  |
 | [teams](teams.md) | a certificate names the prefixes of its shards | stands |  |
+| [packages](packages.md) | one list of installed files; probes share the HTTP port; the command reports a backup; Python is a package | stands | the client on a page, `6f57596` |
 | [pauses](pauses.md) | a shard that falls vacant in a pause is pinned to its last holder, and the log counts the time down | stands |  |
 | [retiring](retiring.md) | a retired name is remembered, and the log names the keys to delete | stands | a scan in each update; see the entry |
 | [failover-history](failover-history.md) | one record for each node's loss, and 20 bytes for each shard, on every server | stands |  |

@@ -230,7 +230,6 @@ class Node:
                 self.beat_now.set()
             for shards in batches(notice.get("invite", [])):
                 self.accept(shards)
-                self.beat_now.set()  # More notices may be waiting.
             # Rule 3. Only a new accept wins a token, so one that is forgotten cannot come back.
             if yielded := self._forget(notice.get("yield", [])):
                 threading.Timer(self._margin, self._release, [yielded]).start()

@@ -82,6 +82,11 @@ class Node:
             self._acting_until = until
             return token
 
+    @property
+    def url(self) -> str:
+        """The server to which the next call goes."""
+        return self._cluster.url
+
     def close(self, timeout: float = 2) -> None:
         """Stops giving out tokens, waits out the margin of the last one, and hands every shard on.
 

@@ -44,7 +44,7 @@ mock.patch("tenure_client.connections.Connections.post", post).start()
 mock.patch("tenure_client.Node._heartbeats", lambda self: threading.Event().wait()).start()
 node = Node([f"http://{name}" for name in servers], "n", [], lambda shard: 0)
 for _ in range(30):
-    failing = {node._cluster.url.removeprefix("http://").removesuffix(":7402")}
+    failing = {node.url.removeprefix("http://").removesuffix(":7402")}
     if len(tries()) > 2:
         sys.exit(f"it went back to the server that had just failed: {asked}")
 

@@ -117,7 +117,7 @@ func (x *RegisterRequest) GetIfNoneSince() uint64 {
 type RegisterResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// How many candidacies of earlier incarnations the cluster has kept. They count for nothing. See StandRequest.as_before.
+	// How many candidacies of earlier incarnations the cluster had kept when this one began. They count for nothing. See StandRequest.as_before.
 	Kept          uint32 `protobuf:"varint,130,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -76,10 +76,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		if refusal := cmp.Or(t.restored.refuseRegister(), t.RefuseRegister(r.Register), t.roomForNode(r.Register.Node)); refusal != nil {
 			return refusal.Answer()
 		}
-		response := &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register, c.Within()))}
-		_, kept := t.NodeNamed(r.Register.Node).Candidacies()
-		response.Kept = uint32(kept)
-		return &pb.Answer{Response: &pb.Answer_Register{Register: response}}
+		return &pb.Answer{Response: &pb.Answer_Register{Register: t.register(now, r.Register, c.Within())}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
 	case *pb.Call_Accept:

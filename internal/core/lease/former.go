@@ -22,6 +22,9 @@ const rulesOfKeeping = 4
 // Before these, every registration ended them at once (unconfirmed.go).
 const rulesOfUnconfirmed = 5
 
+// Before these, a node's record did not say how many kept candidacies each registration was told of. Its copies are told of none.
+const rulesOfOneAnswer = 6
+
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
 func (t *Table) GoBy(rules uint32) { t.rules = rules }
 

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A copy of one of a node's last so many registrations is told the incarnation that it began.
+	// A copy of one of a node's last so many registrations is told what the first copy was.
 	rememberedRegistrations = 16
 	// An older one is refused. If it is dated, that takes no memory. Of the rest, this many ids are kept, which is 8 KiB.
 	retiredRegistrations = 1024
@@ -31,7 +31,7 @@ func (t *Table) refuseLate(r *pb.RegisterRequest) *pb.Refusal {
 	switch n := t.NodeNamed(r.Node); {
 	case n == nil:
 		return t.forgotten.refuseRegister(r, false)
-	case n.begunBy(r) != 0:
+	case n.toldOf(r) != nil:
 		return nil
 	case r.IfNoneSince == nil && t.rules >= rulesOf8:
 		return pb.Refuse(pb.Reason_TOO_OLD, "node %s has registered before; to supersede that process, ask again with if_none_since %d", r.Node, t.Revision())
@@ -43,14 +43,14 @@ func (t *Table) refuseLate(r *pb.RegisterRequest) *pb.Refusal {
 	return t.forgotten.refuseRegister(r, true)
 }
 
-// begunBy returns the incarnation that a copy of the request is remembered to have begun, or zero.
-func (n *Node) begunBy(r *pb.RegisterRequest) Incarnation {
+// toldOf returns the answer that a copy of the request is remembered to have had, or nil.
+func (n *Node) toldOf(r *pb.RegisterRequest) *pb.RegisterResponse {
 	for _, earlier := range n.Registrations {
 		if earlier.RequestId == r.RequestId {
-			return Incarnation(earlier.Incarnation)
+			return &pb.RegisterResponse{Incarnation: earlier.Incarnation, Kept: earlier.Kept}
 		}
 	}
-	return 0
+	return nil
 }
 
 // remembering returns what the node's record keeps of its registrations, once the request has begun an incarnation.
@@ -69,13 +69,13 @@ func (n *Node) remembering(r *pb.RegisterRequest, incarnation uint64, dated bool
 }
 
 // register begins an incarnation. The leases of the one before run out.
-func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Prefixes) Incarnation {
+func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Prefixes) *pb.RegisterResponse {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
 		n = t.LoadNode(&wire.Node{Name: r.Node, DrainedAt: t.forgotten.revision}) // It may have been drained, and forgotten.
 	}
-	if begun := n.begunBy(r); begun != 0 {
-		return begun
+	if told := n.toldOf(r); told != nil {
+		return told
 	}
 	if n.Incarnation != 0 {
 		t.noteRestart(now, n)
@@ -101,7 +101,12 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	n.usable = 0
 	n.heard, n.assumed = now, false
 	t.survey(n)
-	return n.newest()
+
+	_, kept := n.Candidacies()
+	if r.RequestId != 0 && t.rules >= rulesOfOneAnswer {
+		recent[len(recent)-1].Kept = uint32(kept)
+	}
+	return &pb.RegisterResponse{Incarnation: n.Incarnation, Kept: uint32(kept)}
 }
 
 // deregister ends an incarnation, and releases the leases that the caller vouches for.

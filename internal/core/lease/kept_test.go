@@ -272,3 +272,24 @@ func BenchmarkReturn(b *testing.B) {
 		})
 	}
 }
+
+func TestEveryCopyOfARegistrationIsToldTheSame(t *testing.T) {
+	c := newCrowd(t, roomy)
+	var requests []*pb.RegisterRequest
+	var told []*pb.RegisterResponse
+	repeatAll := func() {
+		t.Helper()
+		for i, r := range requests {
+			if got := c.want(0, r).GetRegister(); got.Incarnation != told[i].Incarnation || got.Kept != told[i].Kept || int(got.Kept) != i {
+				t.Errorf("registration %d was told {%v}, and its copy {%v}", i, told[i], got)
+			}
+		}
+	}
+	for i := range 3 {
+		requests = append(requests, &pb.RegisterRequest{Node: "n", RequestId: uint64(i + 1), IfNoneSince: new(c.Revision())})
+		told = append(told, c.want(0, requests[i]).GetRegister())
+		repeatAll()
+		c.want(0, c.standing("n", []string{"a", "b", "c"}[:i+1]...))
+		repeatAll()
+	}
+}

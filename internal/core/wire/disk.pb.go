@@ -3049,7 +3049,9 @@ type Node_Registration struct {
 	RequestId   uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// It had an if_none_since.
-	Dated         bool `protobuf:"varint,3,opt,name=dated,proto3" json:"dated,omitempty"`
+	Dated bool `protobuf:"varint,3,opt,name=dated,proto3" json:"dated,omitempty"`
+	// As in its answer.
+	Kept          uint32 `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3103,6 +3105,13 @@ func (x *Node_Registration) GetDated() bool {
 		return x.Dated
 	}
 	return false
+}
+
+func (x *Node_Registration) GetKept() uint32 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
 }
 
 var File_wire_disk_proto protoreflect.FileDescriptor
@@ -3257,7 +3266,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Spares\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\"\n" +
 	"\rdead_after_ns\x18\x02 \x01(\x03R\vdeadAfterNs\x12'\n" +
-	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\x8a\x06\n" +
+	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\x9e\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -3279,12 +3288,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06warned\x18\x0f \x01(\bR\x06warned\x12\x1a\n" +
 	"\bprefixes\x18( \x03(\tR\bprefixes\x12!\n" +
 	"\tkept_from\x18\x82\x01 \x01(\rH\x00R\bkeptFrom\x88\x01\x01\x12!\n" +
-	"\vunconfirmed\x18\x83\x01 \x01(\bR\vunconfirmed\x1ae\n" +
+	"\vunconfirmed\x18\x83\x01 \x01(\bR\vunconfirmed\x1ay\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05dated\x18\x03 \x01(\bR\x05datedB\f\n" +
+	"\x05dated\x18\x03 \x01(\bR\x05dated\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\rR\x04keptB\f\n" +
 	"\n" +
 	"_kept_from\"C\n" +
 	"\tForgotten\x12\x1a\n" +

@@ -20,7 +20,7 @@ const (
 // A leader puts in each Batch the rules of the cluster's version. A change to what a command does needs a new number,
 // and must leave the batches that have an earlier one doing as they did.
 const (
-	Rules         = 5     // Of Version.
+	Rules         = 6     // Of Version.
 	rulesOfOldest = Rules // A number of its own, once the two versions differ.
 )
 

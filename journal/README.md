@@ -166,6 +166,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [calm-returns-late](bug-calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
+| [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | open |
+| [deposed-leader-is-tried-first](bug-deposed-leader-is-tried-first.md) | after an election, a node's calls go to the old leader first | open |
+| [copies-of-a-registration-differ](bug-copies-of-a-registration-differ.md) | two copies of one registration got different answers | fixed |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
 | [writes-stay-with-a-deposed-leader](bug-writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | fixed |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | fixed |

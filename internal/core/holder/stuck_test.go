@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
+	"tenure/verify/known"
 )
 
 // writeThrough makes a write every 100 ms, and has the given servers answer them. It returns the longest that one waited.
@@ -141,6 +142,7 @@ func TestWritesAreNotRelayedByTheLeaderThatHeldThemUp(t *testing.T) {
 // A node may have no other way round the old leader.
 func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 	const step = 10 * time.Millisecond
+	bug := known.Bug(t, "deposed-leader-is-tried-first")
 	waitAfter := func(lag, slowFor time.Duration) time.Duration {
 		w := warmedUp(t, 1, Config{})
 		leader, follower := w.leader, w.follower()
@@ -160,7 +162,11 @@ func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 		return w.writeThrough(time.Second, func(server string) bool { return server == follower })
 	}
 	for slowFor := 10 * time.Second; slowFor < 15*time.Second; slowFor += 500 * time.Millisecond {
-		if slow, sound := waitAfter(1500*time.Millisecond, slowFor), waitAfter(0, slowFor); slow > min(sound+step, 100*time.Millisecond) {
+		slow, sound := waitAfter(1500*time.Millisecond, slowFor), waitAfter(0, slowFor)
+		if slow > step {
+			bug.Errorf("a write waited %v to go by the new leader", slow)
+		}
+		if slow > min(sound+step, 100*time.Millisecond) {
 			t.Errorf("a write waited %v to go by a new leader that had been slow for %v, and %v by one that had not", slow, slowFor, sound)
 		}
 	}

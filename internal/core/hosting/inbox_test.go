@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 var (
@@ -57,6 +58,21 @@ func TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting(t *testing.T) {
 		in.fill(1, pb.Metadata, c.writes)
 		if taken := in.turn(0, c.shardsChanged); len(taken[pb.Renewals]) != c.renewals || len(taken[pb.Metadata]) != c.writes {
 			t.Errorf("%+v: after a long turn of applying, the next took %d renewals and %d writes", c, len(taken[pb.Renewals]), len(taken[pb.Metadata]))
+		}
+	}
+}
+
+func TestAStormThatHasYetToBeAppliedLeavesNoRenewalOrWriteWaiting(t *testing.T) {
+	const renewals, grants, writes = 1800, 4000, 2200
+	bug := known.Bug(t, "burst-takes-several-turns")
+	var in Inbox
+	in.fill(1, pb.Renewals, renewals)
+	in.fill(1, pb.Grants, grants)
+	in.fill(1, pb.Metadata, writes)
+	for turn := 1; !in.Empty(); turn++ {
+		in.turn(0, 0)
+		if r, w := in.classes[pb.Renewals].Cost(), in.classes[pb.Metadata].Cost(); r+w > 0 {
+			bug.Errorf("turn %d left %d renewals and %d writes waiting", turn, r, w)
 		}
 	}
 }

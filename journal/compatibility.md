@@ -55,4 +55,4 @@ The servers can bring that about by themselves, if each advertises the name. Pat
 |---|---|---|
 | each server advertises its own address, first version of the port | 2 | demoted at the second |
 | the same, present version | 3 | passed. The race between Patroni's threads is still there, so this was probably luck |
-| each advertises the DNS name | 3 | passed; the longest wait for a commit was 86 ms |
+| each advertises the DNS name | 6 | passed; the longest wait for a commit was 251 ms |

@@ -33,6 +33,8 @@ const (
 	bufferBytes = 4 << 10
 	// A connection has a buffer for writing only while it writes. A smaller one would cost a list a system call for every few shards.
 	writeBufferBytes = 32 << 10
+	// So many goroutines are kept for calls. A new one would first have to grow its stack, several times.
+	keptGoroutines = 128
 )
 
 type service struct {
@@ -73,7 +75,7 @@ func (s *server) newGRPC(handshake credentials.TransportCredentials, more ...grp
 		grpc.Creds(handshake), grpc.InTapHandle(s.admitStream), grpc.ForceServerCodecV2(grpcCodec{}), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
-		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(writeBufferBytes),
+		grpc.NumStreamWorkers(keptGoroutines), grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}

@@ -27,7 +27,9 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	}
 	request.Unary = true
 	request.ForLeader = len(metadata.ValueFromIncomingContext(ctx, pb.AnyServerHeader)) == 0
-	request.By = name(ctx, caller)
+	if request.Call.Kind().By == pb.ByOperator {
+		request.By = name(ctx, caller)
+	}
 	wake := mailbox.NewBell()
 	session := s.sessions.open(connOf(ctx), wake.Ring)
 	defer s.sessions.close(session)

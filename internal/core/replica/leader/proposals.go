@@ -31,8 +31,8 @@ type proposals struct {
 	writes, kib  int        // How many of those are writes, and what they weigh.
 	entries      []entry    // Until they are applied.
 	backlogBytes int        // Of all those.
-	gatherUntil  mono.Instant
 	encoded      []byte // Room for the next entry.
+	gathering    gathering
 }
 
 // A proposal is a call, and the form in which it goes into the log.
@@ -72,6 +72,7 @@ func (p *proposals) uncommittedFor() time.Duration {
 func (p *proposals) add(office *lease.Office, c *requests.Call, cmd *wire.Command) {
 	p.waiting = append(p.waiting, proposal{c, cmd})
 	p.count(c, +1)
+	p.gathering.add(c)
 	office.Propose(cmd)
 }
 
@@ -109,7 +110,7 @@ func (p *proposals) withdrawRefused(office *lease.Office) {
 
 // flush proposes all that the office has queued, unless that is only a few writes, and more are expected.
 func (p *proposals) flush(office *lease.Office) {
-	if p.Env.Now < p.gatherUntil && p.writes == len(office.Queued()) && p.kib < maxEntryKiB {
+	if p.gathering.goesOn(p.Env.Now) && p.writes == len(office.Queued()) && p.kib < maxEntryKiB {
 		return
 	}
 	room := p.waiting[:0]
@@ -123,7 +124,7 @@ func (p *proposals) flush(office *lease.Office) {
 		p.record(batch, calls, len(p.encoded))
 		commands = commands[len(calls):]
 		if fromCrowd(calls) {
-			p.gatherUntil = p.Env.Now.Add(gatherWrites)
+			p.gathering.begin(p.Env.Now, gatherWrites, len(calls))
 		}
 	}
 }

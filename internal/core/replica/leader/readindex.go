@@ -26,7 +26,7 @@ type readIndex struct {
 	behind         []batch // Confirmed, and waiting for the store to reach their index.
 
 	begunAt     mono.Instant
-	crowded     bool // The last batch to begin was.
+	gathering   gathering
 	ticked      bool // Since the last flush.
 	confirmedAt mono.Instant
 }
@@ -52,6 +52,7 @@ func (r *readIndex) add(c *requests.Call) {
 	b := r.batchFor(c.Seconded)
 	b.calls = append(b.calls, c)
 	c.Seconded = false
+	r.gathering.add(c)
 	if !c.Unary && c.GetGetLease().GetExplain() {
 		b.probes++
 	}
@@ -89,10 +90,12 @@ func (r *readIndex) begin() {
 		return
 	case size > 0 && size == r.next.probes && !ticked:
 		return
-	case since < batchOverlap && (r.crowded || len(r.unconfirmed) > 0):
+	case r.gathering.goesOn(r.Env.Now), since < batchOverlap && len(r.unconfirmed) > 0:
 		return
 	}
-	r.crowded = size >= crowd
+	if size >= crowd {
+		r.gathering.begin(r.Env.Now, batchOverlap, size)
+	}
 	r.name(r.next)
 	r.begunAt, r.next.begunAt = r.Env.Now, r.Env.Now
 	r.unconfirmed = append(r.unconfirmed, r.next)

@@ -1,0 +1,28 @@
+package leader
+
+import (
+	"time"
+
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/requests"
+)
+
+// A gathering puts off a round or an entry that follows a crowded one, so that it serves more calls for the same price.
+//
+// Unary callers each wait for an answer before they call again. So once as many have come as were last served, there may be no more to wait for.
+type gathering struct {
+	until   mono.Instant
+	awaited int
+}
+
+func (g *gathering) begin(now mono.Instant, lasts time.Duration, served int) {
+	g.until, g.awaited = now.Add(lasts), served
+}
+
+func (g *gathering) add(c *requests.Call) {
+	if c.Unary {
+		g.awaited--
+	}
+}
+
+func (g *gathering) goesOn(now mono.Instant) bool { return now < g.until && g.awaited > 0 }

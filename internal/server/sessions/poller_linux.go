@@ -221,13 +221,21 @@ func period(ready int) time.Duration {
 // pass leaves the round unfinished if it may not have been told of every connection that is ready.
 func (r *reader) pass(ctx context.Context, now time.Time, ready []unix.EpollEvent) {
 	r.behind.begin()
+	r.handleAll(ctx, now, ready)
+	if len(ready) == maxReady {
+		return
+	}
+	if len(ready) >= fleetReady { // What has come meanwhile would otherwise wait for a whole period.
+		r.handleAll(ctx, now, r.poll(ready[:len(ready)/2]))
+	}
+	r.behind.end()
+}
+
+func (r *reader) handleAll(ctx context.Context, now time.Time, ready []unix.EpollEvent) {
 	for i, c := range r.find(ready) {
 		r.handle(ctx, now, c, ready[i].Events)
 	}
 	clear(r.found)
-	if len(ready) < maxReady {
-		r.behind.end()
-	}
 }
 
 // find looks at all the connections before any is read. Few are in a cache, and in short loops their misses overlap.

@@ -43,6 +43,29 @@ func TestOnlyTheWritesOfACrowdAreGathered(t *testing.T) {
 	}
 }
 
+func TestACrowdThatWaitsForItsAnswersIsNotKeptWaitingForMore(t *testing.T) {
+	const callers, lasts, gathering = 20, 200 * time.Millisecond, 3500 * time.Microsecond
+	s, answered := played(t), 0
+	s.Batching = world.Range{Min: 100 * time.Microsecond, Max: 100 * time.Microsecond}
+	s.Latency, s.Sync = s.Batching, s.Batching
+	end := s.Now() + lasts
+	var call func()
+	call = func() {
+		s.send(parse("send s1 put k v"), func(a *pb.Answer) {
+			if a != nil && a.GetRefusal() == nil && s.Now() < end {
+				answered++
+				call()
+			}
+		})
+	}
+	for range callers {
+		call()
+	}
+	if s.Run(lasts); answered <= callers*int(1+lasts/gathering) {
+		t.Errorf("each caller made %d writes in %v", answered/callers, lasts)
+	}
+}
+
 // A list weighs as much as its answer may. Were its call counted so, it would travel apart from the others.
 func TestCallsThatAreRelayedTogetherShareAnEnvelope(t *testing.T) {
 	s := played(t)

@@ -9,7 +9,7 @@ import (
 
 // A gathering puts off a round or an entry that follows a crowded one, so that it serves more calls for the same price.
 //
-// Unary callers each wait for an answer before they call again. So once as many have come as were last served, there may be no more to wait for.
+// Unary callers each wait for an answer before they call again. So once as many have come back as were last served, there may be no more to wait for.
 type gathering struct {
 	until   mono.Instant
 	awaited int
@@ -19,8 +19,9 @@ func (g *gathering) begin(now mono.Instant, lasts time.Duration, served int) {
 	g.until, g.awaited = now.Add(lasts), served
 }
 
-func (g *gathering) add(c *requests.Call) {
-	if c.Unary {
+// add takes a call, and whether all that were served before have been answered. Until then it is from a further caller.
+func (g *gathering) add(c *requests.Call, answered bool) {
+	if c.Unary && answered {
 		g.awaited--
 	}
 }

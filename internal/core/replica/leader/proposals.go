@@ -72,7 +72,7 @@ func (p *proposals) uncommittedFor() time.Duration {
 func (p *proposals) add(office *lease.Office, c *requests.Call, cmd *wire.Command) {
 	p.waiting = append(p.waiting, proposal{c, cmd})
 	p.count(c, +1)
-	p.gathering.add(c)
+	p.gathering.add(c, p.none())
 	office.Propose(cmd)
 }
 

@@ -52,7 +52,7 @@ func (r *readIndex) add(c *requests.Call) {
 	b := r.batchFor(c.Seconded)
 	b.calls = append(b.calls, c)
 	c.Seconded = false
-	r.gathering.add(c)
+	r.gathering.add(c, len(r.unconfirmed) == 0)
 	if !c.Unary && c.GetGetLease().GetExplain() {
 		b.probes++
 	}

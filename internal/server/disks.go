@@ -142,7 +142,8 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 			h.littered.Store(true)
 		}
 	}
-	h.report(len(answers) == len(updates) && h.updates.Idle(), func(r *replica.Replica, now mono.Instant) {
+	caughtUp := len(answers) == len(updates) && len(updates) < reportUpdates && h.updates.Idle()
+	h.report(caughtUp, func(r *replica.Replica, now mono.Instant) {
 		for _, a := range answers {
 			r.Stored(now, a)
 		}

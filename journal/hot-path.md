@@ -120,6 +120,8 @@ the servers and the callers, they made 8,200 and 5,800 heartbeats a second, agai
 
 ## What is left
 
+[The next entry](turns.md) took up most of these.
+
 - One thread that polls sessions and links and takes the turns would save most of the wakings, which are about a seventh of the cores.
 - The store's compactions and the shard's lookup bound the peak of writes. A batch could fetch its shards together, as a storm's accepts do.
 - `reshaper.seat` runs in every flush, and is 6% of the loop of a leader of five at a steady load.

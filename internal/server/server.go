@@ -5,7 +5,7 @@
 //	peers ──────────────▶ │ loop │ ◀── (they report back as events)
 //	callers ◀──────────── └──────┘ ──▶ peers
 //
-// Only the loop touches the replica, and it waits for nothing but events. A process outlives its
+// Only the loop (loop.go) touches the replica, and it waits for nothing. A process outlives its
 // replicas: installing a snapshot, or giving up a disk, ends one and starts the next from the directory.
 // What lasts as long as the process is a server, and what lasts as long as a replica is a host.
 package server

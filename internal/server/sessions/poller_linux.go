@@ -27,7 +27,7 @@ const (
 	// A pass takes at most this many connections. One that is full is followed by the next at once.
 	maxReady = 1024
 
-	// A connection gets one read of this size in each pass, so none can hog its reader.
+	// A connection gets one read of this size for each poll, so none can hog its reader.
 	readBytes = 64 << 10
 	// What comes with the preface is a call or two, and a whole fleet may connect at once.
 	firstReadBytes = 512

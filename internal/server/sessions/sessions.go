@@ -8,6 +8,7 @@
 //
 //	listen.go            accepts connections, and enters them in the ledger of callers
 //	poller_linux.go      the goroutines that read and write for all connections
+//	epoll_linux.go       how a reader learns which are ready
 //	connection_linux.go  one connection: its descriptor, its frames, and what it could not yet send
 //	poller_portable.go   what stands in for those two where there is no epoll
 //

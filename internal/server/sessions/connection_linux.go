@@ -17,7 +17,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/frame"
-	"tenure/internal/mailbox"
 	"tenure/internal/server/callers"
 )
 
@@ -30,11 +29,11 @@ const sendTimeout = 30 * time.Second
 //	kernel ◀─ send ◀──── Write ◀─ └ stream ┘ ◀─ sendNext ◀─── session
 type connection struct {
 	reader  *reader
-	writer  *mailbox.Box[*connection]
+	writers *writers
 	socket  *socket
 	stream  net.Conn // The socket, or TLS on top of it.
 	session Session
-	woken   atomic.Bool // It is waiting for its writer.
+	woken   atomic.Bool // It is waiting for a writer.
 	sending sync.Mutex  // Held around sendNext.
 	ended   atomic.Bool // It has been hung up on. The kernel would still give us all that it has of it, which may be megabytes.
 
@@ -69,7 +68,7 @@ func detach(conn net.Conn) (int, error) {
 func (c *connection) Wake() {
 	already := c.woken.Swap(true)
 	if !already {
-		c.writer.Put(c)
+		c.writers.put(c)
 	}
 }
 

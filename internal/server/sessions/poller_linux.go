@@ -39,8 +39,7 @@ type Poller struct {
 	open      Opener
 	afterPass func(idle bool)
 	readers   []*reader
-	writers   []*mailbox.Box[*connection] // For each, those of its connections that have been woken.
-	writing   []*lag                      // Of each writer.
+	writers   writers
 	adopted   atomic.Uint32
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -62,11 +61,9 @@ func Start(open Opener, afterPass func(idle bool)) (*Poller, error) {
 		p.running.Go(func() { r.run(ctx) })
 	}
 	for range max(1, cores*3/4) {
-		woken := mailbox.New[*connection]()
-		p.writers = append(p.writers, woken)
-		behind := new(lag)
-		p.writing = append(p.writing, behind)
-		p.running.Go(func() { write(ctx, woken, behind) })
+		w := &writer{woken: mailbox.New[*connection]()}
+		p.writers = append(p.writers, w)
+		p.running.Go(func() { w.run(ctx) })
 	}
 	return p, nil
 }
@@ -82,8 +79,8 @@ func (p *Poller) Lag() (reading, writing time.Duration) {
 	for _, r := range p.readers {
 		reading = max(reading, r.behind.read())
 	}
-	for _, behind := range p.writing {
-		writing = max(writing, behind.read())
+	for _, w := range p.writers {
+		writing = max(writing, w.behind.read())
 	}
 	return reading, writing
 }
@@ -96,12 +93,12 @@ func (p *Poller) adopt(s *socket, stream net.Conn, caller credentials.AuthInfo) 
 	}
 	n := int(p.adopted.Add(1))
 	c := &connection{
-		reader: p.readers[n%len(p.readers)], writer: p.writers[n%len(p.writers)],
+		reader: p.readers[n%len(p.readers)], writers: &p.writers,
 		socket: s, stream: stream, heardAt: time.Now(), fd: fd, apart: true,
 	}
 	s.polled = c
 	context.AfterFunc(s.Context(), c.HangUp)
-	c.woken.Store(true) // Keeps it from its writer until it has a session, and a place in the epoll set.
+	c.woken.Store(true) // Keeps it from the writers until it has a session, and a place in the epoll set.
 	if err := p.begin(c, caller); err != nil {
 		c.close()
 		return err
@@ -124,35 +121,6 @@ func (p *Poller) begin(c *connection, caller credentials.AuthInfo) error {
 		return err
 	}
 	return c.reader.add(c)
-}
-
-// write sends one frame for each connection that has been woken, with all that its session has gathered.
-func write(ctx context.Context, woken *mailbox.Box[*connection], behind *lag) {
-	var batch []*connection
-	var buf []byte
-	for {
-		select {
-		case <-woken.Ready():
-		case <-ctx.Done():
-			return
-		}
-		batch = woken.TakeAll(batch[:0])
-		behind.begin()
-		for _, c := range batch {
-			c.woken.Store(false) // Before the session is asked, or a Wake in between would be lost.
-			c.sending.Lock()
-			if err := c.sendNext(&buf); err != nil {
-				c.HangUp()
-			}
-			c.sending.Unlock()
-		}
-		clear(batch)
-		if woken.Len() == 0 {
-			behind.idle()
-		} else {
-			behind.end()
-		}
-	}
 }
 
 // A reader is one epoll set, and the goroutine that reads and in the end closes the connections in it.

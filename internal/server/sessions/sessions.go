@@ -7,7 +7,8 @@
 // gRPC's hands and given to the Poller.
 //
 //	listen.go            accepts connections, and enters them in the ledger of callers
-//	poller_linux.go      the goroutines that read and write for all connections
+//	poller_linux.go      the goroutines that read for all connections
+//	writers_linux.go     and those that write
 //	epoll_linux.go       how a reader learns which are ready
 //	connection_linux.go  one connection: its descriptor, its frames, and what it could not yet send
 //	poller_portable.go   what stands in for those two where there is no epoll

@@ -31,7 +31,7 @@ type proposals struct {
 	writes, kib  int        // How many of those are writes, and what they weigh.
 	entries      []entry    // Until they are applied.
 	backlogBytes int        // Of all those.
-	encoded      []byte // Room for the next entry.
+	encoded      []byte     // Room for the next entry.
 	gathering    gathering
 }
 

@@ -107,7 +107,7 @@ func (r *Router) hedgeAt(s, other *session, l calls.Lane) mono.Instant {
 	}
 	expected := min(s.ways[l].pings.usual(), other.ways[l].pings.usual())
 	for _, w := range &other.ways {
-		if w.pings.at >= max(since, r.termBegan.Add(w.pings.last)) { // That is news of how it does now, unless it waited for the election.
+		if w.pings.at >= since { // That is news of how it does now.
 			expected = max(expected, w.pings.last)
 		}
 	}
@@ -191,10 +191,12 @@ func (r *Router) beginTerm(now mono.Instant) {
 	}
 }
 
-// reroute is for when a session's server has a new leader, and has relayed all that it owes afresh. That is judged as if it had just been sent.
+// reroute is for when a session's server has a new leader, and has relayed all that it owes afresh. That is judged as if it had just been sent,
+// and its wait for the election is kept out of the session's estimates.
 func (s *session) reroute(now mono.Instant) {
 	s.reroutedAt = now
 	s.stream.Unvouch()
+	s.ways[calls.Data].pings = s.ways[calls.Leases].pings // Probes are drawn by trouble, so the last ones tell of the last leader's.
 	for l := range s.ways {
 		s.ways[l].work = estimate{}
 	}
@@ -238,16 +240,17 @@ func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	if r.noticePause(now); c.Sent < r.thawedAt || reason.Transient() && took < s.usual(l) {
 		return
 	}
-	if !ping {
-		if c.Sent >= s.reroutedAt {
-			w.work.add(now, took)
-		}
-		return
-	}
-	w.pings.add(now, took)
 	if renews {
 		r.renewals.add(now, took)
 	}
+	if c.Sent < s.reroutedAt {
+		return
+	}
+	if !ping {
+		w.work.add(now, took)
+		return
+	}
+	w.pings.add(now, took)
 	if leases := &s.ways[calls.Leases].pings; l == calls.Data && took < leases.usual() {
 		leases.add(now, took) // Renewals come first everywhere, so one would have been no slower.
 	}

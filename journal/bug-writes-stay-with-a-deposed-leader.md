@@ -13,6 +13,15 @@ A trace of the reads shows all of that. The writes' 3.2 s did not come again. Wr
 **The fix.** Servers already probe each link with a large packet. A follower that loses those to or from its leader now refuses all but renewals with `NOT_LEADER`, and ends the calls that it has relayed
 (`requests/jam.go`). Every node knows what to do with that, whatever its language or age. If the leader is the one that is cut off from a majority, nothing is refused, since it is about to be replaced.
 
+A copy of the audit that repeats only this fault played it 24 times before and 24 times after, half on eight cores and half on two, of a shared machine.
+
+| calls of Go nodes | given up | others that took over 1.3 s | the longest of those |
+|---|--:|--:|--:|
+| before | 7 | 6 | 1.89 s |
+| with the refusal | 0 | 3 | 1.42 s |
+
+With that and [a change to the node](routing.md#after-an-election), the whole audit passed with seeds 1, 2 and 3. Three earlier runs were stopped while they were being judged, and have no verdict.
+
 | other ways, none of them built | why not |
 |---|---|
 | a third lane in the node, with pings of its own | a read crosses two lanes, and in a failover pings would wait behind megabytes of bids, and move them all |

@@ -1,6 +1,19 @@
 # full-size-waits: at full size some workloads have waits of over 2 s
 
-**Open.** `squeeze.yaml`, `storm-many-shards.yaml` and `lossy-leader.yaml` have waits of over 2 s, and so can a whole fleet's restart. [The ttl that could not be kept](bug-ttl-too-short.md) is now refused.
+**Open,** though most of the workloads now pass. Each of these is one run on a quiet VM of 32 EPYC cores, since routing and scheduling were redesigned. None with a verdict lost a lease.
+
+| workload | verdict | longest wait, s | |
+|---|---|--:|---|
+| `squeeze.yaml` | pass | 1.73 | no election; 45 requests were given up that the judge does not time |
+| `fleet/overload.yaml`, with `state_mb` 200 | pass | 1.33 | no election; 11 likewise |
+| `storm-cold-start.yaml` | pass | 0.10 | |
+| `storm-many-shards.yaml` | pass | 0.15 | |
+| `fleet/lossy-leader.yaml` | fail | 2.27 | before [calls were judged afresh after an election](routing.md#after-an-election) |
+| `three-regions.yaml` | none | | nothing was given up, but we stopped it after 150 s, before its final reads had ended |
+
+The rest of this page is from before that redesign.
+
+`squeeze.yaml`, `storm-many-shards.yaml` and `lossy-leader.yaml` had waits of over 2 s, and so could a whole fleet's restart. [The ttl that could not be kept](bug-ttl-too-short.md) is now refused.
 On 400 and 600 machines, with a build of [the unreleased work](unreleased-work.md), the servers' links dropped packets, leaders changed with no fault, and writes were given up. No lease was lost there. Found by the lab.
 
 Four more fail since [their limits were put back](bug-loosened-tests.md) to 2 s: `throttled-leader-lost.yaml` (2.2 s in its last run), `slow-follower-leader-lost.yaml` (5.9 s), `slow-syncs.yaml` (7.0 s) and

@@ -45,7 +45,10 @@ The open lanes and the change to refusals were not measured by themselves.
 
 `region-paused.yaml` freezes both servers of the leader's region while its nodes run on. It passed one run, with a longest wait of 1.63 s, and failed the next: the election took 1 s instead of 0.5,
 and a far node's read was given up at 1.9 s. Why that election was slow is not known. In the simulator, nodes with both homes in the frozen region wait up to 1.65 s, because they must dial.
-A second home that is never in the first one's region should cure that.
+A second home that is never in the first one's region should cure that. But a node learns distances only by dialing, so in a single region it would try every server for nothing.
+
+Three more runs, with servers of one core on a shared machine, passed with 1.96, 1.77 and 1.77 s. We traced the two slowest calls. Their nodes had both homes frozen, and began to dial only after 1.2 s,
+when the second had been silent for its time too. The thaw came before the handshake ended, and the thawed follower took up to 0.5 s more to answer.
 
 A node needs up to half a minute to find its nearest server, and does not remember it across a restart. A node with no server in its own region may still have both homes in one region.
 A node so busy that it sees 30 ms on a local connection may try a third server for nothing.

@@ -94,6 +94,22 @@ The rule costs a node 3.1 µs for each renewal, where the old ones cost 2.6. In 
 | under a gap, a renewal stands for those that other sessions owe too | the last of 120 squeezes no longer lost leases at its election, but lost them 11 s later |
 | a starved server that still renews is not hung up for an unanswered write, and second sessions wait longer for slow servers | that squeeze passes. Of 240, one loses leases of 2 s |
 
+## After an election
+
+At full size `lossy-leader.yaml` had a write wait 2,274. A leader that loses one packet in twenty is replaced after one or two seconds. It then relays all the writes that it had, by the same link.
+Traces of the nodes showed why they left them there. The old leader had answered their probes, which went on vouching for those writes. And its slowness was in every estimate, so nothing was late for another second.
+
+Now a session's calls are judged afresh when its server tells of a new term. These runs had 2,000 nodes, 14,000 writes a second, servers of one core, and three such leaders each.
+
+| | longest wait | |
+|---|---|---|
+| before | 1,891 | the slowest writes ended 1.3 s after the election |
+| no ping vouches beyond its term, and the estimate for work starts again | 1,855 | that leader had stayed for 2.1 s. Nineteen in twenty of the slow calls ended within 0.3 s of the election |
+| and the estimate for probes starts again, and no answer that waited for the election counts | 1,538, 1,145 | |
+
+The first two rows ran with tracing, and how long such a leader stays varies about as much as the rows differ. The last row replaced a clause that kept an election's length out of hedging alone.
+The wait is still counted in the node's own estimate for renewals, since that spreads a fleet's dials after a slow election.
+
 ## Wrong guesses
 
 - **That each class of call should be hedged by its own age.** On paper it is the simplest rule. But a storm or a slow disk makes every write and bid late, by both sessions, and each would be sent twice just when the leader is busiest.
@@ -107,4 +123,4 @@ The rule costs a node 3.1 µs for each renewal, where the old ones cost 2.6. In 
 ## What is left
 
 - A relayed call that is lost between the servers, while later ones pass, waits 1.5 s. The node's pings find nothing wrong.
-- Homes take no account of distance.
+- Calls still wait for as long as a leader that loses a few packets stays, which can be 2 s.

@@ -8,6 +8,9 @@ import (
 	"tenure/verify/sim/world"
 )
 
+// gathering is for how long a leader holds back the writes of a crowd.
+const gathering = 2 * time.Millisecond
+
 // entriesFor has so many callers send at once in each of 100 milliseconds, and counts the entries that they make.
 func entriesFor(t *testing.T, callers int, line string) uint64 {
 	s := played(t)
@@ -32,7 +35,7 @@ func entriesFor(t *testing.T, callers int, line string) uint64 {
 }
 
 func TestOnlyTheWritesOfACrowdAreGathered(t *testing.T) {
-	if n := entriesFor(t, 20, "send s1 put k v"); n > 30 {
+	if n := entriesFor(t, 20, "send s1 put k v"); n > uint64(2+100*time.Millisecond/gathering) {
 		t.Errorf("a crowd's writes made %d entries", n)
 	}
 	if n := entriesFor(t, 4, "send s1 put k v"); n < 90 {
@@ -44,7 +47,7 @@ func TestOnlyTheWritesOfACrowdAreGathered(t *testing.T) {
 }
 
 func TestACrowdThatWaitsForItsAnswersIsNotKeptWaitingForMore(t *testing.T) {
-	const callers, lasts, gathering = 20, 200 * time.Millisecond, 3500 * time.Microsecond
+	const callers, lasts = 20, 200 * time.Millisecond
 	s, answered := played(t), 0
 	s.Batching = world.Range{Min: 100 * time.Microsecond, Max: 100 * time.Microsecond}
 	s.Latency, s.Sync = s.Batching, s.Batching

@@ -20,7 +20,7 @@ const (
 	maxEntryKiB = 256
 	// An entry costs every server a sync and wakes a dozen threads, whatever it holds. So after one that served a crowd
 	// of sessions, writes of metadata gather for this long (group commit). Nothing else waits for them.
-	gatherWrites = 3500 * time.Microsecond
+	gatherWrites = 2 * time.Millisecond
 )
 
 // proposals packs commands into entries, and remembers the call behind each until it is applied.

@@ -91,6 +91,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [store](store.md) | tuning the store | stands |  |
 | [snapshots](snapshots.md) | a newcomer pulls a checkpoint from a follower | stands |  |
 | [store-in-a-storm](store-in-a-storm.md) | the store's buffer holds a whole mass failover | stands |  |
+| [flood-of-writes](flood-of-writes.md) | a store that is behind keeps in step with its flush | stands |  |
 | [one-snapshot](one-snapshot.md) | the voters keep what is written during a download | stands |  |
 | [bulk-reads](bulk-reads.md) | a start and a backup scan in windows; a follower gives the backup | stands |  |
 | [damaged-disks](damaged-disks.md) | telling a crash from rot or a copy | stands |  |

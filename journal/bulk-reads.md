@@ -47,4 +47,6 @@ Under 45,000 writes a second, with three servers of four cores, the command took
 | the file is synced at its end | 12.7 | 48 | 1,886 |
 | **it is synced every 8 MB** | 10.7 | 33 | 156 |
 
-The first was a surprise: one sync of gigabytes seems to have held up every server's log. At the second rate 8 GB would take 35 s, which was not run.
+The first was a surprise: one sync of gigabytes seems to have held up every server's log. At the second rate 8 GB would take 35 s.
+
+Under the load of `large-state.yaml`, with no fault, 8.2 GB took 44 s in one run on a quiet VM. The longest renewal took 111 ms, and the longest request 693.

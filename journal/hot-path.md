@@ -39,7 +39,7 @@ It cost 1.3 µs of the loop when saturated, and 12 objects. At a steady load eac
 | that, with writes gathered for 2 ms in place of 3.5 | 1.93 | 2.2; 8.4 | 2.7 |
 | as chosen, with five servers, which cannot second | 2.81 | 3.6; 13.6 | 4.2 |
 
-The shorter gathering took writes' p50 from 5.9 ms to 4.6, and their p99 from 18 to 14. It was left as it is, for the cores.
+The shorter gathering took writes' p50 from 5.9 ms to 4.6, and their p99 from 18 to 14. It was left for the cores, and [taken later](flood-of-writes.md#the-tail-at-a-steady-load).
 
 | peak | a second | leader's loop, µs | leader's CPU, µs | its bytes; objects |
 |---|---|---|---|---|

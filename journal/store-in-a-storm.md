@@ -58,7 +58,7 @@ The floor for a write is 0.6 µs. Nearly half of what is left is Pebble's flushe
 | compacting at 8 overlapping flushes, not 2 | 0.27 | 693 | 5.2 | 385 |
 | that, with a base level of 16 MB | 0.30 | 695 | 14 | 397 |
 
-The peak is that of the load, with Go's own pacing of the collector. Servers in the lab peaked at 630 to 670 MB under 45,000 writes a second. The guess was that later compactions would save much. They were within the noise, so Pebble's settings stay.
+The peak is that of the load, with Go's own pacing of the collector. Servers in the lab peaked at 630 to 670 MB under 45,000 writes a second. The guess was that later compactions would save much. They were within the noise, so Pebble's settings stayed, [until a storm was measured with them](flood-of-writes.md#the-peak).
 
 ## Scans
 

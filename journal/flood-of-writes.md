@@ -27,6 +27,7 @@ So the store stood still for the difference. That run deposed nobody, so this is
 
 The server gives the store four updates at a time, so that one wait is short. A list waits 250 ms at most for the buffer, and is then refused with a hint.
 `TestAFloodSlowsTheStoreAndNeverStopsIt` has flushes of 4 s, and lets no update wait for 250 ms.
+Loaded again, the leader's store stood still for 93 ms at most, beside flushes of up to 2.2 s. But that run was shorter of CPU, and wrote at half the rate.
 
 ## The peak
 

@@ -29,6 +29,8 @@ These runs are of `large-restart.yaml` under TLS, cut to 5,000 nodes, 500,000 sh
 Another run with stands first was stopped while it was being judged. It was the worst: two thirds of the shards were held 7 s after the start, and 44 requests were given up.
 So figures for a restart that were measured with starts first are too good.
 
+The gate has since been given [turns of 5 ms, and holds fewer reads](fleet-in-a-reshape.md#the-collapse). Its order is the same, and the servers are sent work sooner.
+
 ## Changed, and as strict
 
 | test | why it stands |

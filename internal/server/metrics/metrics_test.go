@@ -25,6 +25,7 @@ func repairing() Reading {
 			Granting: &pb.Granting{Filled: 9, Saturated: durationpb.New(3 * time.Second)},
 			Fleet:    &pb.Fleet{Zones: []*pb.Fleet_Zone{{Name: "east", Nodes: 4, Silent: 1}}},
 			Change:   &pb.Change{Phase: pb.Change_JOINT},
+			Healing:  &pb.Healing{},
 			Servers:  []*pb.Server{{Id: 2, Name: "s2", Role: pb.Voter}, {Id: 3, Name: "s2", Role: pb.Voter}},
 			Progress: []*pb.Progress{{Id: 2, Name: "s2"}, {Id: 3, Name: "s2", Live: true, Download: &pb.Download{Bytes: 7}}},
 		},

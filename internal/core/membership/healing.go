@@ -80,11 +80,11 @@ func lastTried(c *pb.Change) string {
 	return c.Spares[len(c.Spares)-1]
 }
 
-// swapIn returns the dead voter that a change replaces, and the spare, or nil. Its other newcomers are at voters' addresses.
+// swapIn returns the dead voter that a change replaces, and the spare, or nil. Its other newcomers have voters' names, and any address.
 func swapIn(c *pb.Change) (dead, spare *pb.Server) {
 	only := func(among, notIn []*pb.Server) *pb.Server {
 		return cmp.Or(filter(among, func(s *pb.Server) bool {
-			return !slices.ContainsFunc(notIn, at(s.Address)) && !slices.ContainsFunc(notIn, called(s.Name))
+			return !slices.ContainsFunc(notIn, called(s.Name))
 		})...)
 	}
 	if len(c.GetSpares()) == 0 {

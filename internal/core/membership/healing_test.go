@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
 )
 
@@ -62,5 +63,23 @@ func TestARequestThatIsAheadInTheLogVoidsAHealing(t *testing.T) {
 	off, _ := s.WithSpares(&pb.SetSparesRequest{Off: true})
 	if _, ok := off.Apply(s.Heal(w)); ok {
 		t.Error("a spare was brought in after healing was turned off")
+	}
+}
+
+// A second voter is emptied meanwhile, and started with a copy of the dead one's --advertise.
+func TestAStandInWithTheDeadVotersAddressDoesNotHideIt(t *testing.T) {
+	s, w := afterADeath(spareIn(4, "c"))
+	s.Config().Servers = append(s.Config().Servers, servers(5, 6)...)
+	standIn := server(2)
+	standIn.Id, standIn.Address = 7, server(3).Address
+	healths := map[uint64]Health{2: {Spare: standIn}, 3: {KeepingUpSince: mono.Never}}
+	health := func(id uint64) Health { return healths[id] }
+	s, _ = s.Apply(s.Heal(w))
+	repair, _ := s.Next(0, 1, health)
+	s, _ = s.Apply(repair)
+
+	healths[4] = Health{Silence: abandonTime}
+	if step := s.RethinkHealing(0, w, health); !sameIDs(step.GetTo(), servers(1, 3, 5, 6, 7)) {
+		t.Errorf("once the spare is silent, the step is %v", step)
 	}
 }

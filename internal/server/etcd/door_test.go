@@ -7,8 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
@@ -47,6 +50,22 @@ func TestASpareRefusesAtOnce(t *testing.T) {
 			t.Errorf("after %v: %v", took, err)
 		}
 	})
+}
+
+// etcd's client tries another server after Unavailable, unless that says "no leader".
+func TestASpareSendsAWatcherElsewhere(t *testing.T) {
+	d := openOn(t, &refuser{spare: true}, 4)
+	p, ended := &pipe{T: t, ctx: calling(t, d), requests: make(chan *etcd.WatchRequest, 1)}, make(chan error, 1)
+	p.requests <- &etcd.WatchRequest{RequestUnion: &etcd.WatchRequest_CreateRequest{CreateRequest: &etcd.WatchCreateRequest{}}}
+	go func() { ended <- d.Watch(p) }()
+	select {
+	case err := <-ended:
+		if status.Code(err) != codes.Unavailable || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			t.Errorf("the stream ends with %v", err)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("the stream goes on")
+	}
 }
 
 func TestACallerThatNeedsALeaderIsToldInTimeThatThereIsNone(t *testing.T) {

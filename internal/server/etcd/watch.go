@@ -11,6 +11,8 @@ import (
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
@@ -120,6 +122,8 @@ func insist[T any](s *watchStream, ask func(context.Context) (T, error)) (T, err
 	for {
 		if answer, err := ask(s.ctx); s.needsLeader || !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			return answer, err
+		} else if s.upstream.configuration() == nil {
+			return answer, status.Error(codes.Unavailable, "tenure: this server is a spare, and in no cluster; watch at another")
 		}
 	}
 }

@@ -169,6 +169,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [calm-returns-late](bug-calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
+| [hung-spare-holds-up-healing](bug-hung-spare-holds-up-healing.md) | a spare that answers and never catches up keeps the others from being tried | open |
 | [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | open |
 | [deposed-leader-is-tried-first](bug-deposed-leader-is-tried-first.md) | after an election, a node's calls go to the old leader first | open |
 | [copies-of-a-registration-differ](bug-copies-of-a-registration-differ.md) | two copies of one registration got different answers | fixed |
@@ -260,6 +261,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [replica-behind-wins](bug-replica-behind-wins.md) | a move that never happened, or a late bid, gave a shard to the replica that was behind | fixed |
 | [repair-takes-anothers-server](bug-repair-takes-anothers-server.md) | a repair swapped in a spare that kept another cluster's data | fixed |
 | [repair-removes-a-healthy-voter](bug-repair-removes-a-healthy-voter.md) | a spare that was given a voter's old address took its place | fixed |
+| [healing-loses-its-dead-voter](bug-healing-loses-its-dead-voter.md) | a stand-in with the dead voter's address crashed the leader | fixed |
+| [watch-spins-at-a-spare](bug-watch-spins-at-a-spare.md) | a watch of etcd's API at a spare took a core for good | fixed |
 | [hung-disk-is-green](bug-hung-disk-is-green.md) | a voter whose disk had hung was "0s behind" for as long as the fleet only renewed | fixed |
 | [status-misleads](bug-status-misleads.md) | a voter that took no part was "0s behind", and any read could raise the alarm for lost writes | fixed |
 | [pg-renamed-data](bug-pg-renamed-data.md) | a server whose data had been renamed was invisible | fixed |

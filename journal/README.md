@@ -9,6 +9,8 @@ in the words of the time. The last column names a commit that has the losing des
 |---|---|---|---|
 | [raft-library](raft-library.md) | etcd's library, with its timers and storage in our hands | stands |  |
 | [joint-consensus](joint-consensus.md) | every reshape goes through joint consensus, with barriers | stands |  |
+| [versions](versions.md) | adjacent versions run together, and an operator turns the new one on | stands | a check of every entry, `4ef5ed0` |
+| [healing](healing.md) | a named spare replaces a voter that nobody hears, and healing then rests | stands |  |
 | [elections](elections.md) | voters take turns, after 100 ms | in part; see slow-servers | fixed timeout, `f5e6baf` |
 | [slow-servers](slow-servers.md) | a leader is judged by whether it is there and what it gets done, and the accused goes last in turn | stands; amended by accusations | timed elections, `ad15999`; a list of causes, `254aa6c` |
 | [accusations](accusations.md) | the accused sits out a moment, and a limit doubles only beyond what ill servers explain | stands |  |

@@ -25,7 +25,6 @@ func (s State) WithSpares(r *pb.SetSparesRequest) (State, *pb.Refusal) {
 	next := s.At(s.Entry)
 	if r.Off {
 		next.Spares = nil
-		next.Resting = false
 		return next, nil
 	}
 	next.Spares = &wire.Spares{

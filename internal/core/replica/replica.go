@@ -91,7 +91,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	}
 	r.post = &leader.Post{
 		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests,
-		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger, Crowded: opts.Crowded,
+		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger, Crowded: opts.Crowded, RestsFrom: now,
 	}
 	return r
 }

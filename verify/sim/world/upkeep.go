@@ -27,7 +27,7 @@ type upkeep struct {
 	proposed uint32            // The newest that any leader has proposed.
 
 	heardAt  map[[2]uint64]Time // When the first id last took gossip from the second.
-	healedAt Time               // When the last healing was committed, or zero if healing has been off since.
+	healedAt Time               // When the last healing was committed, or zero.
 }
 
 func (u *upkeep) booted(s *Server) { u.knew[s.ID()] = max(u.knew[s.ID()], s.Build.Newest) }
@@ -101,9 +101,6 @@ func (l *Ledger) checkUnasked(h *host, step *wire.Step) {
 
 // checkHealing takes the membership as it is about to be.
 func (l *Ledger) checkHealing(next *wire.Membership) {
-	if next.Spares == nil {
-		l.upkeep.healedAt = 0
-	}
 	n := len(next.Changes)
 	if n == 0 || slices.ContainsFunc(l.Changes(), func(c *pb.Change) bool { return c.Id == next.Changes[n-1].Id }) {
 		return

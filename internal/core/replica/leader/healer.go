@@ -37,7 +37,7 @@ type look struct {
 // start. So an election does not lengthen the rest, a restart may, and neither shortens it.
 func (p *Post) Reconfigured(before membership.State) {
 	if p.State.Members.LastHealing() > before.LastHealing() {
-		p.healedAt = p.Peers.Ran()
+		p.RestsFrom = p.Env.Now
 	}
 }
 
@@ -45,7 +45,7 @@ func (h *healer) restLeft() time.Duration {
 	if !h.State.Members.Resting {
 		return 0
 	}
-	return max(0, h.healedAt+h.State.Members.AtMostEvery()-h.Peers.Ran())
+	return max(0, h.State.Members.AtMostEvery()-h.Env.Since(h.RestsFrom))
 }
 
 func (h *healer) tick() {
@@ -76,7 +76,7 @@ func (h *healer) anyoneHears(id uint64) bool {
 }
 
 func (h *healer) unheard(id uint64) time.Duration {
-	if at, watched := h.heardAt[id]; watched {
+	if at, watched := h.heardAt[id]; watched && !h.anyoneHears(id) { // It may have spoken since the last tick.
 		return h.Peers.Ran() - at
 	}
 	return 0
@@ -117,7 +117,7 @@ func (h *healer) next(health func(id uint64) membership.Health) (step *wire.Step
 		return cmp.Or(members.RethinkHealing(h.Env.Now, w, health), step), handOver
 	case members.Change().GetPhase() == pb.Change_CATCHING_UP: // Its spare may just have been named no longer.
 		return nil, false
-	case step != nil || !whole:
+	case step != nil || !whole || members.Spares == nil || h.Peers.Thawing():
 		return step, handOver
 	case members.Resting && h.restLeft() == 0:
 		return members.Step(wire.Step_RESTED), false

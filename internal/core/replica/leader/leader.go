@@ -48,11 +48,12 @@ type Post struct {
 	Crowded bool
 	// How many more bytes this server's disk has for puts. Nil if it cannot tell.
 	Room *int64
-	Door Door
+	// When this replica started, or last applied the beginning of a healing.
+	RestsFrom mono.Instant
+	Door      Door
 
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64
-	healedAt  time.Duration // By Peers.Ran.
 	roundTrip time.Duration // Of the last ReadIndex batch.
 
 	// What the latest leader in office has told of silent nodes, and its term.

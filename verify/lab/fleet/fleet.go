@@ -141,8 +141,16 @@ func New(rig *system.Rig, cfg Config, firewall *network.Firewall) *Fleet {
 		}
 	}
 	ours := cfg.shareOf(rig.Plan.RouterCount())
-	for _, routers := range divide(ours, cfg.perWorker(share.Len())) {
-		f.blocks = append(f.blocks, &block{Range: none, routers: routers, local: true})
+	first := 0
+	for _, group := range rig.Plan.Workload.Routers { // Apart, or a few that decode the whole map would share their threads with a thousand others.
+		some := workload.Range{First: max(first, ours.First), Last: min(first+group.Count-1, ours.Last)}
+		first += group.Count
+		if some.Len() <= 0 {
+			continue
+		}
+		for _, routers := range divide(some, cfg.perWorker(share.Len())) {
+			f.blocks = append(f.blocks, &block{Range: none, routers: routers, local: true})
+		}
 	}
 	return f
 }

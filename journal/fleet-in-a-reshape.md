@@ -1,6 +1,6 @@
 # Why the lab's fleet fell behind in a reshape
 
-**A node writes its calls straight to the socket. The lab's large workers work in rounds of 2 ms, and its gate can no longer starve.** Figures are from shared machines, and each is of one run.
+**A node writes its calls straight to the socket. The lab's large workers work in rounds of 2 ms, and its gate can no longer starve.** Figures are from shared machines, and each is of one run unless several are given.
 
 ## The problem, and the least that it could cost
 
@@ -30,6 +30,7 @@ That is a quarter less, **where a half was wanted.** With 2,000 nodes and no rou
 At full size on an EPYC the lab took 3.8 to 5.2 cores in calm, where it had taken 6.8 to 7.9 on another day.
 
 **Direct writes** (`internal/spool`) replace each session's goroutine for writing. A write is offered to the socket once, and a goroutine is started only for what is left. Writes that come within 100 µs of each other also go by that goroutine, so a busy node still batches.
+With 256 callers of one node, on two cores with its server, a lookup took 11.7, 13.0 and 12.8 µs before, and 11.5, 10.9 and **16.9** after.
 
 **Rounds** (`verify/lab/fleet/rounds.go`) keep the runtime from waking a thread for each packet and timer. They add up to 4 ms to a request, which counts against the servers, so only workers of 1,000 nodes or more use them. A round that lasts 15 ms gets a second thread.
 
@@ -55,7 +56,8 @@ With 10,000 nodes and 1,250 routers on three cores, which fall to two when the s
 
 The builds differ in some changes to the servers too.
 
-Half of `large-fleet.yaml`, on 16 cores with three servers of three and under TLS, was valid, with 0.03% late. It lost no lease, and left shards unled for 4.7 s. **It failed, because a router of the whole map was 1.32 s late** in the failover. That is untraced.
+Half of `large-fleet.yaml`, on 16 cores with three servers of three and under TLS, was valid, with 0.03% late. It lost no lease, and left shards unled for 4.7 s. **It failed, because a router of the whole map was 1.32 s late** in the failover.
+In the record, small routers had the same revisions about half a second sooner, and so at times did one of the five large ones. All five decoded in one process, beside 1,250 others, so each group of routers now has processes of its own.
 
 ## Wrong guesses
 

@@ -22,6 +22,8 @@ At first only 5 of 400 runs finished a healing, because the faults took the majo
 - Turning healing off ended the rest. It no longer does.
 - A leader woke from a pause, heard the voter, and replaced it before its next tick. It now looks again as it decides, and waits until it has thawed.
 
+The same 1,500 seeds now pass.
+
 ## Under the main job's load
 
 In one run of `fleet/healing.yaml`, on 32 cores whose host withheld about three, the leader lost power and a spare had its vote 12.7 s later. Of that, 5 s was the set time and 2 s probation, which leaves 5.7 s for 2 GB and the log.

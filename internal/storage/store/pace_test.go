@@ -44,7 +44,7 @@ func TestAFloodSlowsTheStoreAndNeverStopsIt(t *testing.T) {
 		defer s.Close()
 		var longest time.Duration
 		began := time.Now()
-		for i := range 1500 {
+		for i := range 2000 {
 			before := time.Now()
 			must(t, s.Update(func(w state.Writer) error {
 				for k := range 16 {
@@ -55,7 +55,7 @@ func TestAFloodSlowsTheStoreAndNeverStopsIt(t *testing.T) {
 			longest = max(longest, time.Since(before))
 		}
 		if longest > timing.Stall/2 || time.Since(began) < 10*time.Second {
-			t.Errorf("24 MB took %v, and one update %v", time.Since(began), longest)
+			t.Errorf("32 MB took %v, and one update %v", time.Since(began), longest)
 		}
 		time.Sleep(time.Minute)
 	})

@@ -62,6 +62,11 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 		return err
 	}
 	kept := series{c.File, status.ClusterId}
+	unlock, err := kept.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	path := kept.pathAt(time.Now())
 	if err := p.takeBackup(ctx, o, path, kept.unfinished()); err != nil {
 		return err

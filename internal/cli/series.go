@@ -2,9 +2,11 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -22,6 +24,15 @@ func (s series) pathAt(t time.Time) string {
 
 // unfinished is where a backup is written before it gets its name. One that is killed leaves only this, for the next to replace.
 func (s series) unfinished() string { return filepath.Join(s.dir, s.prefix()+"next") }
+
+// lock must be held from before a backup is written until the pruning is over. Or two that overlapped could each delete the other.
+func (s series) lock() (unlock func(), err error) {
+	f, err := claimFile(filepath.Join(s.dir, s.prefix()+"lock"))
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("another backup of this cluster is being written to %s: wait for it, or stop it", s.dir)
+	}
+	return func() { os.Remove(f.Name()); f.Close() }, err
+}
 
 // prune leaves so many, of which the one just written is always one, whatever the clock has done.
 func (s series) prune(keep int, written string) error {

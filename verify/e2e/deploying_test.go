@@ -3,11 +3,16 @@
 package e2e
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestWithoutACertificateOnlyTheProbesAnswer(t *testing.T) {
@@ -57,4 +62,26 @@ func TestScheduledBackupsPushOutOnlyTheirOwnOldestAndAreShownInTheMetrics(t *tes
 	}
 	equal(t, len(must(os.ReadDir(dir))), 4)
 	matches(t, metrics(), `\ntenure_last_backup_timestamp_seconds [1-9]`)
+}
+
+// The first has written its file, and is held up in saying so, as by a pager. Each would otherwise delete the other's.
+func TestTwoScheduledBackupsAtOnceLeaveOne(t *testing.T) {
+	c, dir := newCluster(t).steady().founded(), t.TempDir()
+	backups := func() int { return len(must(filepath.Glob(filepath.Join(dir, "*.backup")))) }
+	pager, stdout, err := os.Pipe()
+	check(t, err)
+	defer pager.Close()
+	must(stdout.Write(make([]byte, must(unix.FcntlInt(stdout.Fd(), unix.F_GETPIPE_SZ, 0)))))
+	first := exec.CommandContext(t.Context(), must(os.Executable()), "backup", dir, "--keep=1", "--servers", c.servers[0].address())
+	first.Env, first.Stdout = []string{asTenure + "=1"}, stdout
+	check(t, errors.Join(first.Start(), stdout.Close()))
+	eventually(t, "the first backup", func() bool { return backups() == 1 })
+	time.Sleep(time.Second) // So that the next has another name.
+
+	second := c.tenure("backup", dir, "--keep=1")
+	second.exitCode()
+	must(io.ReadAll(pager))
+	check(t, first.Wait())
+	equal(t, backups(), 1)
+	second.fails("another backup")
 }

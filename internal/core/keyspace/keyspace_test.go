@@ -243,6 +243,15 @@ func TestNoLeaseRunsOutWhileItsKeepAliveMayBeWaiting(t *testing.T) {
 	r.want(len(r.wait(time.Second)), 1)
 }
 
+// A server that was paused for an hour wakes with a keep-alive that has waited for as long. Nobody had been waiting for it.
+func TestAServerThatWakesPutsOffNoExpiry(t *testing.T) {
+	r := newRig(t)
+	r.grant(1, 2)
+	r.want(r.wait(time.Second), []int{})
+	r.want(r.keeper.Sweep(r.now, time.Hour), []int{})
+	r.want(len(r.wait(1100*time.Millisecond)), 1)
+}
+
 func TestALapseThatWasLostWithItsTermIsProposedAgain(t *testing.T) {
 	r := newRig(t)
 	r.grant(1, 1)

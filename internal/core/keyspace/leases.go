@@ -90,9 +90,11 @@ func (k *Keeper) Decide(now mono.Instant, req *pb.KeyspaceRequest) *pb.KeyspaceR
 // Sweep returns the next leases that have run out. From this moment their keep-alives wait.
 //
 // It takes for how long a keep-alive may have been waiting at any server. That is believed to fall no faster than time passes,
-// since it is told of only now and then, and a call may be between two queues just then.
+// since it is told of only now and then, and a call may be between two queues just then. Nor does it rise faster, or a server
+// that woke from an hour's pause would put off every expiry by half an hour.
 func (k *Keeper) Sweep(now mono.Instant, behind time.Duration) (lapses []*pb.KeyspaceRequest) {
-	k.behind = max(behind, k.behind-now.Sub(k.sweptAt))
+	passed := now.Sub(k.sweptAt)
+	k.behind = min(max(behind, k.behind-passed), k.behind+passed)
 	k.sweptAt = now
 	for range min(len(k.leases.all), sweptAtOnce) {
 		if k.leases.lapsingWork >= maxLapsingWork {
@@ -108,6 +110,3 @@ func (k *Keeper) Sweep(now mono.Instant, behind time.Duration) (lapses []*pb.Key
 	}
 	return lapses
 }
-
-// HasLeases reports whether there is anything to sweep.
-func (k *Keeper) HasLeases() bool { return len(k.leases.all) > 0 }

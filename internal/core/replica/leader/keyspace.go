@@ -31,7 +31,7 @@ func (d Door) Tell(now mono.Instant, g *wire.Gossip) {
 
 // sweepKeyspace proposes to end the keyspace's leases that have run out.
 func (d *desk) sweepKeyspace() {
-	if !d.keeper.HasLeases() || d.office.Reissuing() {
+	if d.office.Reissuing() {
 		return
 	}
 	behind := d.Door.behind(d.Env.Now)

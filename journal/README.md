@@ -148,6 +148,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
+| [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | open |
 | [resumed-server-forgets-renewals](bug-resumed-server-forgets-renewals.md) | a new leader believed a server that had been put back, and ended a lease early | fixed, but for an image under half a second old |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
@@ -421,3 +422,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [router-keeps-lost-history](bug-router-keeps-lost-history.md) | a router kept routes from lost history after the loss was accepted | fixed |
 | [list-starves](bug-list-starves.md) | a list never had its turn beside a crowd of routers that filled | fixed |
 | [router-waits-for-a-needless-list](bug-router-waits-for-a-needless-list.md) | a router waited for a new list, though a server had its changes | fixed |
+| [retired-server-serves-the-banned](bug-retired-server-serves-the-banned.md) | a banned certificate wrote through a retired server that had just started | fixed |
+| [waking-server-delays-expiry](bug-waking-server-delays-expiry.md) | a follower that woke from a pause kept every lease of etcd's API from ending | fixed |
+| [backups-delete-each-other](bug-backups-delete-each-other.md) | two runs of `backup --keep 1` at once left no backup | fixed |

@@ -16,6 +16,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/bans"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
@@ -139,7 +140,11 @@ func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
 		return err
 	}
 	c.takeName(call)
+	forwardedFor := call.Certificate
 	refusal := authorize(c.caller, call)
+	if refusal == nil && call.GetKeyspace() != nil && c.bans.covers(forwardedFor) {
+		refusal = bans.Refusal(forwardedFor)
+	}
 	if c.expired.Load() {
 		refusal = errExpired
 	}

@@ -42,6 +42,7 @@ func (u *upstream) ask(ctx context.Context, call *pb.Call) *pb.Answer {
 	if conn == nil {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server knows no other").Answer()
 	}
+	call.Certificate = guestOf(ctx).account.Certificate() // The member may know of a ban that we have yet to hear of.
 	answer, err := u.askAt(ctx, conn, config.ClusterId, call)
 	if err != nil {
 		answer = pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "%v", err).Answer()

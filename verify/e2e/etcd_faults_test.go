@@ -1,0 +1,120 @@
+//go:build linux
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/certs"
+	"tenure/verify/known"
+)
+
+// A retired server has no log to learn the bans from, and forwards under its own certificate.
+func TestARetiredServerThatStartsAgainServesNoBannedCertificate(t *testing.T) {
+	c := newCluster(t).secured().withEtcd().founded()
+	retired := c.servers[0]
+	c.spares(1)
+	c.tenure(append([]string{"cluster", "reshape"}, addresses(c.servers[1:])...)...).succeeds()
+	banned := c.presenting(c.issue(certs.Request{Role: certs.Etcd, Name: "banned"}))
+	welcome := c.presenting(c.issue(certs.Request{Role: certs.Etcd, Name: "welcome"}))
+	retired.kill()
+	c.tenure("certs", "ban", "--force", "etcd", "banned").succeeds()
+	retired.start()
+	if _, err := retired.etcdCaller(banned).tryPut("/banned", "", 0); err == nil {
+		t.Error("a banned certificate's write was acknowledged")
+	}
+	equal(t, retired.etcdCaller(welcome).list("/").Count, int64(0))
+}
+
+func TestEtcdsLargestKeysOutliveARestartASnapshotAndARestore(t *testing.T) {
+	c := newCluster(t).withEtcd().founded()
+	e := c.servers[0].etcdCaller(nil)
+	lease := e.grant(600)
+	for i := range 7 {
+		e.put(fmt.Sprint("gone/", i), strings.Repeat("v", 1<<20), 0)
+	}
+	_, err := e.DeleteRange(t.Context(), &etcd.DeleteRangeRequest{Key: []byte("gone/"), RangeEnd: []byte("gone0")})
+	check(t, err)
+	e.put("/"+strings.Repeat("\xff", 1500<<10), "", lease)
+	e.put("/"+strings.Repeat("\x00", 1<<16), "", 0)
+	last := e.put("/value", strings.Repeat("v", 1500<<10), lease).Revision
+	want := e.list("/").Kvs
+	hasAll := func(m *member) {
+		t.Helper()
+		if got := m.etcdCaller(nil).list("/").Kvs; !proto.Equal(&etcd.RangeResponse{Kvs: got}, &etcd.RangeResponse{Kvs: want}) {
+			t.Fatalf("%s has %d keys, which are not the %d that were written", m.name, len(got), len(want))
+		}
+	}
+	old := c.servers
+	for _, m := range old {
+		m.kill()
+	}
+	for _, m := range old {
+		m.start()
+	}
+	c.settles(old...)
+	hasAll(old[1])
+
+	voters := c.spares(3)
+	c.tenure(append([]string{"cluster", "reshape"}, addresses(voters)...)...).succeeds()
+	hasAll(voters[0])
+	for _, m := range []*member{voters[0], old[0]} {
+		stream, _ := m.etcdCaller(nil).watch("/", 1)
+		seesEach(t, stream, last-2, last)
+	}
+
+	file := filepath.Join(c.dir, "backup")
+	c.tenure("backup", file).succeeds("holds 3 keys")
+	for _, m := range c.servers {
+		m.kill()
+	}
+	hasAll(anotherCluster(t).withEtcd().restored(file).servers[0])
+}
+
+func TestOnFullDisksEtcdsLeasesLastAndEndAndDeletesMakeRoom(t *testing.T) {
+	bug := known.ByHand(t, "etcd-deletes-free-no-room")
+	c := newCluster(t).withEtcd().onSmallDisks()
+	e, holder := c.servers[0].etcdCaller(nil), c.servers[0].etcdCaller(nil)
+	lease := holder.grant(3)
+	holder.put("/lock", "", lease)
+	keeping, stopKeeping := context.WithCancel(t.Context())
+	stream := must(holder.LeaseKeepAlive(keeping))
+	go func() {
+		for stream.Send(&etcd.LeaseKeepAliveRequest{ID: lease}) == nil {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}()
+	var written int64
+	for ; ; written++ {
+		if _, err := e.tryPut(fmt.Sprint("junk/", written), strings.Repeat("x", junkBytes), 0); err != nil {
+			failsAs(t, rpctypes.ErrGRPCNoSpace)(nil, err)
+			break
+		}
+	}
+	time.Sleep(4 * time.Second)
+	equal(t, e.list("/").Count, int64(1))
+	stopKeeping()
+	eventually(t, "the lease to end", func() bool { return e.list("/").Count == 0 })
+	junk, err := e.Range(t.Context(), &etcd.RangeRequest{Key: []byte("junk/"), RangeEnd: []byte("junk0"), CountOnly: true})
+	check(t, err)
+	equal(t, junk.Count, written)
+	for i := range written {
+		_, err := e.DeleteRange(t.Context(), &etcd.DeleteRangeRequest{Key: fmt.Append(nil, "junk/", i)})
+		check(t, err)
+	}
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if _, err = e.tryPut("/again", "", 0); err == nil {
+			return
+		}
+	}
+	bug.Errorf("after %d MiB were deleted: %v", written*junkBytes>>20, err)
+}

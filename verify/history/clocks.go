@@ -55,6 +55,7 @@ func (p *part) setBack(by func(Time) time.Duration) {
 	move(p.Steps, by, func(n *Step) []*Time { return []*Time{&n.At} })
 	move(p.Statuses, by, func(n *Status) []*Time { return []*Time{&n.At} })
 	move(p.Configurations, by, func(n *Configuration) []*Time { return []*Time{&n.At} })
+	move(p.Gauges, by, func(n *Gauge) []*Time { return []*Time{&n.At} })
 	move(p.Usages, by, func(n *Usage) []*Time { return []*Time{&n.At} })
 	move(p.Routers, by, func(n *Router) []*Time { return []*Time{&n.Started} })
 	move(p.Stalls, by, func(n *Stall) []*Time { return []*Time{&n.At} })

@@ -20,6 +20,7 @@ type Notes struct {
 	Statuses       []Status        `json:",omitempty"`
 	Configurations []Configuration `json:",omitempty"`
 	Usages         []Usage         `json:",omitempty"`
+	Gauges         []Gauge         `json:",omitempty"`
 	Skips          []Skip          `json:",omitempty"`
 	Remarks        []Remark        `json:",omitempty"`
 	ClockReadings  []ClockReading  `json:",omitempty"`
@@ -43,6 +44,7 @@ func (n Step) only() Notes          { return Notes{Steps: []Step{n}} }
 func (n Status) only() Notes        { return Notes{Statuses: []Status{n}} }
 func (n Configuration) only() Notes { return Notes{Configurations: []Configuration{n}} }
 func (n Usage) only() Notes         { return Notes{Usages: []Usage{n}} }
+func (n Gauge) only() Notes         { return Notes{Gauges: []Gauge{n}} }
 func (n Skip) only() Notes          { return Notes{Skips: []Skip{n}} }
 func (n ClockReading) only() Notes  { return Notes{ClockReadings: []ClockReading{n}} }
 func (n Remark) only() Notes        { return Notes{Remarks: []Remark{n}} }
@@ -70,6 +72,7 @@ func (n *Notes) merge(m Notes) {
 	n.Statuses = append(n.Statuses, m.Statuses...)
 	n.Configurations = append(n.Configurations, m.Configurations...)
 	n.Usages = append(n.Usages, m.Usages...)
+	n.Gauges = append(n.Gauges, m.Gauges...)
 	n.Skips = append(n.Skips, m.Skips...)
 	n.Remarks = append(n.Remarks, m.Remarks...)
 	n.ClockReadings = append(n.ClockReadings, m.ClockReadings...)
@@ -156,6 +159,7 @@ type Limits struct {
 	OffShareMax    *float64 `json:"off_share_max,omitempty"`
 	LeaderChanges  *int     `json:"leader_changes,omitempty"`
 	Grants         *int     `json:"grants,omitempty"`
+	Crept          *int     `json:"crept,omitempty"`
 	RouterLagMaxS  *float64 `json:"router_lag_max_s,omitempty"`
 	RouterFillMaxS *float64 `json:"router_fill_max_s,omitempty"`
 }
@@ -320,6 +324,15 @@ type Usage struct {
 	CPU time.Duration
 	// Memory is anonymous resident bytes.
 	Memory int64
+}
+
+// A Gauge is a sample of what a server has. Only a run that is judged for creep takes them.
+type Gauge struct {
+	At         Time
+	Server     string
+	Goroutines int
+	// Disk is the bytes of the files in its data directory.
+	Disk int64
 }
 
 // An Allowance is how many cores the tool has from some time on. Only a run on one machine notes it.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -90,21 +91,24 @@ func (t Thinning) apply(p *part, changes []NodeChange) {
 		t.markNeeded(p.ops[from:to], needed[from:to], changes)
 	}
 	var kept []Op
-	var timed, shed [Kinds][]Op
+	dropped := p.ops[:0] // In place, since an hour has twenty gigabytes of them.
 	for i, op := range p.ops {
 		switch {
 		case op.Kind == Read && op.Flags&Final != 0 && !needed[i]:
 		case needed[i], op.Outcome != OK, op.Flags&(Final|Merged) != 0, op.Ended-op.Due > quick, op.Sent-op.Due > Late:
 			kept = append(kept, op)
-		case op.Flags&Shed == 0:
-			timed[op.Kind] = append(timed[op.Kind], op)
 		default:
-			shed[op.Kind] = append(shed[op.Kind], op)
+			dropped = append(dropped, op)
 		}
 	}
 	p.ops, p.Thinnings = kept, append(p.Thinnings, t)
-	for _, ops := range slices.Concat(timed[:], shed[:]) {
-		p.Folds = append(p.Folds, fold(ops)...)
+	byClass := func(a, b Op) int { return cmp.Or(cmp.Compare(a.Flags&Shed, b.Flags&Shed), cmp.Compare(a.Kind, b.Kind)) }
+	slices.SortFunc(dropped, byClass)
+	for from, to := 0, 0; from < len(dropped); from = to {
+		for to < len(dropped) && byClass(dropped[from], dropped[to]) == 0 {
+			to++
+		}
+		p.Folds = append(p.Folds, fold(dropped[from:to])...)
 	}
 }
 

@@ -34,6 +34,9 @@ type Figures struct {
 	// How the leases were spread when the last rebalance began, and when it ended. They are nil if there was none.
 	SpreadBefore, SpreadAfter *Spread
 
+	// Trends is empty unless the workload limits creep.
+	Trends []Trend
+
 	Servers []Process
 	Tool    Tool
 	Events  []Event
@@ -151,6 +154,9 @@ func (f *Figures) Bounds(limits history.Limits) []Bound {
 	}
 	if limits.Grants != nil {
 		bounds = append(bounds, Bound{"grants", float64(f.Grants), float64(*limits.Grants)})
+	}
+	if limits.Crept != nil {
+		bounds = append(bounds, Bound{"crept", float64(f.crept()), float64(*limits.Crept)})
 	}
 	if limits.RouterLagMaxS != nil {
 		bounds = append(bounds, Bound{"router_lag_max_s", In(time.Second, f.RouterLagMax), *limits.RouterLagMaxS})

@@ -117,6 +117,7 @@ func Run(record *history.Record) *Result {
 	r.measureRouters(&res.Figures, leases.receipts)
 	unsteady := r.measureWaits(&res.Figures)
 	r.measureCluster(&res.Figures)
+	res.Trends = r.trends(res.Seconds)
 
 	res.Violations = slices.Concat(wrong, r.checkComplete(), r.checkTimeline(), r.checkHosts(), r.checkFinalVoters(),
 		r.checkNewcomers(), r.checkProbes(), r.checkExits(), unsteady, res.exceeded(r.setup.Limits))

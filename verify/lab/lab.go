@@ -35,6 +35,7 @@ type commands struct {
 	Sim      simCommand      `cmd:"" help:"Run replicas and clients in a simulated world, under seeded faults."`
 	Squeeze  squeezeCommand  `cmd:"" help:"Run a fleet against simulated servers that are short of CPU for a while."`
 	Hostile  hostileCommand  `cmd:"" help:"Run simulated clusters in which a minority is ill for good, and require the rest to serve."`
+	Soak     soakCommand     `cmd:"" help:"Print a long workload, with reshapes, faults, routers, and nodes and shards that come and go."`
 	Campaign campaignCommand `cmd:"" help:"Run random timelines of faults and reshapes."`
 }
 

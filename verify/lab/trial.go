@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -109,8 +111,12 @@ func newTrial(f trialFlags, w *workload.Workload, c clock.Clock, cfg fleet.Confi
 
 // scratchRoot prefers memory. Journals on the disk under test would slow it, and be slowed by it.
 func scratchRoot(w *workload.Workload, style string, parts int, fallback string) string {
-	const memory, bytesPerRequest, spare = "/dev/shm", 400, 256 << 20 // Five times a request's size, for set_load and final reads.
-	const newsPerRouter = 5                                           // A second.
+	const memory, spare = "/dev/shm", 256 << 20
+	const newsPerRouter = 5  // A second.
+	bytesPerRequest := 160.0 // Twice a request's size, for the final reads.
+	if w.Does(workload.SetLoad) {
+		bytesPerRequest = 400
+	}
 	perSecond := float64(w.Nodes)/w.HeartbeatInterval.Seconds() + w.Load.WritesPerS + w.Load.ReadsPerS + float64(w.RouterCount())*newsPerRouter
 	if style != "riding" {
 		perSecond += float64(w.Shards) / w.RenewInterval.Seconds()
@@ -156,7 +162,7 @@ func (t *trial) setup(driver system.Driver, w *workload.Workload) history.Setup 
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
 			CatchupMaxS: w.Pass.CatchupMax.Seconds(), MemoryMaxMB: w.Pass.MemoryMaxMB,
-			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants, OffShareMax: w.Pass.OffShareMax,
+			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants, Crept: w.Pass.Crept, OffShareMax: w.Pass.OffShareMax,
 			RouterLagMaxS: w.Pass.RouterLagMaxS, RouterFillMaxS: w.Pass.RouterFillMaxS,
 		},
 	}
@@ -183,8 +189,13 @@ func (t *trial) open(driver system.Driver, setup history.Setup) (err error) {
 // play runs the timed period, and says now and then how it is going.
 func (t *trial) play(ctx context.Context, c *conductor.Conductor, began history.Time) {
 	t.began.Store(int64(began))
+	var visitors sync.WaitGroup
+	defer visitors.Wait()
 	playing, stop := context.WithCancel(ctx)
 	defer stop()
+	if t.Plan.VisitorsPerS > 0 && t.Parts > 0 && t.Part == 0 {
+		visitors.Go(func() { t.receiveVisitors(playing) })
+	}
 	go func() {
 		if t.Parts == 0 {
 			return // There are no nodes here to speak of.
@@ -209,6 +220,7 @@ func (t *trial) pack(ctx context.Context, broke error) (record string, err error
 	if broke != nil {
 		t.Spoil("%v", broke)
 	}
+	debug.SetGCPercent(judgeGCPercent)
 	var thin *history.Thinning
 	if t.flags.Sample > 0 {
 		thin = &history.Thinning{Seed: t.Plan.Seed, OneIn: t.flags.Sample, TTL: t.Plan.LeaseTTL}

@@ -127,6 +127,9 @@ func remarks(r *judge.Result) []string {
 	if r.Tool.RouterStall > 0 {
 		all = append(all, fmt.Sprintf("The tool kept some routers from running for up to %v, which their lag includes.", r.Tool.RouterStall.Round(time.Millisecond)))
 	}
+	for _, trend := range r.Trends {
+		all = append(all, trend.String())
+	}
 	if r.SpreadAfter != nil {
 		all = append(all, spreadText("Before", r.SpreadBefore), spreadText("After", r.SpreadAfter))
 	}

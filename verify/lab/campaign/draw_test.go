@@ -115,3 +115,17 @@ func TestEverySqueezeIsFollowedByAWatchedCalm(t *testing.T) {
 		t.Errorf("only %v were squeezed, and riding was only %v", targets, styles)
 	}
 }
+
+func TestEverySoakIsValidAndNeverLosesItsFirstServer(t *testing.T) {
+	for seed := range uint64(20) {
+		w, err := workload.Parse(DrawSoak(seed, time.Hour, 5*time.Minute, 0.1))
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, e := range w.Timeline {
+			if slices.Contains(e.Remove, "s1") || e.Do == workload.Kill && slices.ContainsFunc(e.Target, func(t string) bool { return t == "s1" || t == workload.Leader }) {
+				t.Errorf("seed %d may lose s1 on line %d", seed, e.Line)
+			}
+		}
+	}
+}

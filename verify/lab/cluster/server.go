@@ -200,6 +200,7 @@ func (s *Server) spawn(newcomer bool) error {
 	ctx, ended := context.WithCancel(context.Background())
 	s.life = &life{Process: p, end: ended, over: make(chan struct{})}
 	go s.measure(ctx, p)
+	go s.gauge(ctx)
 	go s.noteTreatment(ctx, p, cores)
 	go s.mourn(s.life)
 	return s.cluster.watcher.Watch(ctx, s.Name, s.Address.String())

@@ -42,6 +42,7 @@ type tenure struct {
 	gate        gate
 	issuing     chan struct{} // Has one for each certificate that waits for the disk.
 	operatorTLS func() (*tls.Config, error)
+	operator    func() (*operator.Operator, error)
 	// listing lets one router of a process decode its list at a time. Real ones have machines of their own. Here a router that
 	// has filled would otherwise wait behind hundreds that have not, at each of the three goroutines that its news passes.
 	listing sync.Mutex
@@ -64,13 +65,18 @@ func open(s system.Settings) (_ system.System, err error) {
 		}
 	}
 	t.operatorTLS = sync.OnceValues(func() (*tls.Config, error) { return t.clientTLS(certs.Operator, "lab") })
+	t.operator = sync.OnceValues(t.dialOperator)
 	return t, nil
+}
+
+func (t *tenure) certificateDir(role certs.Role, name string) string {
+	return filepath.Join(t.Dir, "certs", string(role), name)
 }
 
 // certificate returns a certificate and its directory. It is issued once, and outlives its owner's
 // processes.
 func (t *tenure) certificate(role certs.Role, name string) (dir string, store *certs.Store, err error) {
-	dir = filepath.Join(t.Dir, "certs", string(role), name)
+	dir = t.certificateDir(role, name)
 	if store, err = certs.Load(dir); !errors.Is(err, fs.ErrNotExist) {
 		return dir, store, err
 	}

@@ -171,3 +171,14 @@ type Description struct {
 	// Members has the address of each member that it knows, by name. Only `tenure-lab fleet` needs it.
 	Members map[string]string
 }
+
+// A Visited is a System in which nodes and shards can come and go.
+type Visited interface {
+	// Visit has a node with a new name join, lead some new shards and leave. It returns when nothing is left of either.
+	Visit(ctx context.Context, number int32) error
+}
+
+// A Gauged is a System whose servers say how many goroutines they have.
+type Gauged interface {
+	Goroutines(context.Context, Server) (int, error)
+}

@@ -90,6 +90,7 @@ func parseWorkload(v value) *Workload {
 			KeySkew:       f.required("key_skew").number(0, maxSkew),
 		},
 		StalePerS:    f.required("stale_per_s").number(0, maxRate),
+		VisitorsPerS: f.optional("visitors_per_s").number(0, 1000),
 		DiscoveryLag: f.optional("discovery_lag_s").duration(0, forever),
 	}
 	f.end("a workload")
@@ -228,6 +229,7 @@ func parseLimits(v value) Limits {
 		OffShareMax:   offShare,
 		LeaderChanges: count("leader_changes"),
 		Grants:        count("grants"),
+		Crept:         count("crept"),
 
 		RouterLagMaxS:  f.numberIfGiven("router_lag_max_s", forever.Seconds()),
 		RouterFillMaxS: f.numberIfGiven("router_fill_max_s", forever.Seconds()),

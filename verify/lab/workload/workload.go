@@ -36,6 +36,7 @@ type Workload struct {
 
 	Load         Load
 	StalePerS    float64
+	VisitorsPerS float64
 	DiscoveryLag time.Duration
 
 	Routers []Routers
@@ -103,7 +104,7 @@ type Limits struct {
 	CatchupMax  time.Duration
 	MemoryMaxMB float64
 	// These are nil if the workload sets no such limit.
-	LeaderChanges, Grants         *int
+	LeaderChanges, Grants, Crept  *int
 	OffShareMax                   *float64
 	RouterLagMaxS, RouterFillMaxS *float64
 }

@@ -133,6 +133,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [etcd](etcd.md) | running etcd at its best | stands |  |
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [changed-tests](changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
+| [audit-of-upkeep](audit-of-upkeep.md) | the audit tries healing and upgrades behind a flag; two failures that came by chance | stands |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |
 | [suspicions](suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |
 | [what-gives-way-first](what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |

@@ -74,3 +74,17 @@ These were compared with the tests that they replaced, line by line. The rest of
 
 The audit's `furthest-chosen` failed a sound choice once. The winner had bid 896 against 604, and that bid was answered 0.1 ms before the release from which the audit dated the vacancy. So only a second bid of 522 was seen.
 The check now also takes a bid of the winner whose `canvassed_at` shows that it was for the same vacancy.
+
+## A third reading
+
+The two limits that the second reading found looser are back, as tests that are expected to fail: [burst-takes-several-turns](bug-burst-takes-several-turns.md) and [deposed-leader-is-tried-first](bug-deposed-leader-is-tried-first.md).
+The change to `furthest-chosen` [stands](audit-of-upkeep.md#a-second-reading-of-the-newer-checks). The tests that changed after `0faa6d88` were then read as diffs. Most only follow a new name or signature. These do more:
+
+| test | verdict |
+|---|---|
+| `TestOnlyTheWritesOfACrowdAreGathered` | it allows 52 entries where it allowed 30, since writes are now gathered for 2 ms. It pins that setting, and has no fault |
+| `TestGarbageIsAllowedForWhatMustBeMarked` | one figure follows the collector's new setting. It has no fault either |
+| the Python client's tests | the same faults and limits, on the package |
+| the lab's large workers | they work in rounds, pass the gate for 5 ms at a time, and keep each group of routers apart. No limit changed, but the load's timing did, so figures from before and after are not strictly comparable |
+| the simulator's check that healing rests | stricter: turning healing off no longer excuses a rest |
+| the model of a count's inheritance | stricter: it adds a server that is resumed from an image |

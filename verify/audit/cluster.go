@@ -18,6 +18,7 @@ import (
 // A server is a `tenure serve` process with a loopback address of its own.
 type server struct {
 	name, ip, dir string
+	builds        []string                   // Each start runs any one of these programs.
 	process       atomic.Pointer[os.Process] // Nil unless it should be running.
 	exited        chan struct{}
 }
@@ -67,6 +68,10 @@ func (c *cluster) spares(n int) (spares []*server) {
 		number := len(c.servers) + 1
 		s := &server{name: fmt.Sprint("s", number), ip: fmt.Sprint("127.0.1.", number)}
 		s.dir = filepath.Join(c.dir, "data", s.name)
+		s.builds = []string{*program}
+		if *next != "" && number > 1 { // A cluster starts at the newest version that all its founders know.
+			s.builds = append(s.builds, *next)
+		}
 		c.start(s)
 		c.servers, spares = append(c.servers, s), append(spares, s)
 	}
@@ -90,7 +95,7 @@ func (c *cluster) running() []*server {
 
 func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
-		cmd := exec.Command(*program, "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(),
+		cmd := exec.Command(pick(s.builds), "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(),
 			"--certs", filepath.Join(c.authority(), "server"), "--log-format=json")
 		cmd.Env = []string{"GOMAXPROCS=4"}
 		stderr, err := cmd.StderrPipe()

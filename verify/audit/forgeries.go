@@ -171,7 +171,7 @@ func forgeOverlap(e *evidence) {
 }
 
 func forgeLostChange(e *evidence) {
-	e.rewriteHistory(func(h *pb.HistoryResponse) { h.Changes = h.Changes[:len(h.Changes)-1] })
+	e.rewriteHistory(func(h *pb.HistoryResponse) { h.Changes = h.Changes[:len(h.Changes)-len(e.healings())-1] }) // Healings come last.
 }
 
 func forgeHastyReshape(e *evidence) {

@@ -27,7 +27,10 @@ var (
 	// system. Turn them on, on a quiet one, after a change to elections. There is no journal entry; the runs are in docs/evidence/audit.md.
 	harsh   = flag.Int("harsh", 0, "rounds of throttling and packet loss to add, which need a quiet machine")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
-	out     = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
+	// A next build gains servers of mixed builds in every fault, and then healing and an upgrade. It is off because CI has no time to make
+	// that build. Give one after a change to versions or to healing. See journal/audit-of-upkeep.md.
+	next = flag.String("next", "", "a program of the next version, as from verify/next/build; adds healing and an upgrade")
+	out  = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
 )
 
 func main() {
@@ -42,6 +45,9 @@ func main() {
 	must(os.MkdirAll(dir, 0o755))
 	r := play(dir)
 	must(r.save(filepath.Join(dir, "record.txt")))
+	if *next != "" {
+		checks = append(checks, upkeepChecks...)
+	}
 	if !judge(r) {
 		log.Fatalf("FAIL: seed %d; the record and the logs are in %s", *seed, dir)
 	}

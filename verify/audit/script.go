@@ -57,6 +57,10 @@ func (s *script) play() {
 		s.reshape(append(s.spares(3), s.voters[:2*s.rand.IntN(2)]...), t)
 	}
 	s.reshapeBehindFirewall()
+	if *next != "" {
+		s.loseVoters()
+		s.upgrade()
+	}
 }
 
 // some plays n of the faults, in a random order.

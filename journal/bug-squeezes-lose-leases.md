@@ -58,3 +58,17 @@ None ends either way of failing, and a difference of two seeds is within what an
 ## With the scheduler
 
 [The scheduler](scheduler.md), and sessions at every server, left two of the first 200 seeds that lose leases, of eight: 61 and 169, both by name as a squeeze begins.
+
+## On real servers, with no election
+
+2,000 nodes sent 20,000 heartbeats and 1,000 writes a second, for 20,000 shards with a ttl of 3 s. Three servers of one core ran for 6 ms in each 100, for 10 s. The machine was shared, and the lab voided some of the runs on two cores.
+Every run had a wait of over 2 s.
+
+| build | leases lost, on eight cores | on two cores |
+|---|---|---|
+| servers of `0faa6d88` | 0 | 75 |
+| `3e8504e4` | 10,147 | 24,756; 392; 23,508 |
+| just before `642901b5` | 1,280; 0 | 0 |
+
+It is untraced, and we do not know whether the rows differ by more than chance. We suspected [the follower's refusal](bug-writes-stay-with-a-deposed-leader.md), which is new in the second row.
+But four of these runs would have logged it, two that lost leases among them, and none did.

@@ -20,7 +20,7 @@ A copy of the audit that repeats only this fault played it 24 times before and 2
 | before | 7 | 6 | 1.89 s |
 | with the refusal | 0 | 3 | 1.42 s |
 
-With that and [a change to the node](routing.md#after-an-election), the whole audit passed with seeds 1, 2 and 3. Three earlier runs were stopped while they were being judged, and have no verdict.
+With that and [a change to the node](routing.md#after-an-election), the whole audit passed six runs of six: three with seed 1, and one each with 2, 3 and 4. Three earlier runs were stopped while they were being judged, and have no verdict.
 
 | other ways, none of them built | why not |
 |---|---|

@@ -39,7 +39,7 @@ The machine was at its slowest for the last two rows. Their three changes were n
 ### The baton
 
 Whoever holds a `mailbox.Baton` may take a turn. A goroutine that cannot have it leaves its news, and the holder looks once more. A reader takes a turn only if it has read all that had come, and a
-worker only if its queue is empty. Once turns have had half of a tick, every turn is left to one goroutine and every write to others, as before. So a failover, in which the loop is the bottleneck, gives it nothing more to do.
+worker only if its queue is empty. Once turns have had half of a tick, every turn is left to one goroutine and every write to others, as before. So a failover, in which the loop is the bottleneck, should give it nothing more to do. That was not timed by itself.
 
 A turn writes an envelope of up to 64 KB itself, unless something is ahead of it. An *outlet* under the link's TLS keeps what the kernel will not take, so that write never waits. A turn also writes up to 24 replies.
 Pulses have goroutines of their own at both ends. An echo can now wait for one turn of a loop that was not busy.
@@ -73,6 +73,16 @@ little more than 64 calls in 5 ms. The gathering now ends once as many have come
 
 A first rule counted every unary call, and not only those that came after the last answers. A steady crowd then made an entry every millisecond, and an older test caught that.
 
+## On a quiet machine
+
+[The results](../docs/evidence/performance.md#beside-6f57596e) are from 32 EPYC cores: 2.35 cores riding, and 3.5 to 3.8 by name. Earlier runs of 20 s there, which also lost the leader, took 2.8 and 4.0 to 4.9.
+In one profile by name, which the host disturbed, **the kernel's sends to nodes were 1.7 of 4.9 cores**, and 1.1 of that was loopback delivering the packets and waking the fleet. Only fewer messages would save that.
+
+A further writer is now woken only for each 40 replies, where every batch used to wake all three. On the Xeon, shares of 16, 40 and 200 could not be told apart: 2.19, 2.44 and 2.14 cores by name, each with a median of 2.3.
+On the EPYC 200 saved nothing, and its median was 3.0 against 2.7. So that change has no gain to show.
+
+`GOMAXPROCS=1` bounds what one thread could save. Riding on the Xeon it took 1.51 cores against 1.89, with a p99 of 12.7 against 9.0. By name on the EPYC, 2 saved nothing, and made the p99 31.
+
 ## Wrong guesses, and what was not built
 
 - **That hand-offs were most of the fixed cost.** The scheduler went only from 0.29 cores to 0.22–0.26. A turn's caches are as cold as they were, since the core has slept meanwhile.
@@ -80,3 +90,9 @@ A first rule counted every unary call, and not only those that came after the la
 - **That a relay should pass renewals on without decoding them.** It must parse them to check the caller's rights, and to encode them again takes 0.016 cores.
 - **That a flush should do only what is due.** `reshaper.seat` takes 0.006 cores among three voters, and `Life.KeepRun` 0.007.
 - **Rounds that ask only as many voters as are needed** were not built. Those who are left out would hear later of commits, and a round would wait for the slowest of a fixed pair, just when a zone is lost.
+
+## An old fault that this drew
+
+Any change to the core redraws the simulator's seeds. `TestCallsWaitForLittleButTheElectionWhenTheLeadersRegionIsLost` then failed on one of its 16, and on 8 of 100 without the change. When a node's follower is elected, the node turns to its
+other session, which may have died with the old leader. One cause of the wait was that the election's length counted as the live session's usual delay, which put off the hedge. That is mended.
+Five seeds of 100 still had a call wait for over the test's 1 s; the one that we traced took 1.4 s.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The judge found two holders, twice, in a run on 300 machines ([run 31](../docs/evidence/scale-400.md#clocks)). Both times one node seemed to be granted a shard 54 to 66 ms
+The judge found two holders, twice, in a run on 300 machines ([run 31](machines-runs-30-44.md#clocks)). Both times one node seemed to be granted a shard 54 to 66 ms
 before the release that freed it was sent. We had assumed that every clock was within 25 ms of true, and had never measured one. Measured, that node's machine was
 69 ms behind the median, and the other 291 were within 32 ms of it.
 

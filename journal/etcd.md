@@ -109,7 +109,7 @@ one core, could not start.
 ## Whose the wrong answers are
 
 Two early runs had violations that nobody explained: the keep-alive above, and 604 shards with two holders [on real
-machines](../docs/evidence/scale-earlier.md#etcd-on-the-same-machines). Their records are gone, so they cannot be traced now.
+machines](machines-runs-1-29.md#etcd-on-the-same-machines). Their records are gone, so they cannot be traced now.
 Overloading etcd with 2 s leases brings both kinds back at will. There turned out to be four causes: two are etcd's, two were
 the driver's, and none is the judge's.
 

@@ -7,7 +7,7 @@ and by up to 1.8 s on machines of four cores.
 
 At 254aa6c leases of 1 s did not hold on machines of four cores: two runs lost 184 and 7,850. The losses came after an election or a zone's return, with thousands of dials and trials a second. That was
 [overload](credit.md), and no lease has been lost there since renewals merge and a [new leader renews at once](interim.md). What is left is the time for which a dead node's shards are unled.
-[The runs](../docs/evidence/scale.md#leases-of-one-second-on-four-cores) give 1.6 to 1.8 s for a rack, and 1.4 to 3.3 s if the leader is lost too.
+[The runs](machines-four-cores.md#leases-of-one-second-on-four-cores) give 1.6 to 1.8 s for a rack, and 1.4 to 3.3 s if the leader is lost too.
 
 ## Where it goes
 

@@ -48,7 +48,7 @@ trip, but a lost notice would then be a lost lease. It was not built.
 
 ## Canvassing was paced by the clock
 
-After [a collapse](../docs/evidence/scale-400.md) we had limited the leader to 2,048 vacancies every 25 ms. That made 1.5 s the least possible for
+After [a collapse](machines-runs-30-44.md) we had limited the leader to 2,048 vacancies every 25 ms. That made 1.5 s the least possible for
 120,000, whatever else we did. Now a vacancy joins a queue, which is served as fast as answers come back, and the slow scan looks only for timeouts. While many
 answers are awaited, notices are held for up to about 30 ms, so that a node hears of dozens of shards at a time.
 

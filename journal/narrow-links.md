@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 300 machines Tenure collapsed ([run 29](../docs/evidence/scale-earlier.md#on-300-machines)): 14 changes of leader, no writes for 21 s and then 28 s, 11,736 leases lost. No leader's process used two cores.
+On 300 machines Tenure collapsed ([run 29](machines-runs-1-29.md#on-300-machines)): 14 changes of leader, no writes for 21 s and then 28 s, 11,736 leases lost. No leader's process used two cores.
 Two things in the record did not fit plain overload. Writes stopped while renewals went on, so a quorum was answering and the log was not moving. And each new leader failed as the last had.
 
 Loopback never queues, so nothing on one machine had shown this. We gave the lab `--packets`, a limit on each server's packets a second with a queue behind it. At 45,000 the median renewal went

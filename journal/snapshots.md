@@ -25,7 +25,7 @@ itself if one fails.
 ## Choosing a source
 
 A follower's link is shared by all who fetch from it. At first each newcomer took the first follower that it heard, and on real machines all three
-took the same one ([scale](../docs/evidence/scale-400.md)). Waiting to hear them all, and then choosing by a hash of the ids, still puts three newcomers on one of two
+took the same one ([scale](machines-runs-30-44.md)). Waiting to hear them all, and then choosing by a hash of the ids, still puts three newcomers on one of two
 followers a quarter of the time. Now equally good sources are dealt out in turn, by each newcomer's place in the configuration, which needs no message.
 The leader could assign them instead, but the newcomer must be able to choose again when its source dies. A follower in the newcomer's own zone still comes first,
 however many take it. The gain was not measured.

@@ -1,7 +1,7 @@
 # What gives way first
 
 Harrowgate is 4,000 nodes, 120,000 shards and 2 GB. What breaks at ten times that, and at a hundred? Nothing here was run above
-Harrowgate's size, or on more than 400 machines. The measurements are from [real machines](../docs/evidence/scale-400.md), and the rest is arithmetic on them.
+Harrowgate's size, or on more than 400 machines. The measurements are from [real machines](machines-runs-30-44.md), and the rest is arithmetic on them.
 
 ## What we guessed, and what did give way
 

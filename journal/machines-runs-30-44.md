@@ -1,13 +1,13 @@
 # Runs 30 to 44, on up to 400 machines
 
-These are of earlier code than [the latest runs](scale.md), and mostly on servers of 8 cores. They are the last in which power, networks, disks and clocks were made to fail
-on real machines. [The 29 before them](scale-earlier.md) include many failures, and the comparison with etcd.
+These are of earlier code than [the latest runs](machines-four-cores.md), and mostly on servers of 8 cores. They are the last in which power, networks, disks and clocks were made to fail
+on real machines. [The 29 before them](machines-runs-1-29.md) include many failures, and the comparison with etcd.
 
 - **No wrong answer, lost write or lost lease was found in runs 30 to 44, and no request took over 2 s** outside the excused windows.
   Those are the two in each power run when no majority could meet, and they include some seconds of recovery (6 s and 2.5 s in run 37). The longest other wait was 1.8 s, which is little to spare.
 - **The largest had 400 machines.**
 - **One limit was missed in them.** With servers of 4 cores, the loss of a zone left shards unled for 12.2 s, against 12.
-- **Not all the gain is the code's.** The same story had collapsed on 300 machines (run 29). Two [likely causes were mended](../../journal/narrow-links.md),
+- **Not all the gain is the code's.** The same story had collapsed on 300 machines (run 29). Two [likely causes were mended](narrow-links.md),
   but the hosts were also quieter this time. The comparison on equal terms is in that entry, on one machine with narrowed links.
 
 ## The setting
@@ -23,7 +23,7 @@ over 2 GB, with mutual TLS and discovery by DNS. The main job sends each renewal
 renewals ride on heartbeats, as the client does by default, so that what is seen is the fault and not the tunnel. The limits are
 `main-job.yaml`'s, and for 3, 5, 7, 3 `harrowgate.yaml`'s. Speeds vary between runs, and processors by up to a factor of two.
 
-Each machine ran [`tenure-lab fleet`](lab.md#on-many-machines), and the records were judged together with a diary of the servers.
+Each machine ran [`tenure-lab fleet`](../docs/evidence/lab.md#on-many-machines), and the records were judged together with a diary of the servers.
 Holdings, grants, fencing and every wait over 100 ms were checked exactly, and reads on one shard in 100, as far as [the clocks](#clocks) allow.
 A loss of power dropped unsynced writes. Waits were excused for 10 s when all servers lost
 power, and for 6.9 s when the old voters were cut from the new. Probes of a server in a zone that was cut off were excused, since the prober was outside it.
@@ -71,7 +71,7 @@ Waits are in milliseconds, and "any" is the longest of a request of any kind. Ra
 | 43 | 0.5 | 96 | 0.0 |
 | 44 | 0.6, 0.2, 0.7, 0.5, 0.4, 0.3, 0.3 | 604, 473, 576, 591, 593, 476, 438 | 0.5 |
 
-The first voters come first. The fleet [spread](../../journal/narrow-links.md), as it then could, at some point in every run of Tenure, mostly while the state was loading. In run 33 it
+The first voters come first. The fleet [spread](narrow-links.md), as it then could, at some point in every run of Tenure, mostly while the state was loading. In run 33 it
 did so only after all three changes, so that pass owes nothing to it.
 
 ### What failed
@@ -135,7 +135,7 @@ Run 31 was first judged to have **two holders, twice**. Both times node 299 seem
 freed it. The judge had been told that clocks were within 25 ms of true. So every machine's clock was measured, by round trips of 1 ms to one server: that node's was 69 ms behind the
 median, and no other was more than 32 ms from it. The order of its tokens alone gives 67 ms.
 
-Rather than allow more, the judge now [corrects each record](lab.md#on-many-machines) by its measured clock, and allows 2.5 ms for each machine. All the runs on this page were judged so. Planted
+Rather than allow more, the judge now [corrects each record](../docs/evidence/lab.md#on-many-machines) by its measured clock, and allows 2.5 ms for each machine. All the runs on this page were judged so. Planted
 overlaps of 6 and 10 ms were caught. But clocks drift apart by up to 19 ms in eight minutes, so an overlap under about 25 ms could still be missed. Run 44 passes uncorrected too.
 
 ## Not run

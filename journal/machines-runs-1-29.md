@@ -1,6 +1,6 @@
 # Earlier runs on real machines
 
-These led to the fixes that [runs 30 to 44](scale-400.md) have; that page has the setting. Most of runs 18 to 29 failed a limit, and in runs 27 and 29 healthy nodes lost leases.
+These led to the fixes that [runs 30 to 44](machines-runs-30-44.md) have; that page has the setting. Most of runs 18 to 29 failed a limit, and in runs 27 and 29 healthy nodes lost leases.
 No wrong answer or lost write was found in any. Their clocks were not measured, but taken to agree within 50 ms.
 
 ## Runs 18 to 29
@@ -42,7 +42,7 @@ The first server is the one that led while the state was loaded.
 
 ### What failed, and why
 
-This is what we knew at the time. [Narrow links](../../journal/narrow-links.md) says what was then found and mended.
+This is what we knew at the time. [Narrow links](narrow-links.md) says what was then found and mended.
 
 - **Runs 18 and 19 failed on four cores,** perhaps for want of them, though runs 16 and 17 had met the limit on waits with four. Runs 26 and 27 repeat them on eight, which is an easier test, and do not replace them. The leader's process used 1.1 to 1.5 cores, but its machine 3.3 of 4, with 0.4 to 0.8 lost to the host.
   The median write then took up to 1 s. The longest waits were writes of the busiest nodes. A node may have 1,024 writes open, which we take to be why theirs queued.
@@ -137,7 +137,7 @@ Their servers averaged at most 2.8 cores and used at most 1.35 GB. In runs 16 an
 - **Runs 2 and 3** were within every limit, but the lab sent its probes on a connection to a process that had lost power. Runs 5 to 13 gave a restarted server up to 6 s of
   grace for that, without which run 5 has seven failed probes. From run 14 there is no grace: the lab hangs up once nothing listens, and no probe of a restarted server has failed.
 - **Runs 5 and 6** held each phase for 9 s. In run 5 all three newcomers also fetched from one follower. They are now dealt out over the followers.
-- **Runs 7 and 16** took 2 s and 1.7 s to grant a lost zone's shards again. Grants are now [gathered](../../journal/mass-grants.md), which has not been enough. In run 7 two spares also failed to start,
+- **Runs 7 and 16** took 2 s and 1.7 s to grant a lost zone's shards again. Grants are now [gathered](mass-grants.md), which has not been enough. In run 7 two spares also failed to start,
   because a server of the run before held their port.
 - **Run 9** passed, but a returning voter was fed as fast as the leader's link allowed. The bytes in flight to a follower were cut from 8 MiB to 2.
 - **Run 10:** the last node was back after 6.1 s, against a limit of 5. The fleet had overflowed the DNS server's queue, and a lost packet cost 2 s. The client now asks again after 150 to 450 ms (79cae4f).
@@ -148,7 +148,7 @@ Their servers averaged at most 2.8 cores and used at most 1.35 GB. In runs 16 an
 
 ## etcd on the same machines
 
-etcd 3.7.5 went through the main job's story with a lease for each node, in plain text, as [tuned for it](../../journal/etcd.md). It
+etcd 3.7.5 went through the main job's story with a lease for each node, in plain text, as [tuned for it](etcd.md). It
 fell behind before the first fault.
 
 | | renewals/s offered, served | writes/s served | renewal p50 | leases lost | unled | replacing a server | cores | most memory |
@@ -158,4 +158,4 @@ fell behind before the first fault.
 
 It gave no wrong answer in that run. An earlier one did as badly, but our script for the replacement gave up too soon and never
 finished it. There the judge found 604 shards with two holders, after five changes of leader. That record is gone, but the same
-has since been reproduced and [traced to etcd](../../journal/etcd.md#whose-the-wrong-answers-are), whose deposed leader goes on revoking leases.
+has since been reproduced and [traced to etcd](etcd.md#whose-the-wrong-answers-are), whose deposed leader goes on revoking leases.

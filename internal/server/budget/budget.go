@@ -232,3 +232,5 @@ func (l *line) next() *turn {
 	}
 	return t
 }
+
+func (b *Budget) Behind() bool { return b.limits.Behind() }

@@ -42,7 +42,6 @@ const (
 // A Chooser fills vacancies during one leader's term. Once it has surveyed the table, a shard has a vacancy
 // just if it has candidates and no holder.
 type Chooser struct {
-	Gap    time.Duration
 	office *lease.Office
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool

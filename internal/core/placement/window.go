@@ -35,9 +35,9 @@ type pace mono.Instant
 
 func (p pace) allows(now mono.Instant) bool { return mono.Instant(p) < now.Add(callBurst) }
 
-func (p *pace) spend(now mono.Instant, n *pb.Notice, gap time.Duration) {
+func (p *pace) spend(now mono.Instant, n *pb.Notice) {
 	calls := min(len(n.Canvass), 1) + min(len(n.Invite), 1)
-	*p = pace(max(mono.Instant(*p), now).Add(time.Duration(calls) * (callTime + gap/2500)))
+	*p = pace(max(mono.Instant(*p), now).Add(time.Duration(calls) * callTime))
 }
 
 // A noticeID counts notices from one. Zero is none.

@@ -232,5 +232,3 @@ func (l *line) next() *turn {
 	}
 	return t
 }
-
-func (b *Budget) Behind() bool { return b.limits.Behind() }

@@ -49,7 +49,6 @@ type watcher struct {
 	owed     time.Duration // For encodings that it was the first to want.
 	vouched  *confirmation // The last by which it was told that it is current.
 	pulseAt  time.Time
-	sentAt   time.Time
 
 	sending   sync.Mutex // The rest are shared with keepAlive.
 	admitAt   time.Time
@@ -167,9 +166,6 @@ func (w *watcher) follow() error {
 			}
 			continue
 		}
-		if wait := time.Until(w.sentAt.Add(420 * time.Millisecond)); pb.XPulse && wait > 0 && w.hub.Budget.Behind() && sleep(w.ctx, wait) {
-			continue
-		}
 		confirmed := c.superseded
 		if wait := time.Until(w.pulseAt); wait > 0 {
 			pulse.Reset(wait)
@@ -232,7 +228,6 @@ func (w *watcher) sendNews(pieces []piece, through uint64, c *confirmation) erro
 	case len(pieces) == 0:
 		return nil
 	}
-	w.sentAt = time.Now()
 	return w.send(pieces, &pb.WatchResponse{Revision: through, Unconfirmed: w.packed && !current})
 }
 

@@ -63,7 +63,7 @@ func (g *gate) finished(op *Op) {
 // They wait out no gap if a message is leaving in any case.
 func (t *Table) admit(now mono.Instant, leaving bool) {
 	waiting := t.gateOf(reading).waiting + t.gateOf(writing).waiting
-	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admitAt()) {
+	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admittedAt.Add(t.credit.Gap())) {
 		return
 	}
 	t.writes.slide()
@@ -80,24 +80,6 @@ func (t *Table) admit(now mono.Instant, leaving bool) {
 			t.admittedAt = now
 		}
 	}
-}
-
-// admitAt is a gap after the last were admitted. That saves little where nodes seldom call, so under a long gap even the first call waits, for a heartbeat to take it along.
-func (t *Table) admitAt() mono.Instant {
-	gap := t.credit.Gap()
-	at := t.admittedAt.Add(gap)
-	if wait := 3*gap - 600*time.Millisecond; pb.XHold && wait > 0 {
-		oldest := mono.Never
-		for i := range t.gates {
-			if q := t.gates[i].next(); q != nil {
-				oldest = min(oldest, q.first().Started)
-			}
-		}
-		if oldest != mono.Never {
-			at = max(at, oldest.Add(wait))
-		}
-	}
-	return at
 }
 
 func (t *Table) hasRoom(c Class) bool {

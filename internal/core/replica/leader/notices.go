@@ -48,9 +48,6 @@ func (d *desk) reachable(n lease.NodeID) bool {
 }
 
 func (d *desk) sendNotices() {
-	if pb.XPace {
-		d.chooser.Gap = d.Requests.Load().Credit.Gap()
-	}
 	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
 		switch r, known := d.routes[n]; {
 		case r.mailbox != nil:

@@ -129,7 +129,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [faults](faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](clocks.md) | judging machines whose clocks differ | stands |  |
 | [many-machines](many-machines.md) | runs on many machines that anybody can repeat | stands |  |
-| [real-machines](real-machines.md) | the large fleet, and the brief's, on machines of their own |
+| [real-machines](real-machines.md) | the large fleet, and the brief's, on machines of their own | stands | earlier runs: [1 to 29](machines-runs-1-29.md), [30 to 44](machines-runs-30-44.md), [on four cores](machines-four-cores.md), [45 to 62](machines-runs-45-62.md) |
 | [etcd](etcd.md) | running etcd at its best | stands |  |
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [changed-tests](changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
@@ -186,6 +186,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
+| [full-links-lose-leases](bug-full-links-lose-leases.md) | a failover on links that are far too narrow loses healthy leases | open |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 

@@ -58,6 +58,22 @@ Two changes were tried together, on a shorter story: routine views go to idle se
 
 What is left to try: a node's goroutine for writing costs a wake-up for each call, and scheduling is a fifth of the fleet's time. Nodes also hedge when they are themselves late, which may prolong the burst.
 
+## A second look at the loop
+
+The profile was flat: a third of the time waits for memory, and no other function has over 3%. Three sets of small changes were timed in turn, four times each, with `BenchmarkFailover` ("together") on a shared machine. Each row has those above it.
+
+| change | µs a shard: least; median; most |
+|---|---|
+| before | 2.55; 2.99; 3.79 |
+| records and changes of holder are made in place | 2.49; 2.77; 3.06 |
+| the last run of tokens stays open, the agenda has its times, and a new accept is not searched for among the old | 2.53; 2.87; 3.08 |
+| the chooser's nodes are in blocks, a canvass of two reads two cache lines, and the wait for returning nodes is ruled out early | 2.30; 2.82; 3.52 |
+
+That is 5 to 10% in all, and no step is outside the noise. `lost-zone.yaml` took 6.11 s before and 4.51 s after, in one run each, but most of that must be the machine: the same benchmark took from 2.6 to 4.9 µs within the hour.
+
+Two more were weighed. The processor's own prefetch instruction, in assembly, took a loop like ours from 100 ns to between 84 and 107, which is not worth unsafe code. Inviting a shard's only live candidate without a canvass would save a third of
+the bids when replicas are placed at random, but a replica that cannot give its position would then be promoted.
+
 ## Options that were not built
 
 | | why not |

@@ -33,3 +33,18 @@ func TestFullSizeWorkloadsKeepTheirLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestLeasesOutliveLinksThatAreTooNarrowForAFailover(t *testing.T) {
+	bug := known.ByHand(t, "full-links-lose-leases")
+	if os.Getuid() != 0 || runtime.NumCPU() < 32 {
+		t.Skip("it needs root, and 32 quiet cores")
+	}
+	lab := exec.Command("bin/tenure-lab", "run", "workloads/bench/narrow-large-fleet.yaml", "--style", "riding", "--sample", "100", "--tls", "--packets", "55000")
+	lab.Dir = "../.."
+	switch out, err := lab.CombinedOutput(); {
+	case !strings.Contains(string(out), " lost_leases="):
+		t.Errorf("%v\n%s", err, out)
+	case !strings.Contains(string(out), " lost_leases=0 "):
+		bug.Errorf("%s", out)
+	}
+}

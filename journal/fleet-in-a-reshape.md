@@ -58,6 +58,10 @@ The builds differ in some changes to the servers too.
 
 Half of `large-fleet.yaml`, on 16 cores with three servers of three and under TLS, was valid, with 0.03% late. It lost no lease, and left shards unled for 4.7 s. **It failed, because a router of the whole map was 1.32 s late** in the failover.
 In the record, small routers had the same revisions about half a second sooner, and so at times did one of the five large ones. All five decoded in one process, beside 1,250 others, so each group of routers now has processes of its own.
+The next run had 3 requests late and 4.5 s unled, and **failed too**: a small router was 1.79 s late when the zone returned, and the lab had kept routers from running for 1.0 s. They also filled in 13.6 s, and not 4.1.
+We suspect the rounds, since the runtime adds no thread while it collects.
+
+**One whole `large-fleet.yaml` was then run, and never began.** Only 791 of 5,010 routers filled. The host withheld 868 s of CPU, and the cause is untraced.
 
 ## Wrong guesses
 

@@ -88,8 +88,10 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	failed := make(chan error, len(c.nodes)+c.Routers.Len()+1)
-	if len(c.nodes)+c.Routers.Len() >= largeWorker {
+	if len(c.nodes) >= largeWorker {
 		go func() { failed <- workInRounds() }()
+	} else if c.Routers.Len() >= largeWorker {
+		runtime.GOMAXPROCS(2) // Idle threads would spin on the others' time.
 	}
 	for _, n := range c.nodes {
 		go func() {

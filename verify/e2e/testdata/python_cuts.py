@@ -6,7 +6,7 @@ from tenure_client.connections import Connections
 
 
 def answer(status: str, header: str, body: str) -> bytes:
-    return f"HTTP/1.1 {status}\r\nConnection: close\r\n{header}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+    return f"HTTP/1.1 {status}\r\n{header}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
 
 
 def serve() -> None:

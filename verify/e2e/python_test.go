@@ -209,6 +209,13 @@ func TestThePythonClientOutlivesAnAnswerThatIsCutShortAnywhere(t *testing.T) {
 	}
 }
 
+func TestThePythonClientEndsALeaseWhenTheRulesSay(t *testing.T) {
+	t.Parallel()
+	if out, err := python(t, "testdata/python_deadlines.py").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 // This shows that TestThePythonClientNeverSharesAShard can fail, and why the page does not have a simple client release what it has not heard of.
 func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 	f := newPythonFleet(t, "orphans")

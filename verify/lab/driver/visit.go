@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -46,6 +47,9 @@ func (t *tenure) Visit(ctx context.Context, number int32) error {
 	}
 	return retry(ctx, "forget it", func() error {
 		_, err := o.Nodes.Forget(ctx, &pb.ForgetRequest{Node: self})
+		if errors.Is(err, client.ErrNotFound) { // An earlier try took effect, and its answer was lost.
+			return nil
+		}
 		return err
 	})
 }

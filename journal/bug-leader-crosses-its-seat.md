@@ -24,3 +24,10 @@ Another seed ended in the same wait. A leader of five had been frozen for 1.5 s,
 But it went by the same gossip for seats, and proposed one for a run that had answered. When it answered too, its SEAT had crossed the census.
 
 While it thaws, it now seats no server whose gossip has a census that asks it. The story is `thawing_leader_seats_no_answerer`, and the planted bug is `thawing-leader-crosses-a-census`.
+
+## An answer that came after the SEAT
+
+A third seed had no leader although a second census would have closed. A frozen leader woke, and answered a census whose SEAT had just been written without it. The new leader died before the frozen one had heard from it.
+The two that held that entry wanted another census, but took the first to have asked everybody. The woken one wanted none: it counted itself by the first, and its abandoned log was as long as what they had applied.
+
+A server now compares terms too when it asks whether another has applied what it lacks. And a census whose SEAT has left out a run that answered may be repeated. Only when a census is opened has changed, and not when one closes.

@@ -141,7 +141,9 @@ func (l *Life) openCensus() {
 func (l *Life) weighCensus() {
 	o, wanted := &l.opening, false
 	knowsBetter := func(p *peers.Peer) bool {
-		return p.Gossip.GetApplied().GetIndex() > l.raft.Last() && (l.deniesSeat(p) || p.Gossip.WantsCensus && l.peers.InTouch(p.ID))
+		applied := p.Gossip.GetApplied()
+		lacked := applied.GetIndex() > l.raft.Last() || l.raft.End().Before(applied) // A deposed leader's log may be as long.
+		return lacked && (l.deniesSeat(p) || p.Gossip.WantsCensus && l.peers.InTouch(p.ID))
 	}
 	seatWanted := l.SeatWanted() || o.adrift && slices.ContainsFunc(l.peers.All(), knowsBetter)
 	l.timeDrift(seatWanted && o.adrift)
@@ -241,12 +243,16 @@ func (l *Life) couldAnswer(id uint64) bool {
 // hasAsked reports whether the census that we have answered has asked all that would answer another, or has had their answers.
 func (l *Life) hasAsked(another membership.Census) bool {
 	c := l.standing.census
-	if c.Over(l.raft.Outlook().Logged) && !l.raft.Counts(l.env.ID) { // Another SEAT has overtaken it.
+	overtaken := c.Over(l.raft.Outlook().Logged) // By a SEAT, which may have left out a run that had answered.
+	if overtaken && !l.raft.Counts(l.env.ID) {
 		return false
 	}
 	for id := range another.Answers {
 		if l.raft.Outlook().Logged.Config().Server(id).GetRole() == pb.Learner { // No census is worth repeating for it.
 			continue
+		}
+		if overtaken && l.raft.ByCensus() && !l.raft.Counts(id) {
+			return false
 		}
 		run := another.Asked[id]
 		latest, asked := c.GetAsked()[id]

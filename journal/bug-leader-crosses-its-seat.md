@@ -31,3 +31,4 @@ A third seed had no leader although a second census would have closed. A frozen 
 The two that held that entry wanted another census, but took the first to have asked everybody. The woken one wanted none: it counted itself by the first, and its abandoned log was as long as what they had applied.
 
 A server now compares terms too when it asks whether another has applied what it lacks. And a census whose SEAT has left out a run that answered may be repeated. Only when a census is opened has changed, and not when one closes.
+It has no story: the one that we wrote also recovered without the fix, 0.2 s later.

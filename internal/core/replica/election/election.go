@@ -145,6 +145,8 @@ type Judge struct {
 	silence, idleness backoff
 	// For how long we have led without a majority.
 	alone time.Duration
+	// We have heard a majority, and then lost it.
+	heardMajority, missesMajority bool
 }
 
 // An account is what we hold against one server.
@@ -290,6 +292,7 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 		j.alone = 0
 	}
 	j.noteAbsent(v)
+	j.noteMajority(v)
 	j.lapses.note(v)
 	backed := v.health(j.backed.ID)
 	limit := j.limit(v, backed)
@@ -330,6 +333,17 @@ func (j *Judge) noteAbsent(v View) {
 			j.awayAt[h.ID] = v.Now
 		}
 	}
+}
+
+// noteMajority counts a majority that returns from silence as an accusation of a sound server. Nobody is accused while it is out of sight,
+// so nothing else would lengthen a limit that its links keep breaking. No call could use a link that is silent for longer than its timeout.
+func (j *Judge) noteMajority(v View) {
+	heard := membership.IsQuorum(v.Applied, func(id uint64) bool { return v.health(id).there() })
+	if heard && j.missesMajority && v.self().Timeout < timing.CallTimeout {
+		j.silence.strike(Health{}, v.Applied)
+	}
+	j.heardMajority = j.heardMajority || heard
+	j.missesMajority = j.heardMajority && !heard
 }
 
 func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }
@@ -476,7 +490,11 @@ func (j *Judge) relax(v View, backed Health, ran time.Duration) {
 	if !j.sitting(backed) {
 		return
 	}
-	j.silence.relax(backed.Silence, backed.Timeout, ran, v.Stall)
+	silence := backed.Silence
+	if backed.ID == v.self().ID {
+		silence = membership.QuorumWait(v.Applied, func(id uint64) time.Duration { return v.health(id).Silence })
+	}
+	j.silence.relax(silence, backed.Timeout, ran, v.Stall)
 	if j.idleness.relax(j.accounts[backed.ID].owed, j.patience(v), ran, v.Stall) {
 		maps.DeleteFunc(j.accounts, func(id uint64, _ account) bool { return id != backed.ID })
 	}

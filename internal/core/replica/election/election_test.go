@@ -395,3 +395,40 @@ func TestAServerThatKeepsDroppingOutOfTouchComesAfterItsEquals(t *testing.T) {
 		}
 	}
 }
+
+// fallSilent has a server say nothing for so long, and then speak.
+func (b *bench) fallSilent(id uint64, silence time.Duration) {
+	for _, silence := range []time.Duration{silence, 0} {
+		b.of(id).Silence = silence
+		b.run(timing.Tick)
+	}
+	for i := range b.Servers {
+		b.Servers[i].Timeout = timing.ElectionTimeout << b.doublings()
+	}
+}
+
+func (b *bench) wantTimeout(want time.Duration) {
+	b.Helper()
+	if got := timing.ElectionTimeout << b.doublings(); got != want {
+		b.Fatalf("the limit on silence is %v, and should be %v", got, want)
+	}
+}
+
+func TestTheLimitOnSilenceGrowsToFitOnlyAVoterThatIsNeeded(t *testing.T) {
+	b := newBench(t, 1, leader, follower, follower)
+	stutter := func(silence time.Duration) {
+		for range 20 {
+			b.fallSilent(2, silence)
+			b.run(time.Second)
+		}
+	}
+	stutter(300 * time.Millisecond)
+	b.wantTimeout(timing.ElectionTimeout)
+	b.lose(3)
+	stutter(300 * time.Millisecond)
+	b.wantTimeout(400 * time.Millisecond)
+	stutter(time.Minute)
+	b.wantTimeout(1600 * time.Millisecond)
+	b.run(6 * time.Second)
+	b.wantTimeout(timing.ElectionTimeout)
+}

@@ -110,7 +110,7 @@ func (r *Replica) view() *pb.View {
 		view.Leader = r.leaders.last.Leader
 	}
 	for _, s := range r.peers.Known().GetServers() {
-		if r.peers.Get(s.Id).Heard && !r.peers.Live(s.Id) {
+		if p := r.peers.Get(s.Id); p.Heard && (!r.peers.Live(s.Id) || r.lead.ElectedWithout(p)) {
 			view.Silent = append(view.Silent, s.Id)
 		}
 	}

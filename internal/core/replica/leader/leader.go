@@ -81,6 +81,7 @@ func (p *Post) Led(id uint64) { delete(p.transfers, id) }
 type Term struct {
 	*Post
 	number uint64
+	began  mono.Instant
 	// Nil until an entry of this term is applied: before that, the state may lack what others committed.
 	desk    *desk
 	interim *interim // Nil from then on.
@@ -97,7 +98,7 @@ func (p *Post) Begin(term uint64) *Term {
 	if p.transfers == nil {
 		p.transfers = map[uint64]uint64{}
 	}
-	t := &Term{Post: p, number: term, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
+	t := &Term{Post: p, number: term, began: p.Env.Now, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
 	t.readIndex = readIndex{Post: p}
 	t.proposals = proposals{Post: p, term: term}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}, deafSince: map[uint64]mono.Instant{}, uselessAt: map[link]mono.Instant{}, reseated: map[uint64]int{}}
@@ -111,6 +112,12 @@ func (t *Term) Number() uint64 { return t.number }
 
 // InOffice is false for a nil Term.
 func (t *Term) InOffice() bool { return t != nil && t.desk != nil }
+
+// ElectedWithout reports whether a server has been silent since before our election. It has probably died with the last leader, and
+// nodes that now leave us for a follower must not choose it. The Term may be nil.
+func (t *Term) ElectedWithout(p *peers.Peer) bool {
+	return t != nil && p.HeardAt < t.began && t.Peers.Silence(p.ID) > t.Peers.Timeout(p.ID)
+}
 
 // Wait is all that a leader is judged by: how long its oldest work has waited for a majority, or its disk has finished
 // nothing. What is committed and queues to be applied does not count, since a successor would have the same to do. The Term may be nil.

@@ -10,7 +10,8 @@
 //  3. It accuses the server that it backs, if that falls silent, resigns, keeps work waiting for too long, or cannot be given any. The
 //     accused goes last in turn, everywhere, and is not backed again until the others have had a moment to come forward.
 //  4. Once it has accused more often than ill servers can explain, each accusation doubles the limit that was broken. A calm
-//     stretch brings it down again (backoff.go). A leader that is plainly to blame gets none of that.
+//     stretch brings it down again (backoff.go). A leader that is plainly to blame gets none of that. A majority that
+//     drops out of sight and returns counts as an accusation too, if the others have none without us (sight.go).
 //
 // Why an election ends: suppose that a majority stays up and connected, with bounded delays, and that nothing commits.
 // The one among them with the longest log could be elected, so each of them backs somebody, and every moment is charged
@@ -50,6 +51,8 @@ type Health struct {
 	Silence, Timeout time.Duration
 	// It is a member that hears us. If it is also willing, its log and its disk allow it to vote for us, and that vote would count.
 	InTouch, Willing bool
+	// Whom another server heard, when it last said.
+	Hears []uint64
 	// Its run does not count.
 	Unseated bool
 	// It would vote for nobody just now, as when its log has hung.
@@ -145,8 +148,7 @@ type Judge struct {
 	silence, idleness backoff
 	// For how long we have led without a majority.
 	alone time.Duration
-	// We have heard a majority, and then lost it.
-	heardMajority, missesMajority bool
+	sight sight
 }
 
 // An account is what we hold against one server.
@@ -292,7 +294,9 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 		j.alone = 0
 	}
 	j.noteAbsent(v)
-	j.noteMajority(v)
+	if j.sight.regained(v) && v.wantsLongerTimeout() {
+		j.silence.strike(Health{}, v.Applied)
+	}
 	j.lapses.note(v)
 	backed := v.health(j.backed.ID)
 	limit := j.limit(v, backed)
@@ -333,17 +337,6 @@ func (j *Judge) noteAbsent(v View) {
 			j.awayAt[h.ID] = v.Now
 		}
 	}
-}
-
-// noteMajority counts a majority that returns from silence as an accusation of a sound server. Nobody is accused while it is out of sight,
-// so nothing else would lengthen a limit that its links keep breaking. No call could use a link that is silent for longer than its timeout.
-func (j *Judge) noteMajority(v View) {
-	heard := membership.IsQuorum(v.Applied, func(id uint64) bool { return v.health(id).there() })
-	if heard && j.missesMajority && v.self().Timeout < timing.CallTimeout {
-		j.silence.strike(Health{}, v.Applied)
-	}
-	j.heardMajority = j.heardMajority || heard
-	j.missesMajority = j.heardMajority && !heard
 }
 
 func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }

@@ -432,3 +432,13 @@ func TestTheLimitOnSilenceGrowsToFitOnlyAVoterThatIsNeeded(t *testing.T) {
 	b.run(6 * time.Second)
 	b.wantTimeout(timing.ElectionTimeout)
 }
+
+func TestAServerThatIsNotNeededKeepsItsLimitOnSilence(t *testing.T) {
+	b := newBench(t, 3, leader, follower, none)
+	b.of(1).Hears = []uint64{2, 3}
+	b.lose(2)
+	for range 20 {
+		b.fallSilent(1, time.Second)
+	}
+	b.wantTimeout(timing.ElectionTimeout)
+}

@@ -125,7 +125,7 @@ func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 		Willing: counts && !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
 		Saturation: e.peers.Saturation(p.ID), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
 		Admits: time.Duration(g.GetWaitNanos()), InOffice: g.GetLeaderTerm() != 0, Choked: e.peers.Choked(p.ID), Refuses: g.GetRefuses(),
-		StoreDelay: e.disks.StoreDelay(p.ID), Unseated: !counts,
+		StoreDelay: e.disks.StoreDelay(p.ID), Unseated: !counts, Hears: g.GetHears(),
 	}
 	if g.GetHeardBoot() == e.env.Boot {
 		h.PreVote = g.GetPreVote()

@@ -102,3 +102,23 @@ func TestCallsWaitForLittleButTheElectionWhenTheLeadersRegionIsLost(t *testing.T
 		}
 	}
 }
+
+// Its nodes leave it as soon as they hear that it leads, and their other server may have died with the last leader.
+func TestANewLeaderNamesTheDeadFromItsFirstView(t *testing.T) {
+	w := New(1)
+	w.Found("s1", "s2", "s3", "s4", "s5")
+	w.Run(time.Second)
+	last := w.Leader()
+	var dead []uint64
+	for _, s := range []*Server{last, w.Servers[(slices.Index(w.Servers, last)+1)%len(w.Servers)]} {
+		dead = append(dead, s.ID())
+		s.PowerOff()
+	}
+	if !w.RunUntil(Promptly, func() bool { return w.Leader() != nil }) {
+		t.Fatal("nobody leads")
+	}
+	silent := w.Leader().Status().View.Silent
+	if slices.Sort(dead); !slices.Equal(slices.Sorted(slices.Values(silent)), dead) {
+		t.Errorf("it names %x as silent, and %x are dead", silent, dead)
+	}
+}

@@ -187,6 +187,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
 | [full-links-lose-leases](bug-full-links-lose-leases.md) | a failover on links that are far too narrow loses healthy leases | open |
+| [stuttering-majority](bug-stuttering-majority.md) | a majority whose link delivered in bursts elected nobody | partly fixed |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 

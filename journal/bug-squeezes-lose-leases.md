@@ -72,3 +72,11 @@ Every run had a wait of over 2 s.
 
 It is untraced, and we do not know whether the rows differ by more than chance. We suspected [the follower's refusal](bug-writes-stay-with-a-deposed-leader.md), which is new in the second row.
 But four of these runs would have logged it, two that lost leases among them, and none did.
+
+We then ran whole builds, each with its own fleet, on eight cores of the same busy machine. The last four pairs were in turn. **The older build is no better,** so this is no regression that we can show.
+
+| build | leases lost |
+|---|---|
+| `0faa6d88` | 13,250; 19,951; 20,663; 19,939 |
+| `69ddf734` | 19,973; 19,956 |
+| that, with [a longer limit on silence](bug-stuttering-majority.md) | 0; 0; and in turn with the first, 21,792; 8,487; 2,571; 0 |

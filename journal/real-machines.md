@@ -60,7 +60,7 @@ The price is that such a leader's loop has half of the fleet's calls first hand.
 ## Run 78
 
 From 71 s, s6's host lost five of its eight cores, and had about 1.4 for the server, the kernel and the tunnel. It was deposed. Its successor s5 had lost three or four. When s5 lost power at 90 s, the majority needed s6, and no leader took office
-until s5 was back 12 s later. Nearly every lease lapsed. We did not trace the two elections that failed meanwhile, so a fault of the newest code is not ruled out.
+until s5 was back 12 s later. Nearly every lease lapsed. [An old fault of the election](bug-stuttering-majority.md) fits the logs, and is partly mended. The run was not repeated.
 
 We also let the hosts stay only 25 s, which was too little for the final reads. The records of about 25 of the fleet's machines were not ready when the rest were gathered. The judge therefore reports 3,571 live tokens that nobody had asked for.
 The five that it shows are all held by nodes below 120, and a shard counts as unled from the first instant, which fits missing records. The records were not kept, so **this run has no verdict on answers.**

@@ -96,3 +96,6 @@ On the EPYC 200 saved nothing, and its median was 3.0 against 2.7. So that chang
 Any change to the core redraws the simulator's seeds. `TestCallsWaitForLittleButTheElectionWhenTheLeadersRegionIsLost` then failed on one of its 16, and on 8 of 100 without the change. When a node's follower is elected, the node turns to its
 other session, which may have died with the old leader. One cause of the wait was that the election's length counted as the live session's usual delay, which put off the hedge. That is mended.
 Five seeds of 100 still had a call wait for over the test's 1 s; the one that we traced took 1.4 s.
+
+Later six of 100 did, and we traced two. The new leader was elected in a third of a second, but its view named the dead as silent only after half a second. In between, nodes sent their writes to a dead follower.
+A leader now names at once those that it was elected without (`TestANewLeaderNamesTheDeadFromItsFirstView`). All 100 seeds then passed, for each of the two regions.

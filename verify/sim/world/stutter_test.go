@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/core/holder"
+	"tenure/verify/known"
 )
 
 // stutter has a server's links with the others deliver in bursts, as TCP does when it loses much. Each direction stalls by itself.
@@ -36,32 +37,48 @@ func stutter(w *World, ill *Server, stalls Range) {
 	}
 }
 
-func TestLeasesOutliveALeaderWhoseSuccessorNeedsAStutteringVoter(t *testing.T) {
+// lapsesBesideAStutter counts those that follow the leader's loss, when the majority that is left needs a server which stutters.
+func lapsesBesideAStutter(t *testing.T, seed uint64, longestStall time.Duration) (lapses int) {
 	const ttl = 10 * time.Second
-	for seed := range uint64(8) {
-		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
-			t.Parallel()
-			w := New(seed + 1)
-			w.InOrder = true
-			w.Found("s1", "s2", "s3")
-			w.Run(time.Second)
-			for i := range 4 {
-				startSteadyHolder(w, holder.Config{Name: fmt.Sprint("n", i), Known: w.Config(), TTL: ttl}, i%2 == 1)
-			}
-			w.Run(5 * time.Second)
-			w.OnFlush = func(n *Node, fx *holder.Effects) {
-				if slices.ContainsFunc(fx.Leases, func(e holder.LeaseEvent) bool { return e.Change == holder.Lapsed }) {
-					t.Errorf("the lease of %s has lapsed at %v", n, w.Now())
-				}
-			}
-			leader := w.Leader()
-			followers := slices.DeleteFunc(slices.Clone(w.Servers), func(s *Server) bool { return s == leader })
-			stutter(w, followers[seed%2], Range{200 * time.Millisecond, 850 * time.Millisecond})
-			w.Run(3 * time.Second)
-			leader.PowerOff()
-			if w.Run(2 * ttl); w.Err() != nil {
-				t.Fatal(w.Err())
-			}
-		})
+	w := New(seed)
+	w.InOrder = true
+	w.Found("s1", "s2", "s3")
+	w.Run(time.Second)
+	for i := range 4 {
+		startSteadyHolder(w, holder.Config{Name: fmt.Sprint("n", i), Known: w.Config(), TTL: ttl}, i%2 == 1)
+	}
+	w.Run(5 * time.Second)
+	w.OnFlush = func(n *Node, fx *holder.Effects) {
+		if slices.ContainsFunc(fx.Leases, func(e holder.LeaseEvent) bool { return e.Change == holder.Lapsed }) {
+			lapses++
+		}
+	}
+	leader := w.Leader()
+	followers := slices.DeleteFunc(slices.Clone(w.Servers), func(s *Server) bool { return s == leader })
+	stutter(w, followers[seed%2], Range{200 * time.Millisecond, longestStall})
+	w.Run(3 * time.Second)
+	leader.PowerOff()
+	if w.Run(2 * ttl); w.Err() != nil {
+		t.Fatal(w.Err())
+	}
+	return lapses
+}
+
+func TestLeasesOutliveALeaderWhoseSuccessorNeedsAStutteringVoter(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 8; seed++ {
+		if lapses := lapsesBesideAStutter(t, seed, 850*time.Millisecond); lapses > 0 {
+			t.Errorf("seed %d has %d lapses", seed, lapses)
+		}
+	}
+}
+
+func TestLeasesOutliveANeededLinkThatStallsForSeconds(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "stuttering-majority")
+	for seed := uint64(1); seed <= 20 && !bug.Shown(); seed++ {
+		if lapses := lapsesBesideAStutter(t, seed, 3*time.Second); lapses > 0 {
+			bug.Errorf("seed %d has %d lapses", seed, lapses)
+		}
 	}
 }

@@ -128,6 +128,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [lab-at-scale](lab-at-scale.md) | a lab for 20,000 nodes, with routers and delays | stands |  |
 | [faults](faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](clocks.md) | judging machines whose clocks differ | stands |  |
+| [long-runs](long-runs.md) | a run of an hour, and how it is judged for creep | stands |  |
 | [many-machines](many-machines.md) | runs on many machines that anybody can repeat | stands |  |
 | [real-machines](real-machines.md) | the large fleet, and the brief's, on machines of their own | stands | earlier runs: [1 to 29](machines-runs-1-29.md), [30 to 44](machines-runs-30-44.md), [on four cores](machines-four-cores.md), [45 to 62](machines-runs-45-62.md) |
 | [etcd](etcd.md) | running etcd at its best | stands |  |

@@ -85,7 +85,7 @@ The change to `furthest-chosen` [stands](audit-of-upkeep.md#a-second-reading-of-
 | `TestOnlyTheWritesOfACrowdAreGathered` | it allows 52 entries where it allowed 30, since writes are now gathered for 2 ms. It pins that setting, and has no fault |
 | `TestGarbageIsAllowedForWhatMustBeMarked` | one figure follows the collector's new setting. It has no fault either |
 | `TestAFloodSlowsTheStoreAndNeverStopsIt` | the flood grew from 24 to 32 MB. The old one failed 1 run of 150, by ending too soon, and the new one none. The limit on one update is unchanged, under more load. That the flood lasts 10 s is now easier to meet |
-| the Python client's tests | the same faults and limits, on the package |
+| the Python client's tests | the same faults and limits, on the package. The answers that are cut short had gained `Connection: close`, and have lost it again. `TestThePythonClientNeverSharesAShard` passes a client that counts every answered heartbeat as a renewal, and so did the old one, in three runs of three. `TestThePythonClientEndsALeaseWhenTheRulesSay` fails that and four like it |
 | the lab's large workers | they work in rounds, pass the gate for 5 ms at a time, and keep each group of routers apart. No limit changed, but the load's timing did, so figures from before and after are not strictly comparable |
 | the simulator's check that healing rests | stricter: turning healing off no longer excuses a rest |
 | the model of a count's inheritance | stricter: it adds a server that is resumed from an image |

@@ -89,3 +89,6 @@ The change to `furthest-chosen` [stands](audit-of-upkeep.md#a-second-reading-of-
 | the lab's large workers | they work in rounds, pass the gate for 5 ms at a time, and keep each group of routers apart. No limit changed, but the load's timing did, so figures from before and after are not strictly comparable |
 | the simulator's check that healing rests | stricter: turning healing off no longer excuses a rest |
 | the model of a count's inheritance | stricter: it adds a server that is resumed from an image |
+
+Two later changes had a second reader. `TestNodesThatKnowOfLostHistoryWaitForTheOperator` now waits for the metrics to count three barred nodes, since they can trail the status by 20 ms, and a single look failed one run in eight.
+It demands the same count, and no promise bounds that delay. `python_cuts.py` lost a header that it had gained when the client became a package, and is again as it was.

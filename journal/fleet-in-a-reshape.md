@@ -63,6 +63,9 @@ We suspect the rounds, since the runtime adds no thread while it collects.
 
 **One whole `large-fleet.yaml` was then run, and never began.** Only 791 of 5,010 routers filled. The host withheld 868 s of CPU, and the cause is untraced.
 
+Routers were then taken out of the rounds. Three whole runs on a Xeon all passed, with 19, 0 and 0 requests late of 5.5 million. The lab took 3.0 to 4.0 cores, and routers filled in 3.5 to 7.4 s and were at most 0.47 s late.
+In two of those runs one handover during the reshape left its shard unled for 1.4 s, which is as long as a canvass waits for a silent node. That is untraced.
+
 ## Wrong guesses
 
 - **That the writer's wake-up was a sixth of the cost.** It was about 4%. The scheduler's time went on waking for packets and timers.

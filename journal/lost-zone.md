@@ -1,7 +1,7 @@
 # A lost zone of 667,000 shards
 
 **A failover keeps its canvass, bid, invitation and accept. It is made cheap by sharing each message among many shards, and by laying out memory so that cache misses overlap.**
-With [a count that outlives its leader](last-seen.md), a zone of 20,000 nodes is led again in about 6 s, where 15,000 took 17.6.
+With [a count that outlives its leader](last-seen.md), a zone of 20,000 nodes is led again in 4.2 to 4.8 s, where 15,000 took 17.6.
 
 ## The problem, and the least that it could cost
 
@@ -42,6 +42,8 @@ With real processes, 20,000 nodes and 5,000 routers, and whatever else had chang
 | `large-fleet.yaml` | EPYC, quiet | 6.54, 6.10, 5.87, all void. The first lost 24,132 leases |
 | the same, a little later | EPYC, quiet | 5.84, 5.59, 6.10, all void |
 | the same, cut to 50 s | Xeon, nearly quiet | 5.85, a pass |
+| whole, with [a second look](#a-second-look-at-the-loop), [cheaper turns](turns.md) and [a cheaper lab](fleet-in-a-reshape.md) | Xeon, ahead of other work | 4.76, 4.19, 4.47, all passes |
+| the fault alone, with three servers | the same | 4.72, a pass |
 
 In the run of 5.75 s the first lease ended at 2.05 s and the last at 4.3, and the loop was never idle until 5.7. Of its time, 19% went on new vacancies, 15% on bids, 19% on accepts and their grants, and about a quarter on the usual load.
 

@@ -32,3 +32,8 @@ The two that held that entry wanted another census, but took the first to have a
 
 A server now compares terms too when it asks whether another has applied what it lacks. And a census whose SEAT has left out a run that answered may be repeated. Only when a census is opened has changed, and not when one closes.
 It has no story: the one that we wrote also recovered without the fix, 0.2 s later.
+
+## Two servers with the same turn
+
+In a fourth seed all three voters had rebooted, and the last could not hear the first, which was still being verified. So the other two each counted one server ahead of itself. They opened rival censuses at the same instant, again and again,
+since their turns doubled alike. After a failed attempt each server now has its own moment within a turn. That costs a repeated census up to one turn more. This has no story either.

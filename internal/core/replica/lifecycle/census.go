@@ -209,7 +209,10 @@ func (l *Life) censusNeeded() bool {
 // turnToOpen orders the servers by log and by id. After one attempt, the first turn is for answers that are on their way.
 func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
 	if l.opening.attempts > 0 {
-		wait = openingTurn
+		// Servers that hear different voters may each take the same turn for theirs, so each has its own moment within it.
+		servers := l.peers.Applied().Servers
+		place := max(0, slices.Index(servers, l.peers.Applied().Server(l.env.ID)))
+		wait = openingTurn + openingTurn*time.Duration(place)/time.Duration(len(servers))
 	}
 	end := l.raft.End()
 	for id, a := range expected.Answers {

@@ -11,6 +11,8 @@
 | `fleet/lossy-leader.yaml` | fail | 2.27 | before [calls were judged afresh after an election](routing.md#after-an-election) |
 | `three-regions.yaml` | none | | nothing was given up, but we stopped it after 150 s, before its final reads had ended |
 
+[A later sweep](full-size-runs.md) passed `lossy-leader.yaml` and `throttled-leader-lost.yaml`. It failed `slow-syncs.yaml`, `slow-follower-leader-lost.yaml`, `three-regions.yaml` and one of three runs of `large-restart.yaml` on their waits.
+
 **A server's return can still cost an election on narrow links.** The story of `machines/new-cluster.yaml` ran on 16 cores of a shared machine, with `--packets 30000 --style riding`, servers of two cores, 35 MB and a timeline of 105 s.
 No lease was lost and nothing was given up, but a write waited 2.06 s, which fails it. The lost leader had just come back, after 10 s. Within 1.3 s its successor was accused of getting nothing done, and was replaced.
 Each of those three servers' links dropped about 60,000 packets in the run. Our guess, untested, is the log that it lacked: up to 24 MB go to a follower at once, and no credit holds that back.

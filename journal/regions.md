@@ -43,6 +43,8 @@ The open lanes and the change to refusals were not measured by themselves.
 
 ## What is left
 
+At full size `three-regions.yaml` [failed its one whole run since these changes](full-size-runs.md), with 9.7 s unled and nine requests given up.
+
 `region-paused.yaml` freezes both servers of the leader's region while its nodes run on. It passed one run, with a longest wait of 1.63 s, and failed the next: the election took 1 s instead of 0.5,
 and a far node's read was given up at 1.9 s. Why that election was slow is not known. In the simulator, nodes with both homes in the frozen region wait up to 1.65 s, because they must dial.
 A second home that is never in the first one's region should cure that. But a node learns distances only by dialing, so in a single region it would try every server for nothing.

@@ -149,9 +149,9 @@ audit: build
 	go run ./verify/audit -seed $(SEED)
 
 # Each workload of reshaping/ and fleet/, by the command in its opening comment: a quarter of an hour, as
-# root on 32 cores. It runs them all, and then fails if any did not pass.
-SCENARIOS ?= workloads/reshaping/*.yaml workloads/fleet/*.yaml
-scenarios: build
+# root on 32 cores. It runs them all, and then fails if any did not pass. all-restart.yaml is left out, since it needs an old build.
+SCENARIOS ?= workloads/reshaping/*.yaml $(filter-out %/all-restart.yaml,$(wildcard workloads/fleet/*.yaml))
+scenarios: build next
 	@failed=; for w in $(SCENARIOS); do \
 		$$(sed -n 's/^#   //p' $$w | grep . || echo false) || failed="$$failed $$w"; \
 	done; test -z "$$failed" || { echo "did not pass:$$failed"; exit 1; }

@@ -42,7 +42,7 @@ func TestLeasesOutliveLinksThatAreTooNarrowForAFailover(t *testing.T) {
 	lab := exec.Command("bin/tenure-lab", "run", "workloads/bench/narrow-large-fleet.yaml", "--style", "riding", "--sample", "100", "--tls", "--packets", "55000")
 	lab.Dir = "../.."
 	switch out, err := lab.CombinedOutput(); {
-	case !strings.Contains(string(out), " lost_leases="):
+	case !strings.Contains(string(out), " lost_leases="), !strings.Contains(string(out), "dark: kill"):
 		t.Errorf("%v\n%s", err, out)
 	case !strings.Contains(string(out), " lost_leases=0 "):
 		bug.Errorf("%s", out)

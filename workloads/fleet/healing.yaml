@@ -1,5 +1,6 @@
 # The main job's load. A spare is named, and then the leader loses power. Nobody asks for its replacement. It comes back
 # afterwards, and must disturb nobody. No lease is lost.
+#   bin/tenure-lab run workloads/fleet/healing.yaml
 name: healing
 seed: 1
 duration_s: 50

@@ -1,7 +1,7 @@
 # The main job's load, while every server goes to the next build, back to the first, and forward again. Each build leads
 # servers of the other. Then the next version is turned on, a newcomer loads a snapshot that has both formats, and the
-# leader crashes and replays its log. No lease is lost.
-#   make next && bin/tenure-lab run workloads/fleet/rolling-upgrade.yaml --next bin/tenure-next
+# leader crashes and replays its log. No lease is lost. It needs `make next`.
+#   bin/tenure-lab run workloads/fleet/rolling-upgrade.yaml --next bin/tenure-next
 name: rolling-upgrade
 seed: 1
 duration_s: 120

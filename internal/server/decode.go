@@ -102,7 +102,14 @@ func decodeJSON(from *callers.Conn, body []byte, into proto.Message) error {
 	if err := weighJSON(from, body); err != nil {
 		return err
 	}
-	return protojson.Unmarshal(body, into)
+	err := protojson.Unmarshal(body, into)
+	if err == nil {
+		return nil
+	}
+	if rest, found := withoutEchoes(body, into.ProtoReflect().Descriptor()); found {
+		return decodeJSON(from, rest, into)
+	}
+	return err
 }
 
 // weighJSON counts commas for fields. Base64 has none, and names and keys are short.

@@ -60,7 +60,7 @@ class Node:
         self._me = {"node": name}
         self._give_up_at = math.inf if timeout is None else now() + timeout
         try:
-            self._me |= self._register(address=address, zone=zone)
+            self._me["incarnation"] = self._register(address=address, zone=zone)["incarnation"]
             self._forever(self._heartbeats)
             self._forever(self._follow_reshapes)
             for batch in batches(standing):

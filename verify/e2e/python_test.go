@@ -292,3 +292,13 @@ func TestAPythonNodeThatCanNeverJoinSaysWhy(t *testing.T) {
 		c.pythonHolder("a", dir).fails(cause)
 	}
 }
+
+func TestAPythonNodeStartsAgainUnderItsName(t *testing.T) {
+	c := newCluster(t).founded()
+	for range 2 {
+		a := c.pythonHolder("a", "")
+		a.prints(`(?m)^token \d+`)
+		a.signal(syscall.SIGTERM)
+		a.succeeds()
+	}
+}

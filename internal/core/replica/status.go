@@ -64,6 +64,14 @@ func (r *Replica) InOffice() uint64 {
 	return r.lead.Number()
 }
 
+// Won returns the term that Raft has this server lead, in office or not, or zero.
+func (r *Replica) Won() uint64 {
+	if !r.raft.Leads() {
+		return 0
+	}
+	return r.raft.Role().Term
+}
+
 func (r *Replica) Status() Status {
 	s := Status{
 		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall || r.disks.Hung(r.env.ID),

@@ -160,7 +160,8 @@ func (g *Gauge) UsuallySlower(id uint64) bool {
 // quickest is how long the quickest majority of the seated runs in touch takes, by some measure.
 func (g *Gauge) quickest(takes func(id uint64) time.Duration) time.Duration {
 	return membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
-		if !g.peers.InTouch(id) || !g.raft.Counts(id) {
+		ahead := g.peers.Get(id).Gossip.GetApplied().GetIndex() > g.state.Applied.Index // A hung disk keeps us from applying its SEAT.
+		if !g.peers.InTouch(id) || !g.raft.Counts(id) && !ahead {
 			return membership.Forever
 		}
 		return takes(id)

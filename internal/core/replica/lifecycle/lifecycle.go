@@ -106,6 +106,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		l.stage = pb.Description_RETIRED
 	case raft != nil:
 		l.stage = pb.Description_VERIFYING
+		l.opening.lastSeat, l.opening.lastSeatAt = raft.Outlook().Logged.Seated, env.Now
 		l.Learn(others.Applied())
 		if opts.Trust.verified {
 			l.takePart()

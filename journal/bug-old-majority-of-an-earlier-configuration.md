@@ -11,4 +11,5 @@ If d or e is there, or c has heard of the growth, they wait.
 
 **What to do.** Delete the snapshots of servers' volumes after a reshape. To go back in time, [restore a backup](../docs/operate/disasters.md#restoring).
 
-**The test.** `TestAForkIsReportedUntilItsLossIsAccepted` in `verify/sim/world` plays this very story. It replaces a test that required no loss, and was expected to fail for ever.
+**The test.** `TestAForkIsReportedUntilItsLossIsAccepted` in `verify/sim/world` plays this very story. It requires that the loss is detected.
+`TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing` in `internal/core/replica` requires no loss, and is expected to fail.

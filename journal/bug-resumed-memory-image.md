@@ -12,4 +12,5 @@ Some hypervisors change a generation id on such a resume, but Linux tells a proc
 
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.
 
-**The test.** `TestAForkIsReportedUntilItsLossIsAccepted` in `verify/sim/world` plays a follower, and a leader, that is resumed. It replaces a test that required no loss, and was expected to fail for ever.
+**The test.** `TestAForkIsReportedUntilItsLossIsAccepted` in `verify/sim/world` plays a follower, and a leader, that is resumed. It requires that the loss is detected.
+`TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing` in `internal/core/replica` requires no loss, and is expected to fail.

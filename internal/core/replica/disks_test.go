@@ -48,6 +48,37 @@ func TestALeaderTakesNoAcknowledgementOfAnotherEntry(t *testing.T) {
 	}
 }
 
+// To the machine itself, and to s3, this is a pause of s2 while s1 died.
+func TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing(t *testing.T) {
+	bug := known.Bug(t, "resumed-memory-image")
+	s := played(t, "run 1s", "kill s3")
+	image := s.Server("s2").Image()
+	for _, line := range []string{"ask s1 put k acknowledged", "off s1", "start s3"} {
+		s.play(parse(line))
+	}
+	if s.Err() != nil {
+		t.Fatal(s.Err())
+	}
+	s.Server("s2").ResumeImage(image)
+	if s.Run(world.Promptly); s.Err() != nil {
+		bug.Errorf("%v", s.Err())
+	}
+}
+
+// s3 is down while three grow to five, and two of the five are then taken back to before that. To the three it is a power cut.
+func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.T) {
+	bug := known.Bug(t, "old-majority-of-an-earlier-configuration")
+	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s",
+		"ask s1 put k acknowledged", "off s4 s5", "restore-blocks s1 s2")
+	if s.Err() != nil {
+		t.Fatal(s.Err())
+	}
+	s.play(parse("start s1 s2 s3"))
+	if s.Run(world.Promptly); s.Err() != nil {
+		bug.Errorf("%v", s.Err())
+	}
+}
+
 func TestAVoterWhoseIdentityHasRottedIsNotWaitedFor(t *testing.T) {
 	for config, serves := range map[uint64]bool{0: false, 1: true, 2: false} {
 		s := played(t, "off s1 s2 s3", "start s1 s2", "run 1s")

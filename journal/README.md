@@ -43,7 +43,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [rebalancing](rebalancing.md) | even out by chains of moves, each a request to yield | stands | two levellings, `4ef5ed0` |
 | [lost-zone](lost-zone.md) | a failover of 667,000 shards keeps its four messages, and is made cheap by batching and by the layout of memory | stands |  |
 | [full-size-runs](full-size-runs.md) | one sweep of the largest workloads and the scenarios, in which five missed their limits | stands |  |
-| [last-seen](last-seen.md) | a new leader goes on with a dead node's count, by the word of a majority | stands |  |
+| [last-seen](last-seen.md) | a new leader goes on with a dead node's count, by the word of a majority | removed; see resumed-server-forgets-renewals | this design, `e5991674` |
 | [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |

@@ -1,7 +1,7 @@
 # A count that outlives its leader
 
 **The majority that confirms a renewal is told whose it is. A new leader asks a majority when each node was last seen, and goes on with the count of any that it finds silent.**
-The argument is at the top of `internal/core/replica/lastseen/lastseen.go`.
+This has been removed, because [an image of a server could end a lease early](bug-resumed-server-forgets-renewals.md). The code and its model are in `e5991674`.
 
 ## The problem
 

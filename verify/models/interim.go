@@ -1,6 +1,6 @@
 // Package models searches every interleaving of a small model, where the simulator draws some of the real code's.
 //
-// lastseen.go has that of a count which outlives its leader. This one is of a leader that renews before its first commit (internal/core/lease/interim.go). It has Raft's
+// The model is of a leader that renews before its first commit (internal/core/lease/interim.go). It has Raft's
 // elections, commit rule and joint configuration, one node with one lease, and clocks that agree. It fails if any server
 // applies the lease's expiry while the holder may still act.
 //

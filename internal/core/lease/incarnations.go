@@ -99,7 +99,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	t.noteKept(n)
 	n.tokenSum = 0
 	n.usable = 0
-	n.heard, n.assumed = now, false
+	n.heard = now
 	t.survey(n)
 
 	_, kept := n.Candidacies()

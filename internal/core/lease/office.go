@@ -81,7 +81,6 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 		if !n.suspected() {
 			n.kept = now // Our predecessor may have renewed its leases a moment ago, and so may our Interim.
 		}
-		n.assumed, n.renewedBy = n.expected(), now
 		n.heard = now
 		n.visit = visit{}
 		t.reschedule(n)
@@ -211,7 +210,7 @@ func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node,
 		return nil, refusal
 	}
 	o.noteReturn(now, n)
-	n.heard, n.assumed = now, false
+	n.heard = now
 	o.glances[n.ID].until = 0
 	if n.suspected() {
 		// Other servers are counting down its leases. They must stop before we promise more time.

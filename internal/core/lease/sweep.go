@@ -165,7 +165,6 @@ func Weight(cmd *wire.Command) int {
 
 func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 	var remaining time.Duration
-	n.resumeCount()
 	o.prefetch(n.Held)
 	for _, id := range n.Held {
 		if s := o.Shard(id); s.heldBy(n) {

@@ -19,7 +19,7 @@
 //     revoked is extended no more, so the answer to such a heartbeat says that it is withheld, or else keeps none (revoke.go);
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
 //     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable), and then it goes by what it has
-//     counted down since, or by an earlier leader's count (remind.go). Or else a majority may remember the last renewal (resume.go);
+//     counted down since, or by an earlier leader's count (remind.go);
 //   - a leader that has yet to commit an entry renews too, and an earlier one cannot know of that. So it renews only for
 //     nodes of which its log has no warning, and no leader suspects a node or expires its leases before it has committed one (interim.go).
 //
@@ -75,14 +75,11 @@ type Node struct {
 	dirty    bool
 
 	// The rest is not replicated.
-	heard  mono.Instant // When it last gave a sign of life...
-	kept   mono.Instant // ...and when all of its renewable leases were last covered.
-	paidAt mono.Instant // When it will have paid for its costly calls.
-	// That is only a new leader's assumption, which nothing has renewed since. In truth it was no later than this. See resume.go.
-	assumed   bool
-	renewedBy mono.Instant
-	horizon   horizon
-	visit     visit
+	heard   mono.Instant // When it last gave a sign of life...
+	kept    mono.Instant // ...and when all of its renewable leases were last covered.
+	paidAt  mono.Instant // When it will have paid for its costly calls.
+	horizon horizon
+	visit   visit
 
 	Absence     Absence      // Its last.
 	missedSince mono.Instant // When it was last heard, if the log has given it up.

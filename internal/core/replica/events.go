@@ -50,9 +50,6 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	if restarted {
 		r.life.PeerRestarted()
 	}
-	if r.lastSeen != nil {
-		r.lastSeen.KeepCompany(e)
-	}
 	if e.Gossip != nil && e.Gossip == p.Gossip { // Otherwise it has been overtaken.
 		r.hearGossip(p, e)
 	}
@@ -64,9 +61,6 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	}
 	if e.Tail != nil {
 		r.life.TakeTail(p.ID, e.Tail)
-	}
-	if e.LastSeen != nil && r.lead != nil {
-		r.lastSeen.TakeReport(p.ID, e.LastSeen)
 	}
 	r.requests.Hear(e)
 	seconded := e.Run != nil && r.lead != nil && r.raft.Seconded(p.ID, *e.Run)
@@ -113,9 +107,6 @@ func (r *Replica) step(p *peers.Peer, e *wire.Envelope, sent *wire.Raft) {
 		return
 	}
 	r.life.NoteSynced(m)
-	if m.GetType() == raftpb.MsgHeartbeat {
-		r.lastSeen.Hear(e)
-	}
 	r.raft.Step(m)
 	if r.raft.FromLeader(m) {
 		r.state.Served()

@@ -95,8 +95,7 @@ func (s *script) intercept(m *world.Message) world.Fate {
 }
 
 func emptied(e *wire.Envelope) *wire.Envelope {
-	return &wire.Envelope{ClusterId: e.ClusterId, From: e.From, To: e.To, Config: e.Config, Boot: e.Boot, Lane: e.Lane, Clock: e.Clock, Window: e.Window, GapMs: e.GapMs, Applied: e.Applied,
-		Named: e.Named, NamedBefore: e.NamedBefore}
+	return &wire.Envelope{ClusterId: e.ClusterId, From: e.From, To: e.To, Config: e.Config, Boot: e.Boot, Lane: e.Lane, Clock: e.Clock, Window: e.Window, GapMs: e.GapMs, Applied: e.Applied}
 }
 
 func (s *script) takeApart(m *world.Message) (parts []part) {
@@ -113,9 +112,6 @@ func (s *script) takeApart(m *world.Message) (parts []part) {
 	}
 	if m.Envelope.Tail != nil {
 		add("tail", nil).Tail = m.Envelope.Tail
-	}
-	if m.Envelope.LastSeen != nil {
-		add("last-seen", nil).LastSeen = m.Envelope.LastSeen
 	}
 	if m.Envelope.Padding != nil {
 		add("probe", nil).Padding = m.Envelope.Padding

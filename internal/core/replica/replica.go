@@ -8,7 +8,6 @@
 //	peers       the other servers: what each last said, who is alive, and the envelopes for them
 //	consensus   the Raft library, and the log in memory
 //	applier     the state in memory, and its way to the store
-//	lastseen    when each node last renewed, as far as this server has confirmed it
 //	latency     how slow each server's disk is
 //	lifecycle   may this disk take part, and in which run?
 //	election    whom to back, and when to campaign
@@ -34,7 +33,6 @@ import (
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/election"
-	"tenure/internal/core/replica/lastseen"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/leader"
 	"tenure/internal/core/replica/lifecycle"
@@ -59,7 +57,6 @@ type Replica struct {
 	raft     *consensus.Node
 	state    *applier.Applier
 	election *election.Elector
-	lastSeen *lastseen.Record
 
 	lead    *leader.Term // Nil unless Raft calls this server leader.
 	leaders leaderCount
@@ -86,8 +83,6 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	r.requests.MinTTL = cmp.Or(opts.MinTTL, pb.MinTTL)
 	if r.raft != nil {
 		r.election = election.New(env, r.peers, r.raft, r.life, r.disks)
-		r.lastSeen = lastseen.New(env, r.peers, r.raft, r.state)
-		r.requests.LastSeen = r.lastSeen
 	}
 	r.post = &leader.Post{
 		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests,
@@ -137,13 +132,11 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 	if r.life.Applying() {
 		r.flushRaft()
 		r.requests.FlushReads()
-		r.lastSeen.Report()
 	} else {
 		r.life.KeepRun()
 	}
 	if r.raft != nil {
 		r.raft.TakeFetches()
-		r.lastSeen.Stamp()
 	}
 	if !r.life.Ended() && r.peers.Gossip(r.life.Applying(), r.tell) {
 		r.life.Join()
@@ -252,7 +245,6 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 			r.halt(err)
 			return
 		}
-		r.lastSeen.Applied(r.state.Members != before)
 		if r.state.Members != before {
 			r.reconfigure(before)
 		}

@@ -104,17 +104,16 @@ type Envelope struct {
 	// All that a probe has.
 	Padding []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
 	Lane    uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
-	// The sender's monotonic clock, in nanoseconds. It times relayed calls, and shows that a server has been resumed from an image.
+	// The sender's monotonic clock, in nanoseconds. It times relayed calls, and orders gossip.
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
 	Window uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
 	GapMs  uint32 `protobuf:"varint,120,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	// The last entry that the sender has applied. A follower tells no reader of one that its leader has yet to.
 	Applied uint64 `protobuf:"varint,150,opt,name=applied,proto3" json:"applied,omitempty"`
-	// With a leader's heartbeats: the incarnations whose renewals this round is to confirm, and how many its replica has named before.
-	Named       []uint64  `protobuf:"varint,15,rep,packed,name=named,proto3" json:"named,omitempty"`
-	NamedBefore uint64    `protobuf:"varint,16,opt,name=named_before,json=namedBefore,proto3" json:"named_before,omitempty"`
-	LastSeen    *LastSeen `protobuf:"bytes,17,opt,name=last_seen,json=lastSeen,proto3" json:"last_seen,omitempty"`
+	// A build that knows only version 8 takes a node for silent unless its leader has named the node's renewals, and may end its leases by that
+	// when it comes to lead. So at that version this always rises, which tells such a build that it has missed some names.
+	NamedBefore uint64 `protobuf:"varint,16,opt,name=named_before,json=namedBefore,proto3" json:"named_before,omitempty"`
 	// With gossip: the revision of the bans that the sender enforces, and those bans if the receiver has named an earlier one.
 	BansRevision  uint64 `protobuf:"varint,40,opt,name=bans_revision,json=bansRevision,proto3" json:"bans_revision,omitempty"`
 	Bans          *Bans  `protobuf:"bytes,41,opt,name=bans,proto3" json:"bans,omitempty"`
@@ -285,25 +284,11 @@ func (x *Envelope) GetApplied() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetNamed() []uint64 {
-	if x != nil {
-		return x.Named
-	}
-	return nil
-}
-
 func (x *Envelope) GetNamedBefore() uint64 {
 	if x != nil {
 		return x.NamedBefore
 	}
 	return 0
-}
-
-func (x *Envelope) GetLastSeen() *LastSeen {
-	if x != nil {
-		return x.LastSeen
-	}
-	return nil
 }
 
 func (x *Envelope) GetBansRevision() uint64 {
@@ -1442,7 +1427,7 @@ type Renewals struct {
 	// An encoded tenure.v1.Calls, and what those weigh.
 	Calls  []byte `protobuf:"bytes,5,opt,name=calls,proto3" json:"calls,omitempty"`
 	Weight uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
-	// Of each call.
+	// Of each call, for a leader whose build knows only version 8. See Envelope.named_before.
 	Incarnations  []uint64 `protobuf:"varint,7,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1527,84 +1512,6 @@ func (x *Renewals) GetIncarnations() []uint64 {
 	return nil
 }
 
-// LastSeen tells the leader of a term how long ago, at least, each incarnation sent the last renewal that the sender helped to confirm.
-type LastSeen struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Run   uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	// Any incarnation may have sent one this long ago.
-	AnyoneMs      uint64   `protobuf:"varint,3,opt,name=anyone_ms,json=anyoneMs,proto3" json:"anyone_ms,omitempty"`
-	Incarnations  []uint64 `protobuf:"varint,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
-	AgesMs        []uint64 `protobuf:"varint,5,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LastSeen) Reset() {
-	*x = LastSeen{}
-	mi := &file_wire_peer_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LastSeen) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LastSeen) ProtoMessage() {}
-
-func (x *LastSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LastSeen.ProtoReflect.Descriptor instead.
-func (*LastSeen) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *LastSeen) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *LastSeen) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *LastSeen) GetAnyoneMs() uint64 {
-	if x != nil {
-		return x.AnyoneMs
-	}
-	return 0
-}
-
-func (x *LastSeen) GetIncarnations() []uint64 {
-	if x != nil {
-		return x.Incarnations
-	}
-	return nil
-}
-
-func (x *LastSeen) GetAgesMs() []uint64 {
-	if x != nil {
-		return x.AgesMs
-	}
-	return nil
-}
-
 // Renewed has the answers to some Renewals, none of which is a refusal. They share a revision and a stamp.
 type Renewed struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1620,7 +1527,7 @@ type Renewed struct {
 
 func (x *Renewed) Reset() {
 	*x = Renewed{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1539,7 @@ func (x *Renewed) String() string {
 func (*Renewed) ProtoMessage() {}
 
 func (x *Renewed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1552,7 @@ func (x *Renewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewed.ProtoReflect.Descriptor instead.
 func (*Renewed) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Renewed) GetBoot() uint64 {
@@ -1697,7 +1604,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1616,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1629,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1778,7 +1685,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1697,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1710,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1869,7 +1776,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1788,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1801,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1922,7 +1829,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xa2\x06\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xe4\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1944,13 +1851,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12\x15\n" +
 	"\x06gap_ms\x18x \x01(\rR\x05gapMs\x12\x19\n" +
-	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05named\x18\x0f \x03(\x04R\x05named\x12!\n" +
-	"\fnamed_before\x18\x10 \x01(\x04R\vnamedBefore\x122\n" +
-	"\tlast_seen\x18\x11 \x01(\v2\x15.tenure.wire.LastSeenR\blastSeen\x12#\n" +
+	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12!\n" +
+	"\fnamed_before\x18\x10 \x01(\x04R\vnamedBefore\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
 	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bansB\x06\n" +
-	"\x04_run\"\xb4\x02\n" +
+	"\x04_runJ\x04\b\x0f\x10\x10J\x04\b\x11\x10\x12\"\xb4\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -2089,13 +1994,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\barrivals\x18\x04 \x03(\x10R\barrivals\x12\x14\n" +
 	"\x05calls\x18\x05 \x01(\fR\x05calls\x12\x16\n" +
 	"\x06weight\x18\x06 \x01(\rR\x06weight\x12\"\n" +
-	"\fincarnations\x18\a \x03(\x04R\fincarnations\"\x8a\x01\n" +
-	"\bLastSeen\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1b\n" +
-	"\tanyone_ms\x18\x03 \x01(\x04R\banyoneMs\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\x12\x17\n" +
-	"\aages_ms\x18\x05 \x03(\x04R\x06agesMs\"\x83\x01\n" +
+	"\fincarnations\x18\a \x03(\x04R\fincarnations\"\x83\x01\n" +
 	"\aRenewed\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -2135,7 +2034,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
@@ -2150,70 +2049,68 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Abandoned)(nil),         // 10: tenure.wire.Abandoned
 	(*RelayedCall)(nil),       // 11: tenure.wire.RelayedCall
 	(*Renewals)(nil),          // 12: tenure.wire.Renewals
-	(*LastSeen)(nil),          // 13: tenure.wire.LastSeen
-	(*Renewed)(nil),           // 14: tenure.wire.Renewed
-	(*RelayedReply)(nil),      // 15: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 16: tenure.wire.Greeting
-	(*Welcome)(nil),           // 17: tenure.wire.Welcome
-	nil,                       // 18: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 19: tenure.wire.Census.AskedEntry
-	nil,                       // 20: tenure.wire.Census.AnswersEntry
-	(*Bans)(nil),              // 21: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 22: tenure.v1.Configuration
-	(*EntryID)(nil),           // 23: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 24: tenure.v1.Description.Stage
-	(*v1.Build)(nil),          // 25: tenure.v1.Build
-	(*HighWater)(nil),         // 26: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 27: tenure.v1.Download
-	(*v1.Call)(nil),           // 28: tenure.v1.Call
-	(*v1.Answer)(nil),         // 29: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 30: tenure.v1.Notice
-	(*v1.Description)(nil),    // 31: tenure.v1.Description
+	(*Renewed)(nil),           // 13: tenure.wire.Renewed
+	(*RelayedReply)(nil),      // 14: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 15: tenure.wire.Greeting
+	(*Welcome)(nil),           // 16: tenure.wire.Welcome
+	nil,                       // 17: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 18: tenure.wire.Census.AskedEntry
+	nil,                       // 19: tenure.wire.Census.AnswersEntry
+	(*Bans)(nil),              // 20: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 21: tenure.v1.Configuration
+	(*EntryID)(nil),           // 22: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 23: tenure.v1.Description.Stage
+	(*v1.Build)(nil),          // 24: tenure.v1.Build
+	(*HighWater)(nil),         // 25: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 26: tenure.v1.Download
+	(*v1.Call)(nil),           // 27: tenure.v1.Call
+	(*v1.Answer)(nil),         // 28: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 29: tenure.v1.Notice
+	(*v1.Description)(nil),    // 30: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.raft:type_name -> tenure.wire.Raft
 	4,  // 1: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
 	11, // 2: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	15, // 3: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	14, // 3: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
 	12, // 4: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
-	14, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
+	13, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
 	2,  // 6: tenure.wire.Envelope.tail:type_name -> tenure.wire.Raft
-	13, // 7: tenure.wire.Envelope.last_seen:type_name -> tenure.wire.LastSeen
-	21, // 8: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
-	3,  // 9: tenure.wire.Raft.entries:type_name -> tenure.wire.RaftEntry
-	22, // 10: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	23, // 11: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	24, // 12: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	25, // 13: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
-	26, // 14: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	23, // 15: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	27, // 16: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	26, // 17: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	5,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	23, // 19: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 20: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	18, // 21: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	23, // 22: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	8,  // 23: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	9,  // 24: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	19, // 25: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	6,  // 26: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	20, // 27: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	23, // 28: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	23, // 29: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	23, // 30: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	10, // 31: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	23, // 32: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	28, // 33: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	29, // 34: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	30, // 35: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	31, // 36: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	7,  // 37: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 7: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	3,  // 8: tenure.wire.Raft.entries:type_name -> tenure.wire.RaftEntry
+	21, // 9: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	22, // 10: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	23, // 11: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	24, // 12: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
+	25, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	22, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	26, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	25, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	5,  // 17: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	22, // 18: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 19: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	17, // 20: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	22, // 21: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	8,  // 22: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	9,  // 23: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	18, // 24: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	6,  // 25: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	19, // 26: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	22, // 27: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	22, // 28: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	22, // 29: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	10, // 30: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	22, // 31: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	27, // 32: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	28, // 33: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	29, // 34: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	30, // 35: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	7,  // 36: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2230,7 +2127,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

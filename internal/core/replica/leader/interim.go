@@ -144,7 +144,6 @@ func (i *interim) decide(c *requests.Call) {
 	if node, _ := c.Actor(); !c.Unary {
 		i.routes[node] = c.Origin()
 	}
-	i.requests.LastSeen.Note(c.Renews())
 	i.requests.AnswerAsItIs(c, answer)
 }
 

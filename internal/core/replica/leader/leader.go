@@ -154,7 +154,6 @@ func (t *Term) takeOffice() {
 // End returns every call that is still open, for whoever leads next. Some may be nil.
 func (t *Term) End() []*requests.Call {
 	t.Env.Note(slog.LevelInfo, "left office", "term", t.number)
-	t.Requests.LastSeen.Led(t.number)
 	if !t.InOffice() {
 		t.interim.end()
 		return t.Requests.TakeParked()
@@ -208,9 +207,6 @@ func (t *Term) Flush() {
 	if !t.InOffice() {
 		t.interim.flush()
 		return
-	}
-	if sightings, ok := t.Requests.LastSeen.Take(); ok {
-		t.desk.office.Resume(sightings.Latest)
 	}
 	t.readIndex.takeCaughtUp(t.desk.decide)
 	t.desk.retryBlocked()

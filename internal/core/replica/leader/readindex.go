@@ -96,23 +96,10 @@ func (r *readIndex) begin() {
 	if size >= crowd {
 		r.gathering.begin(r.Env.Now, batchOverlap, size)
 	}
-	r.name(r.next)
 	r.begunAt, r.next.begunAt = r.Env.Now, r.Env.Now
 	r.unconfirmed = append(r.unconfirmed, r.next)
 	r.next = batch{}
 	r.Raft.ReadIndex()
-}
-
-// name tells the followers whose renewals a round is to confirm.
-func (r *readIndex) name(b batch) {
-	for _, v := range b.vectors {
-		r.Requests.LastSeen.Name(v.Incarnations...)
-	}
-	for _, c := range b.calls {
-		if incarnation := c.Renews(); incarnation != 0 {
-			r.Requests.LastSeen.Name(incarnation)
-		}
-	}
 }
 
 // confirm takes the index of the oldest batch.

@@ -64,9 +64,6 @@ func (t *Table) forward(c *Call) {
 	c.InDoubt = c.Kind.Is(pb.Logged) || c.GetBid() != nil
 	t.relay.calls[c.ticket] = c
 	t.relay.term = t.role.Term
-	if incarnation := c.Renews(); incarnation != 0 {
-		t.LastSeen.Note(incarnation) // To relay a call may be to confirm it.
-	}
 	e := t.peers.Envelope(t.role.Leader, c.lane(), c.SizeVT())
 	if calls, _ := e.Relayed(); calls == 0 && t.life.Member() {
 		e.Run = new(t.env.Run)

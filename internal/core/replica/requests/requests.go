@@ -18,7 +18,6 @@ import (
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
-	"tenure/internal/core/replica/lastseen"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/replica/peers"
@@ -107,15 +106,14 @@ type Leader interface {
 
 // A Table has every open call.
 type Table struct {
-	env      *effects.Env
-	peers    *peers.Table
-	life     *lifecycle.Life
-	disks    *latency.Gauge
-	state    *applier.Applier // Nil until a state is installed.
-	name     string
-	Policy   backpressure.Policy
-	MinTTL   time.Duration
-	LastSeen *lastseen.Record // Nil until a state is installed.
+	env    *effects.Env
+	peers  *peers.Table
+	life   *lifecycle.Life
+	disks  *latency.Gauge
+	state  *applier.Applier // Nil until a state is installed.
+	name   string
+	Policy backpressure.Policy
+	MinTTL time.Duration
 
 	role  consensus.Role
 	local Leader // Nil unless this server leads.

@@ -73,6 +73,11 @@ func (s State) Leavers() []*pb.Server {
 	return nil
 }
 
+// Established reports whether a server is a voter, and was one before any change in flight.
+func (s State) Established(id uint64) bool {
+	return contains(s.Config().Servers, id) && (s.Change() == nil || contains(s.Change().From, id))
+}
+
 // Removed reports whether a server is out for good, given the newest configuration number that it
 // knows. A server knows no configuration from before it joined, so one that is missing from ours and
 // knows nothing newer has joined and left. One that knows more may be a newcomer, and must be heard.

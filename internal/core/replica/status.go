@@ -23,7 +23,7 @@ type Status struct {
 	// Nil unless this server is the leader in office.
 	Cluster *pb.StatusResponse
 	Stalled bool
-	// It counts towards a majority and keeps up, so another server may be stopped.
+	// It votes, and the leader counts on it. While every voter is ready, any one may be stopped.
 	Ready bool
 	// How long a call may stay open at present.
 	CallTimeout time.Duration
@@ -78,7 +78,7 @@ func (r *Replica) Status() Status {
 		CallTimeout: r.requests.PausedTimeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
 		Load: r.requests.Load(), Seated: r.raft != nil && r.raft.Counts(r.env.ID),
 	}
-	s.Ready = s.View.Serving && r.life.KeepsUp(r.lead.InOffice())
+	s.Ready = s.View.Serving && r.life.Votes() && (r.life.CountedOn() || r.lead.InOffice() && r.lead.CountsOn(r.env.ID))
 	if r.state != nil {
 		s.Needed, s.Downloading = r.peers.Needed(r.state.StoredIndex())
 		s.Bans = r.state.Bans

@@ -585,7 +585,7 @@ type Gossip struct {
 	LeaderTerm uint64 `protobuf:"varint,13,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The last entry of this leader's log that the receiver has acknowledged, in the run of its replica heard_boot.
 	Matched *EntryID `protobuf:"bytes,29,opt,name=matched,proto3" json:"matched,omitempty"`
-	// That replica counts, and is not behind.
+	// That replica counts, is not behind, and has a sound disk and sound links to the other voters.
 	KeepsUp bool `protobuf:"varint,90,opt,name=keeps_up,json=keepsUp,proto3" json:"keeps_up,omitempty"`
 	// The last entry cut from the leader's log, if the receiver seems to need it.
 	Trimmed uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`

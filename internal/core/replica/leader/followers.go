@@ -215,7 +215,7 @@ func (f *followers) useless(a, b uint64) bool { return f.missing(a, b) || f.Peer
 func (f *followers) tolerated() int {
 	config, failed := f.State.Members.Config(), map[uint64]bool{}
 	for _, s := range config.Servers {
-		failed[s.Id] = f.Disks.Hung(s.Id) // While nothing is written, its lag would not show that.
+		failed[s.Id] = f.Disks.Hung(s.Id) || f.deaf(s.Id) // While nothing is written, its lag would not show that.
 	}
 	bad := func(s *pb.Server) int {
 		return len(f.badLinks(s.Id, func(a, b uint64) bool { return !failed[a] && !failed[b] && f.useless(a, b) }))
@@ -227,6 +227,13 @@ func (f *followers) tolerated() int {
 		}
 		failed[worst.Id] = true
 	}
+}
+
+// CountsOn is the rule of readiness: the status has nothing against the server. The status names a bad link during a change
+// only if it holds that up, but any such link may be needed once a server has been stopped.
+func (t *Term) CountsOn(id uint64) bool {
+	f, s := &t.followers, t.State.Members.Config().Server(id)
+	return s != nil && f.progress(s).Ready && f.badLinks(id, f.useless) == nil
 }
 
 func (f *followers) takesPart(id uint64) bool { return f.Peers.Live(id) && !f.deaf(id) }

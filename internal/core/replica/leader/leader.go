@@ -267,7 +267,7 @@ func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
 	}
 	if t.InOffice() {
 		g.Matched = t.Raft.IDAt(progress.Match)
-		g.KeepsUp = t.followers.current(p.ID)
+		g.KeepsUp = t.CountsOn(p.ID)
 	}
 	// Even before taking office, which may itself be waiting for this server.
 	if progress.Next != 0 && progress.Next <= t.Raft.Base() {

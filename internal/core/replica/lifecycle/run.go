@@ -99,13 +99,20 @@ func (l *Life) noteSeat() {
 	}
 }
 
-// KeepsUp reports whether the cluster can count on this server: it has its seat, and leads or is not behind the leader.
-func (l *Life) KeepsUp(inOffice bool) bool {
-	if !l.Member() || !l.seated() || l.raft.Role().Leader == raft.None {
+// Votes reports whether this run counts towards every majority. Until its change has ended a newcomer does not, and the voter
+// whose place it takes may be gone already.
+func (l *Life) Votes() bool {
+	return l.Member() && l.seated() && l.state.Members.Established(l.env.ID)
+}
+
+// CountedOn reports whether a leader that is there has said that this very replica is sound.
+func (l *Life) CountedOn() bool {
+	leader := l.raft.Role().Leader
+	if leader == raft.None {
 		return false
 	}
-	g := l.peers.Get(l.raft.Role().Leader).Gossip
-	return inOffice || g.GetKeepsUp() && g.HeardBoot == l.env.Boot
+	g := l.peers.Get(leader).Gossip
+	return l.peers.Live(leader) && g.GetKeepsUp() && g.HeardBoot == l.env.Boot
 }
 
 // SeatWanted reports whether a voter is there that does not count, perhaps this one.

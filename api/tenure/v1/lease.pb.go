@@ -27,7 +27,7 @@ type ReleaseRequest_Why int32
 const (
 	// Unless the node was asked to yield, the release counts as a failure to lead, which may soon pass.
 	ReleaseRequest_WHY_UNSPECIFIED ReleaseRequest_Why = 0
-	// Nothing has failed. The release is not held against the node or the shard, and the node is not waited for if it declines.
+	// Nothing has failed. The release is not held against the node or the shard.
 	ReleaseRequest_PLANNED ReleaseRequest_Why = 1
 	// The replica has stopped, and will not be back in a moment. That is a failure, and the node is not waited for if it declines.
 	ReleaseRequest_REPLICA_DOWN ReleaseRequest_Why = 2
@@ -105,9 +105,13 @@ type Lease struct {
 	// It is granted to nobody, and an acquire is INVALID.
 	Retired bool `protobuf:"varint,172,opt,name=retired,proto3" json:"retired,omitempty"`
 	// When asked to explain: it has no holder or candidate, and the leader remembers none. The name may be mistyped.
-	Unknown       bool `protobuf:"varint,173,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unknown bool `protobuf:"varint,173,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// When asked to explain: its holder has yet to say that it leads. See BidRequest.
+	Promoting bool `protobuf:"varint,174,opt,name=promoting,proto3" json:"promoting,omitempty"`
+	// It is paused and unled, and its last holder may be about to take it back. To resume now would be to fail over.
+	HolderExpected bool `protobuf:"varint,175,opt,name=holder_expected,json=holderExpected,proto3" json:"holder_expected,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -241,6 +245,20 @@ func (x *Lease) GetRetired() bool {
 func (x *Lease) GetUnknown() bool {
 	if x != nil {
 		return x.Unknown
+	}
+	return false
+}
+
+func (x *Lease) GetPromoting() bool {
+	if x != nil {
+		return x.Promoting
+	}
+	return false
+}
+
+func (x *Lease) GetHolderExpected() bool {
+	if x != nil {
+		return x.HolderExpected
 	}
 	return false
 }
@@ -1764,7 +1782,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\"\xfd\x04\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\"\xc6\x05\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1784,7 +1802,9 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"lastHolder\x120\n" +
 	"\bfailover\x18\xab\x01 \x01(\v2\x13.tenure.v1.FailoverR\bfailover\x12\x19\n" +
 	"\aretired\x18\xac\x01 \x01(\bR\aretired\x12\x19\n" +
-	"\aunknown\x18\xad\x01 \x01(\bR\aunknown\x1a}\n" +
+	"\aunknown\x18\xad\x01 \x01(\bR\aunknown\x12\x1d\n" +
+	"\tpromoting\x18\xae\x01 \x01(\bR\tpromoting\x12(\n" +
+	"\x0fholder_expected\x18\xaf\x01 \x01(\bR\x0eholderExpected\x1a}\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1f\n" +

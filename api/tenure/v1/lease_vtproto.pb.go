@@ -110,6 +110,30 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HolderExpected {
+		i--
+		if m.HolderExpected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Promoting {
+		i--
+		if m.Promoting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Unknown {
 		i--
 		if m.Unknown {
@@ -1638,6 +1662,12 @@ func (m *Lease) SizeVT() (n int) {
 	if m.Unknown {
 		n += 3
 	}
+	if m.Promoting {
+		n += 3
+	}
+	if m.HolderExpected {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2729,6 +2759,46 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unknown = bool(v != 0)
+		case 174:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promoting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Promoting = bool(v != 0)
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderExpected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HolderExpected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -869,7 +869,7 @@ func (*StandResponse) Descriptor() ([]byte, []int) {
 // a unary call, in the answer to the next. It gives no rights and may be lost, repeated or late.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Bid for each of these shards. It is vacant, or rebalancing may move it, or else this node holds it and it has a max_lag.
+	// Bid for each of these shards. It is vacant, or rebalancing may move it, or else this node holds it.
 	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
 	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
@@ -941,6 +941,9 @@ func (x *Notice) GetRevision() uint64 {
 
 // A BidRequest answers a canvass. Candidates are compared only by positions that were read once the shard was
 // vacant, because one read earlier could miss the last holder's last writes.
+//
+// A holder that is about to stop for good should also bid unasked, after its last write and before its release, with the token
+// as canvassed_at. A replica that is behind that position is then given a few seconds to catch up, and the node as long to come back.
 type BidRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1232,8 +1235,10 @@ type DrainResponse struct {
 	// would when they were last yielded.
 	Leases   uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
 	Stranded uint32 `protobuf:"varint,2,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	// How many vacant shards it would be given or could acquire again, were no other candidate to take them.
-	Vacant        uint32 `protobuf:"varint,3,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	// How many of the shards that it has yielded, or stands for, are vacant or not known to be led.
+	Vacant uint32 `protobuf:"varint,3,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	// How many of those have a holder that says that it is still being promoted.
+	Promoting     uint32 `protobuf:"varint,4,opt,name=promoting,proto3" json:"promoting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,6 +1297,13 @@ func (x *DrainResponse) GetStranded() uint32 {
 func (x *DrainResponse) GetVacant() uint32 {
 	if x != nil {
 		return x.Vacant
+	}
+	return 0
+}
+
+func (x *DrainResponse) GetPromoting() uint32 {
+	if x != nil {
+		return x.Promoting
 	}
 	return 0
 }
@@ -1448,15 +1460,18 @@ func (x *HeartbeatResponse_Orphan) GetToken() uint64 {
 type BidRequest_Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// How far the node's replica has got. The furthest wins, unless it is drained, its lease has just been revoked by an operator,
-	// or it has failed to lead the shard several times in a row.
+	// How far the node's replica has got. The furthest wins, unless it has failed to lead the shard several times in a row.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// The node cannot lead the shard now. One that has just released it, and gave no reason, is asked again for 2 s.
+	// The replica is down, or cannot lead the shard now. It is asked again for up to 5 s before a replica that may be behind it is chosen.
+	// A node that is only slow to find its position must not decline: it is waited for.
 	Decline bool `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
 	// Required: the revision of the notice that this answers, which had arrived before the position was read. If the shard has
 	// had a holder since, the bid is ignored and asked for again. One that was delayed would otherwise count for a later vacancy.
 	// Only a node whose positions are always zero may leave it out, and a decline without it is ignored.
-	CanvassedAt   uint64 `protobuf:"varint,4,opt,name=canvassed_at,json=canvassedAt,proto3" json:"canvassed_at,omitempty"`
+	CanvassedAt uint64 `protobuf:"varint,4,opt,name=canvassed_at,json=canvassedAt,proto3" json:"canvassed_at,omitempty"`
+	// Optional: the replica does not lead at present. A node whose promotions take time, or can fail, says so in every bid until
+	// one has succeeded. A drain or a move then waits for that, and canvasses the new holder to find out.
+	Following     bool `protobuf:"varint,5,opt,name=following,proto3" json:"following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1532,13 @@ func (x *BidRequest_Bid) GetCanvassedAt() uint64 {
 		return x.CanvassedAt
 	}
 	return 0
+}
+
+func (x *BidRequest_Bid) GetFollowing() bool {
+	if x != nil {
+		return x.Following
+	}
+	return false
 }
 
 type ListNodesResponse_Node struct {
@@ -1697,17 +1719,18 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
 	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xe7\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x86\x02\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1at\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\x92\x01\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\x12!\n" +
-	"\fcanvassed_at\x18\x04 \x01(\x04R\vcanvassedAt\"\r\n" +
+	"\fcanvassed_at\x18\x04 \x01(\x04R\vcanvassedAt\x12\x1c\n" +
+	"\tfollowing\x18\x05 \x01(\bR\tfollowing\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -1730,12 +1753,13 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12'\n" +
 	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01\x12\x13\n" +
 	"\x04zone\x18\xa0\x01 \x01(\tR\x04zoneB\x10\n" +
-	"\x0e_if_none_since\"r\n" +
+	"\x0e_if_none_since\"\x90\x01\n" +
 	"\rDrainResponse\x12\x15\n" +
 	"\x05nodes\x18\xa0\x01 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x1a\n" +
 	"\bstranded\x18\x02 \x01(\rR\bstranded\x12\x16\n" +
-	"\x06vacant\x18\x03 \x01(\rR\x06vacant\"D\n" +
+	"\x06vacant\x18\x03 \x01(\rR\x06vacant\x12\x1c\n" +
+	"\tpromoting\x18\x04 \x01(\rR\tpromoting\"D\n" +
 	"\fLeaveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"#\n" +

@@ -58,8 +58,8 @@ type NodeServiceClient interface {
 	// Missed heartbeats never shorten a lease.
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
 	// Stand changes the node's candidacies. A candidate is canvassed and invited, by a Notice, when one of
-	// its shards falls vacant, and has about a second to answer. A shard whose candidates have all failed to
-	// answer may be acquired by any node.
+	// its shards falls vacant. Where replicas give positions, it is waited for as long as it is live. Otherwise it has about a second to
+	// answer, and a shard whose candidates have all failed to may be acquired by any node.
 	Stand(ctx context.Context, in *StandRequest, opts ...grpc.CallOption) (*StandResponse, error)
 	// Forget removes a node, with its candidacies and its drain. It is RESERVED while the node is heard from, and HELD until
 	// its leases have run out. A node that returns must register again, and its incarnation and tokens still rise.
@@ -74,7 +74,8 @@ type NodeServiceClient interface {
 	// It is asked for a few at a time, as fast as their successors can be granted them.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 	// Leave is for a node that is about to stop, and has many leases. If it released them all at once they would wait, unled, behind one
-	// another. So it withdraws its candidacies, and is then asked to yield as if it were drained. Nothing is logged: ask again
+	// another. So it withdraws its candidacies, and is then asked to yield as if it were drained. It goes on answering
+	// canvasses of the shards that it holds. Nothing is logged: ask again
 	// several times a second, until the answer says that nothing is left to wait for. Then release the rest.
 	Leave(ctx context.Context, in *LeaveRequest, opts ...grpc.CallOption) (*LeaveResponse, error)
 }
@@ -205,8 +206,8 @@ type NodeServiceServer interface {
 	// Missed heartbeats never shorten a lease.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Stand changes the node's candidacies. A candidate is canvassed and invited, by a Notice, when one of
-	// its shards falls vacant, and has about a second to answer. A shard whose candidates have all failed to
-	// answer may be acquired by any node.
+	// its shards falls vacant. Where replicas give positions, it is waited for as long as it is live. Otherwise it has about a second to
+	// answer, and a shard whose candidates have all failed to may be acquired by any node.
 	Stand(context.Context, *StandRequest) (*StandResponse, error)
 	// Forget removes a node, with its candidacies and its drain. It is RESERVED while the node is heard from, and HELD until
 	// its leases have run out. A node that returns must register again, and its incarnation and tokens still rise.
@@ -221,7 +222,8 @@ type NodeServiceServer interface {
 	// It is asked for a few at a time, as fast as their successors can be granted them.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Leave is for a node that is about to stop, and has many leases. If it released them all at once they would wait, unled, behind one
-	// another. So it withdraws its candidacies, and is then asked to yield as if it were drained. Nothing is logged: ask again
+	// another. So it withdraws its candidacies, and is then asked to yield as if it were drained. It goes on answering
+	// canvasses of the shards that it holds. Nothing is logged: ask again
 	// several times a second, until the answer says that nothing is left to wait for. Then release the rest.
 	Leave(context.Context, *LeaveRequest) (*LeaveResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()

@@ -918,6 +918,16 @@ func (m *BidRequest_Bid) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Following {
+		i--
+		if m.Following {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CanvassedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CanvassedAt))
 		i--
@@ -1331,6 +1341,11 @@ func (m *DrainResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Promoting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Promoting))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Vacant != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vacant))
@@ -1792,6 +1807,9 @@ func (m *BidRequest_Bid) SizeVT() (n int) {
 	if m.CanvassedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CanvassedAt))
 	}
+	if m.Following {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1945,6 +1963,9 @@ func (m *DrainResponse) SizeVT() (n int) {
 	}
 	if m.Vacant != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Vacant))
+	}
+	if m.Promoting != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Promoting))
 	}
 	if m.Nodes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Nodes))
@@ -4160,6 +4181,26 @@ func (m *BidRequest_Bid) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Following", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Following = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5101,6 +5142,25 @@ func (m *DrainResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Vacant |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promoting", wireType)
+			}
+			m.Promoting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Promoting |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

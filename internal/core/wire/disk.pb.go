@@ -2195,9 +2195,12 @@ type Shard struct {
 	// A candidate has withdrawn while the holder was drained.
 	Deserted bool   `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
 	Known    *Known `protobuf:"bytes,23,opt,name=known,proto3" json:"known,omitempty"`
+	// Its holder has released it for the successor, so that move accepts no loss.
+	HandedOver bool `protobuf:"varint,24,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	// It is recorded only because kept candidacies name it, and is not listed.
 	OnlyKept bool `protobuf:"varint,130,opt,name=only_kept,json=onlyKept,proto3" json:"only_kept,omitempty"`
 	// The last holder of a vacant shard that is paused, or has been since it fell vacant. It keeps the shard recorded.
+	// If the shard is granted while it is paused, this stays until that lease ends.
 	PinnedTo      string `protobuf:"bytes,170,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
 	Retired       bool   `protobuf:"varint,171,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2325,6 +2328,13 @@ func (x *Shard) GetKnown() *Known {
 	return nil
 }
 
+func (x *Shard) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
+}
+
 func (x *Shard) GetOnlyKept() bool {
 	if x != nil {
 		return x.OnlyKept
@@ -2351,7 +2361,7 @@ type Known struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	MaxLag   uint64                 `protobuf:"varint,2,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
-	// The node that gave it.
+	// The node to whose share of the table it counts. Empty once that has been forgotten, and after a restore.
 	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// An operator chose the present holder, so its next position replaces this one, even if that is lower.
 	Overruled     bool `protobuf:"varint,4,opt,name=overruled,proto3" json:"overruled,omitempty"`
@@ -3299,7 +3309,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"_kept_from\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"\xc4\x03\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\xe5\x03\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3314,7 +3324,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bmoved_at\x18\x14 \x01(\x04R\amovedAt\x12\x17\n" +
 	"\aleft_by\x18\x15 \x01(\tR\x06leftBy\x12\x1a\n" +
 	"\bdeserted\x18\x16 \x01(\bR\bdeserted\x12(\n" +
-	"\x05known\x18\x17 \x01(\v2\x12.tenure.wire.KnownR\x05known\x12\x1c\n" +
+	"\x05known\x18\x17 \x01(\v2\x12.tenure.wire.KnownR\x05known\x12\x1f\n" +
+	"\vhanded_over\x18\x18 \x01(\bR\n" +
+	"handedOver\x12\x1c\n" +
 	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\x12\x1c\n" +
 	"\tpinned_to\x18\xaa\x01 \x01(\tR\bpinnedTo\x12\x19\n" +
 	"\aretired\x18\xab\x01 \x01(\bR\aretired\"n\n" +

@@ -14,14 +14,16 @@ import (
 // one before it, and give way to it again, until an operator raises the cluster's. CONTRIBUTING.md says how to add one.
 const (
 	Oldest  = 8 // The oldest that this build can serve in.
-	Version = 8 // The newest.
+	Version = 9 // The newest.
 )
 
 // A leader puts in each Batch the rules of the cluster's version. A change to what a command does needs a new number,
 // and must leave the batches that have an earlier one doing as they did.
 const (
-	Rules         = 6     // Of Version.
-	rulesOfOldest = Rules // A number of its own, once the two versions differ.
+	RulesOf9 = 7
+
+	Rules         = RulesOf9 // Of Version.
+	rulesOfOldest = 6
 )
 
 // introduced has the version of each field and enum value that came after Oldest, by a name such as "tenure.wire.Command.warn".

@@ -42,6 +42,8 @@ const (
 	KeyspaceRequest_REVOKE       KeyspaceRequest_Op = 11
 	// Ends a lease that has run out, if it is still the one with that serial. Only a leader proposes it, and nobody is answered.
 	KeyspaceRequest_LAPSE KeyspaceRequest_Op = 12
+	// Takes the revision up to from_revision, if it is lower, so that an import repeats none of its source's. It needs a session.
+	KeyspaceRequest_RAISE KeyspaceRequest_Op = 13
 )
 
 // Enum value maps for KeyspaceRequest_Op.
@@ -60,6 +62,7 @@ var (
 		10: "GRANT",
 		11: "REVOKE",
 		12: "LAPSE",
+		13: "RAISE",
 	}
 	KeyspaceRequest_Op_value = map[string]int32{
 		"MEMBERS":      0,
@@ -75,6 +78,7 @@ var (
 		"GRANT":        10,
 		"REVOKE":       11,
 		"LAPSE":        12,
+		"RAISE":        13,
 	}
 )
 
@@ -376,12 +380,14 @@ type KeyspaceResponse struct {
 	// With COMPACTED, the first revision whose events are kept.
 	OldestRevision int64 `protobuf:"varint,6,opt,name=oldest_revision,json=oldestRevision,proto3" json:"oldest_revision,omitempty"`
 	// In seconds: the lease's, and what is left of it.
-	Ttl           int64            `protobuf:"varint,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Remaining     int64            `protobuf:"varint,8,opt,name=remaining,proto3" json:"remaining,omitempty"`
-	Keys          [][]byte         `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
-	Leases        []int64          `protobuf:"varint,10,rep,packed,name=leases,proto3" json:"leases,omitempty"`
-	Session       uint64           `protobuf:"varint,11,opt,name=session,proto3" json:"session,omitempty"`
-	Members       *KeyspaceMembers `protobuf:"bytes,12,opt,name=members,proto3" json:"members,omitempty"`
+	Ttl       int64            `protobuf:"varint,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Remaining int64            `protobuf:"varint,8,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	Keys      [][]byte         `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	Leases    []int64          `protobuf:"varint,10,rep,packed,name=leases,proto3" json:"leases,omitempty"`
+	Session   uint64           `protobuf:"varint,11,opt,name=session,proto3" json:"session,omitempty"`
+	Members   *KeyspaceMembers `protobuf:"bytes,12,opt,name=members,proto3" json:"members,omitempty"`
+	// So many revisions, from the one asked for, were passed over by a RAISE. The events begin after them.
+	Skipped       int64 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +506,13 @@ func (x *KeyspaceResponse) GetMembers() *KeyspaceMembers {
 	return nil
 }
 
+func (x *KeyspaceResponse) GetSkipped() int64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
 type KeyspaceMembers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Configuration *Configuration         `protobuf:"bytes,1,opt,name=configuration,proto3" json:"configuration,omitempty"`
@@ -607,7 +620,7 @@ var File_tenure_v1_keyspace_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\n" +
-	"\x18tenure/v1/keyspace.proto\x12\ttenure.v1\x1a\x17tenure/v1/cluster.proto\"\xc0\x04\n" +
+	"\x18tenure/v1/keyspace.proto\x12\ttenure.v1\x1a\x17tenure/v1/cluster.proto\"\xcb\x04\n" +
 	"\x0fKeyspaceRequest\x12-\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1d.tenure.v1.KeyspaceRequest.OpR\x02op\x129\n" +
 	"\x06effort\x18\x02 \x01(\x0e2!.tenure.v1.KeyspaceRequest.EffortR\x06effort\x12\x10\n" +
@@ -620,7 +633,7 @@ const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12#\n" +
 	"\rsettled_below\x18\n" +
 	" \x01(\x04R\fsettledBelow\x12\x16\n" +
-	"\x06serial\x18\v \x01(\x04R\x06serial\"\xae\x01\n" +
+	"\x06serial\x18\v \x01(\x04R\x06serial\"\xb9\x01\n" +
 	"\x02Op\x12\v\n" +
 	"\aMEMBERS\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -641,12 +654,13 @@ const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\v\x12\t\n" +
-	"\x05LAPSE\x10\f\"*\n" +
+	"\x05LAPSE\x10\f\x12\t\n" +
+	"\x05RAISE\x10\r\"*\n" +
 	"\x06Effort\x12\t\n" +
 	"\x05LIGHT\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEDIUM\x10\x01\x12\t\n" +
-	"\x05HEAVY\x10\x02\"\xdb\x04\n" +
+	"\x05HEAVY\x10\x02\"\xf5\x04\n" +
 	"\x10KeyspaceResponse\x12=\n" +
 	"\afailure\x18\x01 \x01(\x0e2#.tenure.v1.KeyspaceResponse.FailureR\afailure\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x12\n" +
@@ -660,7 +674,8 @@ const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\x06leases\x18\n" +
 	" \x03(\x03R\x06leases\x12\x18\n" +
 	"\asession\x18\v \x01(\x04R\asession\x124\n" +
-	"\amembers\x18\f \x01(\v2\x1a.tenure.v1.KeyspaceMembersR\amembers\"\xd8\x01\n" +
+	"\amembers\x18\f \x01(\v2\x1a.tenure.v1.KeyspaceMembersR\amembers\x12\x18\n" +
+	"\askipped\x18\r \x01(\x03R\askipped\"\xd8\x01\n" +
 	"\aFailure\x12\b\n" +
 	"\x04NONE\x10\x00\x12\r\n" +
 	"\tMALFORMED\x10\x01\x12\x10\n" +

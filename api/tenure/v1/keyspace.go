@@ -7,7 +7,12 @@ const (
 	MaxTxnBytes    = 1536 << 10
 	MaxKeyspaceTTL = 9_000_000_000 // Seconds. With the allowance for drift, it still fits in a time.Duration.
 	MaxScopeBytes  = 32
+
+	maxRaisedRevision = 1 << 53 // So that it never overflows.
 )
+
+// LeastRevisionHeader, on a transaction of etcd's API, first takes the revision up to the number given. `tenure etcd import` sends it.
+const LeastRevisionHeader = "tenure-least-revision"
 
 // kind gives every call the class of metadata, so that none can crowd out a renewal or a grant.
 func (r *KeyspaceRequest) kind() Kind {
@@ -39,6 +44,8 @@ func (r *KeyspaceRequest) validate() *Refusal {
 		return Refuse(Reason_INVALID, "the call has an operation or an effort that this server does not know")
 	case r.GetOp() == KeyspaceRequest_LAPSE:
 		return Refuse(Reason_INVALID, "only the leader may say that a lease has run out")
+	case r.GetOp() == KeyspaceRequest_RAISE && r.FromRevision > maxRaisedRevision:
+		return Refuse(Reason_INVALID, "the revision cannot be raised past %d", int64(maxRaisedRevision))
 	case r.GetTtl() < 0, r.GetTtl() > MaxKeyspaceTTL:
 		return Refuse(Reason_INVALID, "the ttl is %d s; it must be from 0 to %d", r.Ttl, int64(MaxKeyspaceTTL))
 	}

@@ -193,6 +193,39 @@ func TestARangeWithALimitHoldsLittleWhateverItPassesOver(t *testing.T) {
 	r.want([]any{string(newest.Kvs[0].Key), string(newest.Kvs[1].Key), newest.More, newest.Count}, []any{19, 18, true, 20})
 	keys, _ := list(&etcd.RangeRequest{KeysOnly: true})
 	r.want(len(keys.Kvs), 20)
+
+	for i := range 10 {
+		r.txn(light, put(fmt.Sprint("/", i), 1, 0))
+	}
+	for _, request := range []*etcd.RangeRequest{{Limit: 10}, {Limit: 10, SortTarget: etcd.RangeRequest_CREATE, SortOrder: etcd.RangeRequest_DESCEND}} {
+		small, failure := list(request) // The large values come after the small ones, or give way to them.
+		r.want([]any{failure, len(small.GetKvs())}, []any{none, 10})
+	}
+}
+
+func TestTheWindowGoesOnAcrossARaise(t *testing.T) {
+	r := newRig(t)
+	raise := func(to int64) int64 {
+		return r.write(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_RAISE, FromRevision: to}).Revision
+	}
+	r.want(raise(100), 100)
+	r.txn(light, put("k", 1, 0))
+	r.want([]int64{raise(50), raise(200)}, []int{101, 200})
+	for range 2 {
+		for from, want := range map[int64][]int{2: {0, 1}, 3: {98, 2}, 100: {1, 2}, 101: {0, 2}, 103: {98, 0}, 201: {0, 0}} {
+			page := r.keeper.Events(from)
+			r.want([]any{from, page.Failure, page.Skipped, len(page.Events)}, []any{from, none, want[0], want[1]})
+		}
+		r.restart()
+	}
+}
+
+func TestALeaseHasItsWholeTTLAfterARestoreHasBeenWaitedOut(t *testing.T) {
+	r := newRig(t)
+	r.grant(1, 10)
+	r.now = r.now.Add(time.Minute)
+	r.keeper.WaitOut(r.now)
+	r.want([]int{len(r.wait(10 * time.Second)), len(r.wait(time.Second))}, []int{0, 1})
 }
 
 func TestSessionsAndReceiptsDoNotPileUp(t *testing.T) {

@@ -63,6 +63,9 @@ func (r *Replica) TakeOffice(now mono.Instant) *Keeper {
 	return &Keeper{Replica: r, tookAt: now, sweptAt: now}
 }
 
+// WaitOut is for as long as a restored cluster refuses what MayLock, in place of Sweep. Each lease has its whole ttl after that.
+func (k *Keeper) WaitOut(now mono.Instant) { k.tookAt, k.sweptAt = now, now }
+
 // age starts over with each term, since our predecessor may have kept the lease alive just before it lost office.
 func (k *Keeper) age(now mono.Instant, e *entry) time.Duration { return now.Sub(max(e.kept, k.tookAt)) }
 

@@ -34,23 +34,35 @@ func (s *Snapshot) Query(req *pb.KeyspaceRequest) *pb.KeyspaceResponse {
 	return response
 }
 
-// Events returns a page of the window.
+// Events returns a page of the window. A page may begin with a gap in the revisions, and ends at the next.
 func (s *Snapshot) Events(from int64) *pb.KeyspaceResponse {
-	response, oldest := &pb.KeyspaceResponse{Revision: s.revision}, s.revision+1-int64(s.window.Len())
-	if from == int64(s.first) && from+1 == oldest { // Patroni watches from the revision that it has read, and not from the next.
+	response, oldest := &pb.KeyspaceResponse{Revision: s.revision}, s.nextKept(0)
+	switch {
+	case from == int64(s.first) && from+1 == oldest: // Patroni watches from the revision that it has read, and not from the next.
 		response.Events = [][]byte{{}}
-	} else if from < oldest {
+	case from < oldest:
 		return &pb.KeyspaceResponse{Revision: s.revision, Failure: pb.KeyspaceResponse_COMPACTED, OldestRevision: oldest}
+	case from <= s.revision:
+		response.Skipped = s.nextKept(from) - from
 	}
 	size := 0
-	for _, events := range s.window.Ascend(btreemap.GE(from), btreemap.Max[int64]()) {
+	for revision, events := range s.window.Ascend(btreemap.GE(from), btreemap.Max[int64]()) {
 		size += len(events)
-		if size > pageBytes && len(response.Events) > 0 || len(response.Events) == pageRevisions {
+		full := size > pageBytes && len(response.Events) > 0 || len(response.Events) == pageRevisions
+		if full || revision != from+response.Skipped+int64(len(response.Events)) {
 			break
 		}
 		response.Events = append(response.Events, events)
 	}
 	return response
+}
+
+// nextKept returns the window's first revision from that one on, or else the one that comes next.
+func (s *Snapshot) nextKept(from int64) int64 {
+	for revision := range s.window.Ascend(btreemap.GE(from), btreemap.Max[int64]()) {
+		return revision
+	}
+	return s.revision + 1
 }
 
 func leaseKeys(d *draft, id int64) [][]byte {

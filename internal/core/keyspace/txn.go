@@ -115,10 +115,12 @@ func (t *txn) hold(kvs ...*mvccpb.KeyValue) {
 	}
 }
 
+// numberBytes is what a key's four numbers and its tags take in an answer.
+const numberBytes = 48
+
 func answerSize(kvs ...*mvccpb.KeyValue) (size int) {
-	const numbers = 48 // Four of them, and the tags.
 	for _, kv := range kvs {
-		size += numbers + len(kv.GetKey()) + len(kv.GetValue())
+		size += numberBytes + len(kv.GetKey()) + len(kv.GetValue())
 	}
 	return size
 }
@@ -183,7 +185,7 @@ func (t *txn) doRange(r *etcd.RangeRequest) *etcd.RangeResponse {
 		if !r.CountOnly && passes(r, kv) {
 			best.add(kv)
 		}
-		if best.bytes > 2*MaxAnswerBytes {
+		if best.hopeless() || t.mayDelete && best.bytes > 2*MaxAnswerBytes { // A write has by then run out of effort too.
 			t.fail(pb.KeyspaceResponse_ANSWER_TOO_LARGE)
 		}
 	})
@@ -215,6 +217,9 @@ func (s *selection) add(kv *mvccpb.KeyValue) {
 		s.trim()
 	}
 }
+
+// hopeless reports whether the answer will be too large, whichever keys are in it. Those that are here now may yet give way to smaller ones.
+func (s *selection) hopeless() bool { return len(s.kvs)/2*numberBytes > MaxAnswerBytes }
 
 func (s *selection) trim() {
 	slices.SortStableFunc(s.kvs, s.compare)

@@ -91,6 +91,8 @@ func (b *Batch) write(req *pb.KeyspaceRequest, serial uint64, noRoom bool) *pb.K
 		b.grant(d, req, serial)
 	case req.Op == pb.KeyspaceRequest_REVOKE:
 		b.revoke(d, req.Lease)
+	case req.Op == pb.KeyspaceRequest_RAISE:
+		b.skipTo(req.FromRevision)
 	default:
 		txn := runTxn(d, req)
 		if b.commit(d); d.ok() {
@@ -100,6 +102,16 @@ func (b *Batch) write(req *pb.KeyspaceRequest, serial uint64, noRoom bool) *pb.K
 	response.Failure = d.failure
 	response.Revision = b.revision
 	return response
+}
+
+// skipTo leaves a gap in the revisions. The window goes on across it, so that nobody's watch is disturbed.
+func (b *Batch) skipTo(revision int64) {
+	if revision <= b.revision {
+		return
+	}
+	b.revision++
+	b.remember(nil) // So that even an empty window begins before the gap.
+	b.revision = revision
 }
 
 // lapse ends a lease that has run out. Its id may have been revoked and granted again since the leader looked.

@@ -31,7 +31,8 @@ func (d Door) Tell(now mono.Instant, g *wire.Gossip) {
 
 // sweepKeyspace proposes to end the keyspace's leases that have run out.
 func (d *desk) sweepKeyspace() {
-	if d.office.Reissuing() {
+	if d.office.Embargoed() {
+		d.keeper.WaitOut(d.now())
 		return
 	}
 	behind := d.Door.behind(d.Env.Now)
@@ -45,11 +46,20 @@ func (d *desk) sweepKeyspace() {
 	}
 }
 
+// refuseEmbargoed keeps a restored cluster from giving anybody a lock whose holder it has not heard of.
+func (d *desk) refuseEmbargoed(c *requests.Call) (refused bool) {
+	if d.office.Embargoed() && keyspace.MayLock(c.GetKeyspace()) {
+		d.Requests.Refuse(c, pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and waits %.0f s for the leases of the one before it to end; "+
+			"until then it serves no lease and no conditional put", pb.MaxTTL.Seconds()))
+	}
+	return c.Answered()
+}
+
 // proposeKeyspace treats what takes room as proposePut does.
 func (d *desk) proposeKeyspace(c *requests.Call) {
 	req := c.GetKeyspace()
 	switch growth := keyspace.Growth(req); {
-	case d.Requests.RefuseUnraised(c):
+	case d.Requests.RefuseUnraised(c), d.refuseEmbargoed(c):
 	case growth > 0 && d.room.full:
 		bare := &pb.KeyspaceRequest{Op: req.Op, Session: req.Session, Sequence: req.Sequence, SettledBelow: req.SettledBelow}
 		cmd := commandOf(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: bare}})
@@ -67,7 +77,7 @@ func (d *desk) decideKeyspace(c *requests.Call, req *pb.KeyspaceRequest) {
 	switch {
 	case c.Kind.Is(pb.Write):
 		d.start(c) // It came this way only to have its stamp checked.
-	case d.Requests.RefuseUnraised(c):
+	case d.Requests.RefuseUnraised(c), d.refuseEmbargoed(c):
 	case req.Op == pb.KeyspaceRequest_MEMBERS:
 		d.answerKeyspace(c, &pb.KeyspaceResponse{Revision: d.keeper.Revision(), Members: d.keyspaceMembers()})
 	default:

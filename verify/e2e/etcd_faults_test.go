@@ -12,8 +12,11 @@ import (
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/verify/known"
 )
@@ -78,6 +81,59 @@ func TestEtcdsLargestKeysOutliveARestartASnapshotAndARestore(t *testing.T) {
 		m.kill()
 	}
 	hasAll(anotherCluster(t).withEtcd().restored(file).servers[0])
+}
+
+// The lock changed hands after the backup. Its holder may work on for its whole ttl.
+func TestARestoredClusterGivesNobodyEtcdsLocksUntilTheOldLeasesHaveEnded(t *testing.T) {
+	old := newCluster(t).withEtcd().founded()
+	e, file := old.servers[0].etcdCaller(nil), filepath.Join(old.dir, "backup")
+	former := e.grant(60)
+	e.put("/lock", "former", former)
+	old.tenure("backup", file).succeeds()
+	began := time.Now()
+	e.put("/lock", "holder", e.grant(60))
+	for _, m := range old.servers {
+		m.kill()
+	}
+
+	e = anotherCluster(t).withEtcd().restored(file).servers[0].etcdCaller(nil)
+	refused := failsAs(t, status.Error(codes.Unavailable, "was restored"))
+	grant := func() (any, error) { return e.LeaseGrant(t.Context(), &etcd.LeaseGrantRequest{TTL: 60}) }
+	refused(grant())
+	refused(e.tryPut("/another", "", former))
+	put := &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: &etcd.PutRequest{Key: []byte("/another")}}}
+	refused(e.Txn(t.Context(), &etcd.TxnRequest{Compare: []*etcd.Compare{{Key: []byte("/another")}}, Success: []*etcd.RequestOp{put}}))
+	stream := must(e.LeaseKeepAlive(within(t, patience)))
+	check(t, stream.Send(&etcd.LeaseKeepAliveRequest{ID: former}))
+	refused(stream.Recv())
+	e.put("/plain", "", 0)
+	equal(t, e.list("/").Count, int64(2))
+	if !*waitOutEmbargo {
+		return
+	}
+	for _, err := grant(); err != nil && time.Since(began) < pb.MaxTTL+2*patience; _, err = grant() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	equal(t, time.Since(began) > pb.MaxTTL, true)
+	equal(t, e.keepAlive(former), int64(60))
+}
+
+func TestEtcdsStreamsEndWhenTheirServerIsASpareAgain(t *testing.T) {
+	c := newCluster(t).steady().withEtcd()
+	c.env = append(c.env, lingerFor+"=1m")
+	newcomer := c.founded().spares(1)[0]
+	c.tenure("cluster", "replace", "s1", newcomer.address()).prints("catching up")
+	e := newcomer.etcdCaller(nil)
+	eventually(t, "the newcomer to serve", func() bool { _, err := e.tryList("/"); return err == nil })
+	watch, _ := e.watch("/", 0)
+	keeping := must(e.LeaseKeepAlive(within(t, patience)))
+	check(t, keeping.Send(&etcd.LeaseKeepAliveRequest{ID: 1}))
+	must(keeping.Recv())
+	c.tenure("cluster", "cancel").succeeds()
+	ended := failsAs(t, status.Error(codes.Unavailable, "try another"))
+	ended(watch.Recv())
+	ended(keeping.Recv())
+	failsAs(t, rpctypes.ErrGRPCNoLeader)(e.tryList("/"))
 }
 
 func TestOnFullDisksEtcdsLeasesLastAndEndAndDeletesMakeRoom(t *testing.T) {

@@ -261,7 +261,8 @@ func TestARestoredKeyspaceGoesBackInNoNumber(t *testing.T) {
 	if h := found.Header; h.Revision <= lost.Revision || h.RaftTerm <= lost.RaftTerm || found.Count != 1 {
 		t.Fatalf("%v came after %v", found, lost)
 	}
-	equal(t, e.keepAlive(lease), int64(60))
+	left := must(e.LeaseTimeToLive(t.Context(), &etcd.LeaseTimeToLiveRequest{ID: lease}))
+	equal(t, left.GrantedTTL, int64(60))
 	stale, _ := e.watch("/", lost.Revision+1)
 	equal(t, must(stale.Recv()).CompactRevision, found.Header.Revision+1)
 	fresh, _ := e.watch("/", found.Header.Revision) // As Patroni does.

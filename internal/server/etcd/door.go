@@ -6,14 +6,14 @@
 //	port.go  gateway.go  services.go     how calls come in
 //	guest.go  hearing.go                 how fast, and what that means for leases
 //	check.go  access.go                  what is refused at once
-//	kv.go  lease.go  cluster.go          the calls
+//	kv.go  lease.go  cluster.go          the calls, and raise.go for an import
 //	watch.go  feed.go                    watchers, and the one stream of events that they share
 //	door.go  session.go  upstream.go     the way to the leader
+//	stay.go                              what ends when the server leaves its cluster, or falls behind it
 package etcd
 
 import (
 	"context"
-	"hash/fnv"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,38 +72,33 @@ type Door struct {
 	givesWay atomic.Bool
 	hearing  hearing
 	upstream *upstream
-	session  *session
-	feed     *feed
 	scheme   string
+	own      context.Context // Of its own calls.
 
-	cluster atomic.Pointer[cluster]
-	joining sync.Mutex
-	// The highest that any answer has had.
-	term     atomic.Uint64
-	revision atomic.Int64
+	lastStay atomic.Pointer[stay]
+	moving   sync.Mutex
 }
 
 // Open starts a door, whose own calls are charged to that account and end with the context.
 func Open(ctx context.Context, host Host, own *callers.Conn, b *budget.Budget, secure bool) *Door {
-	d := &Door{budget: b, upstream: newUpstream(host), session: newSession(), feed: newFeed(), scheme: "http://"}
+	d := &Door{budget: b, upstream: newUpstream(host), scheme: "http://"}
 	if secure {
 		d.scheme = "https://"
 	}
-	d.cluster.Store(&cluster{})
-	ctx = d.newGuest(own, access{}).calling(ctx)
-	go d.upstream.follow(ctx)
-	go d.feed.run(ctx, d.events)
+	d.own = d.newGuest(own, access{}).calling(ctx)
+	d.begin("")
+	go d.upstream.follow(d.own)
 	return d
 }
 
 // call has the leader carry out a request, with as much effort as that turns out to need. An error is etcd's.
 func (d *Door) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
-	account := guestOf(ctx).account
+	account, s := guestOf(ctx).account, d.stay()
 	account.Hold(2 * len(req.Txn)) // It is there decoded too.
 	defer account.Hold(-2 * len(req.Txn))
 	for {
 		account.Spend(backpressure.CostOf(callOf(req).Kind()) + time.Duration(len(req.Txn))*storingCost)
-		response, err := d.attempt(ctx, req)
+		response, err := d.attempt(ctx, s, req)
 		account.Spend(time.Duration(len(response.GetTxn())) * recodingCost)
 		if err != nil {
 			return nil, err
@@ -126,28 +121,26 @@ func callOf(req *pb.KeyspaceRequest) *pb.Call {
 }
 
 // attempt gives a write a place in the session, so that it takes effect once however often it is sent.
-func (d *Door) attempt(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
-	config := d.upstream.configuration()
-	if config == nil { // A spare, which may stay one for ever. The caller does better to try another server.
+func (d *Door) attempt(ctx context.Context, s *stay, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
+	if s.cluster == "" { // A spare, which may stay one for ever. The caller does better to try another server.
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
-	d.belongTo(config.ClusterId)
 	deadline := time.Now().Add(patience)
 	if needsLeader(ctx) {
 		deadline = time.Now().Add(timing.Promise)
 	}
 	if !callOf(req).Kind().Is(pb.Write) {
-		return d.send(ctx, req, deadline, rpctypes.ErrGRPCNoLeader)
+		return d.send(ctx, s, req, deadline, rpctypes.ErrGRPCNoLeader)
 	}
-	err := d.session.begin(ctx, req, func() (uint64, error) {
-		opened, err := d.send(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_SESSION}, deadline, rpctypes.ErrGRPCNoLeader)
+	err := s.session.begin(ctx, req, func() (uint64, error) {
+		opened, err := d.send(ctx, s, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_SESSION}, deadline, rpctypes.ErrGRPCNoLeader)
 		return opened.GetSession(), err
 	})
 	if err != nil {
 		return nil, err
 	}
-	response, err := d.send(ctx, req, deadline, rpctypes.ErrGRPCTimeout)
-	d.session.end(req, response.GetFailure() == pb.KeyspaceResponse_SESSION_GONE)
+	response, err := d.send(ctx, s, req, deadline, rpctypes.ErrGRPCTimeout)
+	s.session.end(req, response.GetFailure() == pb.KeyspaceResponse_SESSION_GONE)
 	return response, err
 }
 
@@ -156,15 +149,18 @@ func needsLeader(ctx context.Context) bool {
 	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }
 
-// send repeats a request until the leader answers it, and returns late after the deadline.
-func (d *Door) send(ctx context.Context, req *pb.KeyspaceRequest, deadline time.Time, late error) (*pb.KeyspaceResponse, error) {
+// send repeats a request until the leader answers it, and returns late after the deadline or the stay.
+func (d *Door) send(ctx context.Context, s *stay, req *pb.KeyspaceRequest, deadline time.Time, late error) (*pb.KeyspaceResponse, error) {
 	asking, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for time.Now().Before(deadline) {
+	for time.Now().Before(deadline) && d.stay() == s {
 		answer, wait := d.upstream.ask(asking, callOf(req)), retrySoon
+		if d.stay() != s {
+			break
+		}
 		switch refusal := answer.GetRefusal(); refusal.GetReason() {
 		case pb.Reason_REASON_UNSPECIFIED:
-			return d.note(answer.GetKeyspace()), nil
+			return s.note(answer.GetKeyspace()), nil
 		case pb.Reason_OVERLOADED:
 			wait = max(wait, refusal.RetryAfter.AsDuration())
 		case pb.Reason_NOT_LEADER, pb.Reason_NO_QUORUM, pb.Reason_OUTCOME_UNKNOWN:
@@ -191,48 +187,15 @@ func pause(ctx context.Context, d time.Duration) error {
 	}
 }
 
-func (d *Door) note(r *pb.KeyspaceResponse) *pb.KeyspaceResponse {
-	raise(&d.term, r.GetTerm())
-	raise(&d.revision, r.GetRevision())
-	return r
-}
-
-func raise[N int64 | uint64](highest interface {
-	Load() N
-	CompareAndSwap(N, N) bool
-}, to N) {
-	for was := highest.Load(); was < to && !highest.CompareAndSwap(was, to); was = highest.Load() {
-	}
-}
-
-type cluster struct {
-	name string
-	id   uint64
-}
-
-// belongTo forgets all about any other cluster. A server may become a spare, and join another.
-func (d *Door) belongTo(name string) {
-	if d.cluster.Load().name == name {
-		return
-	}
-	d.joining.Lock()
-	defer d.joining.Unlock()
-	if d.cluster.Load().name != name {
-		d.session.forget()
-		d.term.Store(0)
-		d.revision.Store(0)
-		id := fnv.New64a()
-		id.Write([]byte(name))
-		d.cluster.Store(&cluster{name, id.Sum64()})
-	}
-}
-
 func (d *Door) header(revision int64) *etcd.ResponseHeader {
-	return &etcd.ResponseHeader{ClusterId: d.cluster.Load().id, MemberId: d.upstream.host.View().GetServer(), Revision: revision, RaftTerm: d.term.Load()}
+	s := d.lastStay.Load()
+	return &etcd.ResponseHeader{ClusterId: s.id, MemberId: d.upstream.host.View().GetServer(), Revision: revision, RaftTerm: s.term.Load()}
 }
 
 // latestHeader is for an answer that has read no key. The leader gives those without waiting for its store.
-func (d *Door) latestHeader() *etcd.ResponseHeader { return d.header(d.revision.Load()) }
+func (d *Door) latestHeader() *etcd.ResponseHeader {
+	return d.header(d.lastStay.Load().revision.Load())
+}
 
 func errorOf(f pb.KeyspaceResponse_Failure) error {
 	switch f {

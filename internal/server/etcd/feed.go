@@ -2,10 +2,10 @@ package etcd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,7 +47,7 @@ type page struct {
 // window returns the events from a revision on, or none if nothing has happened in a little while. Events never change, so
 // those that this server has stored need no leader's word.
 func (d *Door) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, error) {
-	wait := askAfter
+	s, wait := d.stay(), askAfter
 	if stored, _ := d.upstream.host.Stored(); stored == nil {
 		wait = askSoon
 	}
@@ -56,8 +56,8 @@ func (d *Door) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, er
 	for quiet.Err() == nil {
 		stored, later := d.upstream.host.Stored()
 		if stored != nil && from <= stored.Revision() {
-			return d.note(stored.Events(from)), nil
-		} else if stored == nil && from <= d.revision.Load() {
+			return s.note(stored.Events(from)), nil
+		} else if stored == nil && from <= s.revision.Load() {
 			break
 		}
 		select {
@@ -76,6 +76,7 @@ func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error
 	} else if err != nil {
 		return page{}, err
 	}
+	from += answer.Skipped
 	p := page{next: from + int64(len(answer.Events)), latest: answer.Revision}
 	account := guestOf(ctx).account
 	account.Spend(time.Duration(len(answer.Events)) * skipCost)
@@ -99,10 +100,10 @@ func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error
 // A watcher has no queue of events. It is a place in the sequence of revisions, so a slow one costs no memory, and no event can
 // be dropped on the way to it. A short list of the revisions that concern it only spares it the search.
 type feed struct {
-	wanted     mailbox.Bell
-	leaderless atomic.Bool // The last attempt to read failed.
+	wanted mailbox.Bell
 
 	mu        sync.Mutex
+	failed    chan struct{} // Is closed, and replaced, when the feed is found to be out of date.
 	following bool
 	latest    int64
 	kept      []revision // Up to latest.
@@ -128,7 +129,7 @@ type cursor struct {
 }
 
 func newFeed() *feed {
-	return &feed{wanted: mailbox.NewBell(), byStem: map[string]map[*cursor]struct{}{}, lengths: map[int]int{}}
+	return &feed{wanted: mailbox.NewBell(), failed: make(chan struct{}), byStem: map[string]map[*cursor]struct{}{}, lengths: map[int]int{}}
 }
 
 func (f *feed) run(ctx context.Context, read func(ctx context.Context, from int64, stem []byte) (page, error)) {
@@ -142,7 +143,6 @@ func (f *feed) run(ctx context.Context, read func(ctx context.Context, from int6
 			continue
 		}
 		p, err := read(ctx, from, nil)
-		f.leaderless.Store(err != nil)
 		if err != nil {
 			_ = pause(ctx, retrySoon)
 			continue
@@ -156,10 +156,36 @@ func (f *feed) wants() (from int64, wanted bool) {
 	defer f.mu.Unlock()
 	if len(f.byStem) == 0 {
 		f.following = false
-		f.leaderless.Store(false)
 		f.restart(f.latest)
 	}
 	return f.latest + 1, f.following
+}
+
+func (f *feed) watched() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.following
+}
+
+// lacks reports whether watchers are waiting for a revision.
+func (f *feed) lacks(revision int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.following && f.latest < revision
+}
+
+// failure returns a channel that is closed by the next giveUp.
+func (f *feed) failure() <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.failed
+}
+
+func (f *feed) giveUp() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(f.failed)
+	f.failed = make(chan struct{})
 }
 
 func (f *feed) restart(latest int64) { f.latest, f.kept, f.keptBytes = latest, nil, 0 }
@@ -171,13 +197,14 @@ func (f *feed) add(p page) {
 		f.skipTo(p.latest)
 	}
 	for _, r := range p.revisions {
-		f.latest++
+		f.latest = r.number
 		f.kept = append(f.kept, r)
 		f.keptBytes += r.bytes
 		for _, e := range r.events {
 			f.wakeFor(e.Kv.Key)
 		}
 	}
+	f.latest = max(f.latest, p.next-1) // The page may be a gap.
 	for f.keptBytes > feedBytes {
 		f.keptBytes -= f.kept[0].bytes
 		f.kept[0] = revision{}
@@ -289,18 +316,23 @@ func (f *feed) pending(c *cursor) (from int64, due bool, kept page) {
 	if !c.due {
 		return max(c.next, f.latest+1), false, page{}
 	}
-	skip := int64(len(f.kept)) - (f.latest + 1 - c.next)
-	if skip < 0 || c.next > f.latest {
+	rest := since(f.kept, c.next)
+	if len(rest) == 0 || c.next < f.kept[0].number {
 		return c.next, true, page{}
 	}
-	rest := f.kept[skip:]
 	if c.next < c.listedFrom {
 		rest = rest[:min(len(rest), mostAtOnce)]
-		return c.next, true, page{revisions: slices.Clone(rest), next: c.next + int64(len(rest))}
+		return c.next, true, page{revisions: slices.Clone(rest), next: rest[len(rest)-1].number + 1}
 	}
 	kept.next = f.latest + 1
 	for _, revision := range c.listed {
-		kept.revisions = append(kept.revisions, rest[revision-c.next])
+		kept.revisions = append(kept.revisions, since(rest, revision)[0])
 	}
 	return c.next, true, kept
+}
+
+// since returns those from a number on.
+func since(revisions []revision, number int64) []revision {
+	i, _ := slices.BinarySearchFunc(revisions, number, func(r revision, number int64) int { return cmp.Compare(r.number, number) })
+	return revisions[i:]
 }

@@ -12,6 +12,9 @@ import (
 
 // Txn is also how the other three are carried out. Every read is linearizable, even one that asks for less.
 func (d *Door) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, error) {
+	if err := d.raiseIfAsked(ctx); err != nil {
+		return nil, err
+	}
 	s := survey{access: guestOf(ctx).access}
 	if err := s.check(r); err != nil {
 		return nil, err

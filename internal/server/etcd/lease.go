@@ -125,24 +125,33 @@ type keeping struct {
 
 // LeaseKeepAlive answers in the order of the requests.
 func (d *Door) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
-	begun := make(chan *keeping, keepAlivesAtOnce)
+	s, begun := d.stay(), make(chan *keeping, keepAlivesAtOnce)
 	go d.beginKeepAlives(stream, begun)
-	for k := range begun {
-		<-k.done
-		if errors.Is(k.err, io.EOF) {
+	for {
+		var k *keeping
+		select {
+		case k = <-begun:
+			<-k.done
+		case <-s.over:
+			return errOutOfDate
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+		switch {
+		case errors.Is(k.err, io.EOF):
 			return nil
-		} else if k.err != nil {
+		case k.err != nil:
 			return k.err
+		case d.stay() != s:
+			return errOutOfDate
 		}
 		if err := stream.Send(k.response); err != nil {
 			return err
 		}
 	}
-	return stream.Context().Err()
 }
 
 func (d *Door) beginKeepAlives(stream etcd.Lease_LeaseKeepAliveServer, begun chan<- *keeping) {
-	defer close(begun)
 	for ctx := stream.Context(); ; {
 		r, err := stream.Recv()
 		k := &keeping{done: make(chan struct{}), err: err}

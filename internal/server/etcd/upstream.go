@@ -39,7 +39,7 @@ func (u *upstream) ask(ctx context.Context, call *pb.Call) *pb.Answer {
 	}
 	config := u.configuration()
 	member, conn := u.choose()
-	if conn == nil {
+	if config == nil || conn == nil {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server knows no other").Answer()
 	}
 	call.Certificate = guestOf(ctx).account.Certificate() // The member may know of a ban that we have yet to hear of.
@@ -94,13 +94,19 @@ func (u *upstream) askAt(ctx context.Context, conn *grpc.ClientConn, cluster str
 
 // configuration returns the newest known, or nil at a spare.
 func (u *upstream) configuration() *pb.Configuration {
-	return u.learn(u.host.View().GetConfiguration())
+	config := u.host.View().GetConfiguration()
+	if config == nil {
+		return nil
+	}
+	return u.learn(config)
 }
+
+func (u *upstream) cluster() string { return u.host.View().GetConfiguration().GetClusterId() }
 
 func (u *upstream) learn(config *pb.Configuration) (newest *pb.Configuration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if config == nil || config.ClusterId == u.known.GetClusterId() && config.Number <= u.known.Number {
+	if config.ClusterId == u.known.GetClusterId() && config.Number <= u.known.Number {
 		return u.known
 	}
 	u.known = config

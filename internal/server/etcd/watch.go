@@ -11,8 +11,6 @@ import (
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
@@ -40,8 +38,8 @@ type watchStream struct {
 	etcd.Watch_WatchServer
 	ctx   context.Context
 	guest *guest
-	// It is to end when there is no leader. Any other waits for one.
-	needsLeader bool
+	began *stay
+	feed  *feed // That stay's.
 
 	watchers map[int64]*watcher
 	nextID   int64
@@ -59,7 +57,9 @@ type watcher struct {
 func (d *Door) Watch(stream etcd.Watch_WatchServer) error {
 	ctx := stream.Context()
 	s := &watchStream{Door: d, Watch_WatchServer: stream, ctx: ctx, guest: guestOf(ctx), watchers: map[int64]*watcher{}, due: mailbox.New[int64]()}
-	s.needsLeader = needsLeader(ctx)
+	s.began = d.stay()
+	s.feed = s.began.feed
+	outOfDate := s.feed.failure()
 	defer s.close()
 	requests, failed := make(chan *etcd.WatchRequest), make(chan error, 1)
 	go func() { failed <- s.receive(requests) }()
@@ -76,11 +76,26 @@ func (d *Door) Watch(stream etcd.Watch_WatchServer) error {
 			err = s.sendDue()
 		case <-tick.C:
 			err = s.tick()
+		case <-outOfDate:
+			err = rpctypes.ErrGRPCNoLeader
+		case <-s.began.over:
+			err = errOutOfDate
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	}
+	if errors.Is(err, rpctypes.ErrGRPCNoLeader) && !needsLeader(ctx) {
+		return errOutOfDate // etcd's client takes "no leader" for the end of all its watchers. After this it resumes them.
+	}
 	return err
+}
+
+// Send sends nothing that may have come from another cluster.
+func (s *watchStream) Send(r *etcd.WatchResponse) error {
+	if s.stay() != s.began {
+		return errOutOfDate
+	}
+	return s.Watch_WatchServer.Send(r)
 }
 
 func (s *watchStream) receive(requests chan<- *etcd.WatchRequest) error {
@@ -117,22 +132,11 @@ func (s *watchStream) serve(r *etcd.WatchRequest) error {
 	return nil
 }
 
-// insist asks until there is a leader. etcd's client takes "no leader" for the end of all its watchers.
-func insist[T any](s *watchStream, ask func(context.Context) (T, error)) (T, error) {
-	for {
-		if answer, err := ask(s.ctx); s.needsLeader || !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
-			return answer, err
-		} else if s.upstream.configuration() == nil {
-			return answer, status.Error(codes.Unavailable, "tenure: this server is a spare, and in no cluster; watch at another")
-		}
-	}
-}
-
 func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
 	if len(r.Key) == 0 {
 		r.Key = []byte{0} // The least key that there can be.
 	}
-	current, err := insist(s, s.current)
+	current, err := s.current(s.ctx)
 	if err != nil {
 		return err
 	}
@@ -236,7 +240,7 @@ func (s *watchStream) catchUp(w *watcher, last int64) error {
 // sendPage sends the next of a watcher's events, from the page given or else from the window.
 func (s *watchStream) sendPage(w *watcher, from, last int64, p page) (err error) {
 	if p.next == 0 {
-		if p, err = insist(s, func(ctx context.Context) (page, error) { return s.events(ctx, from, w.span.Stem()) }); err != nil {
+		if p, err = s.events(s.ctx, from, w.span.Stem()); err != nil {
 			return err
 		}
 	}
@@ -306,7 +310,7 @@ func fragment(events []*mvccpb.Event) (n int) {
 // reportProgress says that every watcher has been sent all up to the current revision. A caller that connects again resumes
 // from there, so none may have been sent more, or be waiting for a later start.
 func (s *watchStream) reportProgress() error {
-	current, err := insist(s, s.current)
+	current, err := s.current(s.ctx)
 	if err != nil {
 		return err
 	}
@@ -319,9 +323,6 @@ func (s *watchStream) reportProgress() error {
 }
 
 func (s *watchStream) tick() error {
-	if s.needsLeader && s.feed.leaderless.Load() {
-		return rpctypes.ErrGRPCNoLeader
-	}
 	var quiet []*watcher
 	for _, w := range s.watchers {
 		if w.ProgressNotify && !w.spoke {
@@ -332,7 +333,7 @@ func (s *watchStream) tick() error {
 	if len(quiet) == 0 {
 		return nil
 	}
-	current, err := insist(s, s.current)
+	current, err := s.current(s.ctx)
 	for i := 0; i < len(quiet) && err == nil; i++ {
 		err = s.notify(quiet[i], current)
 	}

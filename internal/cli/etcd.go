@@ -51,17 +51,16 @@ func (c *etcdImport) Run(ctx context.Context, p *program) error {
 		return err
 	}
 	defer to.Close()
-	there, err := to.Keys(ctx, []byte(c.Prefix))
+	plan, err := to.Plan(ctx, source)
 	if err != nil {
 		return fmt.Errorf("read Tenure at %s: %w\nCheck --to and --certs, and that the server has --etcd-listen", c.To, err)
 	}
-	plan := etcdimport.NewPlan(source, there)
 	if err := c.permit(plan); err != nil {
 		return err
 	}
 	if !c.DryRun {
-		if taken, err := to.Apply(ctx, plan); err != nil {
-			return fmt.Errorf("%w\nIt stopped after %d of %s. It is safe to run the same command again", err, taken, count(len(plan.Steps), "key"))
+		if plan, err = to.Import(ctx, source, c.permit); err != nil {
+			return fmt.Errorf("%w\nThe import is not complete, so move no client yet. It is safe to run the same command again", err)
 		}
 	}
 	return p.print(plan.Tally(), c.describe(source, plan.Tally()))
@@ -80,10 +79,11 @@ func (c *etcdImport) dial(p *program) (_ *etcdimport.Endpoint, err error) {
 func (c *etcdImport) permit(plan *etcdimport.Plan) error {
 	if keys := plan.InUse(); len(keys) > 0 {
 		return fmt.Errorf("nothing was done: a client of Tenure holds %s on a lease of its own%s\n"+
-			"If it has moved, there is nothing left to import. Otherwise stop it, and wait for its lease to end", count(len(keys), "key"), someOf(keys))
+			"If it has moved, there is nothing left to import. Otherwise stop it, and wait for its lease to end. "+
+			"An earlier import's copy of a lease that has since ended in etcd looks the same, and ends by itself", count(len(keys), "key"), someOf(keys))
 	}
 	if keys := plan.Overwritten(); len(keys) > 0 && !c.Overwrite {
-		return fmt.Errorf("nothing was done: Tenure has %s that etcd lacks, or has otherwise%s\n"+
+		return fmt.Errorf("nothing was done: Tenure has %s that etcd lacks, or has otherwise or in another order%s\n"+
 			"If nothing uses this prefix in Tenure yet, give --overwrite", count(len(keys), "key"), someOf(keys))
 	}
 	return nil
@@ -109,7 +109,7 @@ func (c *etcdImport) describe(source etcdimport.Source, t etcdimport.Tally) stri
 	text := fmt.Sprintf("%s %s under %q, as of etcd's revision %d: %d created, %d replaced and %d already there; %d deleted.",
 		verb, count(len(source.Keys), "key"), c.Prefix, source.Revision, t.Created, t.Replaced, t.Unchanged, t.Deleted)
 	if t.Leases > 0 {
-		text += fmt.Sprintf("\nSome are on leases (%d). Those keys end within %d s, unless their clients move here and keep them.", t.Leases, t.LongestTTL)
+		text += fmt.Sprintf("\nSome are on leases (%d). Each has its whole ttl from now, the longest %d s, and then ends unless its client has moved here.", t.Leases, t.LongestTTL)
 	}
 	return text
 }

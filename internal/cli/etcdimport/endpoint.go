@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,9 +13,11 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
 
 // pageKeys keeps an answer under 200 MB even if every value has the most that etcd allows.
@@ -62,7 +63,7 @@ func (e *Endpoint) LogIn(ctx context.Context, user, password string) error {
 
 // Source reads the keys under a prefix as they were at one moment, less those whose leases have ended since.
 func (e *Endpoint) Source(ctx context.Context, prefix []byte) (Source, error) {
-	s := Source{TTLs: map[int64]int64{}}
+	s := Source{Prefix: prefix, TTLs: map[int64]int64{}}
 	request := under(prefix)
 	var keys []*mvccpb.KeyValue
 	err := e.eachPage(ctx, request, func(page *pb.RangeResponse) {
@@ -90,10 +91,13 @@ func (e *Endpoint) Source(ctx context.Context, prefix []byte) (Source, error) {
 	return s, nil
 }
 
-// Keys reads those under a prefix, each page at its own moment.
-func (e *Endpoint) Keys(ctx context.Context, prefix []byte) (keys []*mvccpb.KeyValue, err error) {
-	err = e.eachPage(ctx, under(prefix), func(page *pb.RangeResponse) { keys = append(keys, page.Kvs...) })
-	return keys, err
+// Plan compares a source with what is here, and reads each page of that at its own moment.
+func (e *Endpoint) Plan(ctx context.Context, source Source) (*Plan, error) {
+	var keys []*mvccpb.KeyValue
+	if err := e.eachPage(ctx, under(source.Prefix), func(page *pb.RangeResponse) { keys = append(keys, page.Kvs...) }); err != nil {
+		return nil, err
+	}
+	return NewPlan(source, keys), nil
 }
 
 // under returns a request for the first page. To etcd a zero byte is the least key, and as an end it means that there is none.
@@ -111,51 +115,20 @@ func under(prefix []byte) *pb.RangeRequest {
 	return request
 }
 
+// eachPage asks for fewer keys while the server finds its answer too large.
 func (e *Endpoint) eachPage(ctx context.Context, request *pb.RangeRequest, take func(*pb.RangeResponse)) error {
 	for {
 		page, err := pb.NewKVClient(e.conn).Range(ctx, request)
-		if err != nil {
+		if status.Code(err) == codes.ResourceExhausted && request.Limit > 1 {
+			request.Limit /= 2
+			continue
+		} else if err != nil {
 			return err
 		}
 		if take(page); !page.More {
 			return nil
 		}
 		request.Key = append(bytes.Clone(page.Kvs[len(page.Kvs)-1].Key), 0)
+		request.Limit = min(2*request.Limit, pageKeys)
 	}
-}
-
-// ErrChanged means that somebody else wrote a key after it was read.
-var ErrChanged = errors.New("somebody else has just changed it")
-
-// Apply takes the steps one at a time, so that each key has a revision of its own, and returns how many it took.
-func (e *Endpoint) Apply(ctx context.Context, p *Plan) (taken int, err error) {
-	for i, step := range p.Steps {
-		if err := e.take(ctx, step, p.ttls); err != nil {
-			return i, fmt.Errorf("write %q: %w", step.Key(), err)
-		}
-	}
-	return len(p.Steps), nil
-}
-
-func (e *Endpoint) take(ctx context.Context, step Step, ttls map[int64]int64) error {
-	if lease := step.From.GetLease(); lease != 0 {
-		_, err := pb.NewLeaseClient(e.conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: lease, TTL: ttls[lease]})
-		if err != nil && !errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist) {
-			return err
-		}
-	}
-	answer, err := pb.NewKVClient(e.conn).Txn(ctx, step.txn())
-	if err == nil && !answer.Succeeded {
-		return ErrChanged
-	}
-	return err
-}
-
-func (s Step) txn() *pb.TxnRequest {
-	asRead := &pb.Compare{Key: s.Key(), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: s.Over.GetModRevision()}}
-	write := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: s.Key()}}}
-	if s.From != nil {
-		write.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: s.Key(), Value: s.From.Value, Lease: s.From.Lease}}
-	}
-	return &pb.TxnRequest{Compare: []*pb.Compare{asRead}, Success: []*pb.RequestOp{write}}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // A fleet is one database under Patroni, with an application writing, and a Tenure for it to use in place of etcd.
-// Patroni has a certificate for its own prefix, and knows Tenure by one DNS name.
+// Patroni has a certificate for its own prefix, and knows Tenure by a DNS name for each voter.
 type fleet struct {
 	*site
 	patroni *patroni
@@ -27,14 +27,11 @@ type fleet struct {
 	// primary is the node that was when the application began, and is to stay so.
 	primary *node
 	voters  []int // Tenure's, by number.
-	// advertise is empty if each server gives its own address in the member list.
-	advertise string
 }
 
 // fleetFlags are shared by the commands that use a fleet.
 type fleetFlags struct {
 	PatroniSource string `placeholder:"DIR" help:"Run the Patroni in this directory, and not the one that is installed."`
-	OwnAddresses  bool   `help:"Have each server advertise its own address, and not the DNS name."`
 	Keep          bool   `help:"Keep the directory, with its logs."`
 }
 
@@ -45,16 +42,17 @@ const (
 	// outlastLeases is long enough for any lease that is not being renewed to end, and for Patroni to act on that.
 	outlastLeases = 40 * time.Second
 	fleetPrefix   = "/service/postgres/"
-	tenureName    = "tenure.test"
 	etcdPort      = "2379"
 )
+
+var tenureNames = []string{"tenure-1.test", "tenure-2.test", "tenure-3.test"}
 
 // isolated, in the environment, says that we have a network and mounts of our own.
 const isolated = "FAILOVER_ISOLATED"
 
 // isolate runs this program again with those.
-func isolate(ctx context.Context) error {
-	cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
+func isolate(ctx context.Context, flags ...string) error {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", slices.Concat(os.Args[1:], flags)...)
 	cmd.Env = append(os.Environ(), isolated+"=1")
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS}
@@ -72,8 +70,8 @@ func inOrder(steps ...func() error) error {
 	return nil
 }
 
-// run plays a story, during which the primary must stay as it is, be the only one, and lose no row.
-func (o *fleetFlags) run(ctx context.Context, onEtcd bool, story func(context.Context, *fleet) error) (err error) {
+// run plays a story, once the application is committing.
+func (o *fleetFlags) run(ctx context.Context, onEtcd bool, times patroniTimes, story func(context.Context, *fleet) error) (err error) {
 	if os.Getenv(isolated) == "" {
 		return isolate(ctx)
 	}
@@ -85,14 +83,15 @@ func (o *fleetFlags) run(ctx context.Context, onEtcd bool, story func(context.Co
 		return err
 	}
 	defer func() { s.close(o.Keep || err != nil) }()
-	f := &fleet{site: s, patroni: &patroni{site: s, times: fleetTimes}}
-	if !o.OwnAddresses {
-		f.advertise = net.JoinHostPort(tenureName, etcdPort)
-	}
+	f := &fleet{site: s, patroni: &patroni{site: s, times: times}}
 	if err := f.foundTenure(ctx); err != nil {
 		return err
 	}
-	s.env = append(s.env, "PYTHONPATH="+o.PatroniSource)
+	// The page asks for a Python that has no pyOpenSSL.
+	if err := os.WriteFile(filepath.Join(s.dir, "OpenSSL.py"), []byte("raise ImportError\n"), 0o644); err != nil {
+		return err
+	}
+	s.env = append(s.env, "PYTHONPATH="+s.dir+":"+o.PatroniSource)
 	if !onEtcd {
 		f.useTenure()
 	} else if err := f.patroni.found(ctx); err != nil {
@@ -108,14 +107,18 @@ func (o *fleetFlags) run(ctx context.Context, onEtcd bool, story func(context.Co
 	}
 	defer f.app.stop()
 	f.primary = f.app.primary()
+	return story(ctx, f)
+}
 
+// keepsItsPrimary plays a story, during which the primary must stay as it is, be the only one, and lose no row.
+func (f *fleet) keepsItsPrimary(ctx context.Context, story func(context.Context) error) error {
 	began := time.Now()
 	watched, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	for _, standby := range f.others(f.primary) {
 		go func() { fail(standby.staysAStandby(watched)) }()
 	}
-	err = story(watched, f)
+	err := story(watched)
 	if err := cmp.Or(context.Cause(watched), err); err != nil {
 		return err
 	}
@@ -161,7 +164,7 @@ func (f *fleet) judge(ctx context.Context, began time.Time) error {
 }
 
 func (f *fleet) foundTenure(ctx context.Context) error {
-	hosts := []string{tenureName}
+	hosts := slices.Clone(tenureNames)
 	for i := range 3 * (maxSwaps + 1) {
 		hosts = append(hosts, f.host(i+1))
 	}
@@ -214,148 +217,145 @@ func (f *fleet) startServer(ctx context.Context, i int, address string) error {
 		return err == nil && conn.Close() == nil
 	}
 	return inOrder(
-		func() error { return f.run(ctx, "mkdir", name) },
+		func() error { return f.run(ctx, "mkdir", "-p", name) },
 		func() error {
 			return f.spawn(name, f.serverDir(i), f.dir+"/tenure", "serve", "--name", name, "--data-dir", "data", "--listen", address,
-				"--certs", f.dir+"/certs/server", "--etcd-listen", net.JoinHostPort(f.host(i), etcdPort), "--etcd-advertise", f.advertise)
+				"--certs", f.dir+"/certs/server", "--etcd-listen", net.JoinHostPort(f.host(i), etcdPort))
 		},
 		func() error { return eventually(ctx, name+" to listen", listens) },
 	)
 }
 
-// publish points the DNS name at the voters.
+// publish points the DNS names at the voters.
 func (f *fleet) publish() error {
 	text := "127.0.0.1 localhost\n"
-	for _, i := range f.voters {
-		text += f.host(i) + " " + tenureName + "\n"
+	for place, i := range f.voters {
+		text += f.host(i) + " " + tenureNames[place] + "\n"
 	}
 	return os.WriteFile(filepath.Join(f.dir, "hosts"), []byte(text), 0o644)
 }
 
 // useTenure takes effect on each node at its next start.
 func (f *fleet) useTenure() {
-	f.patroni.store = fmt.Sprintf(`{protocol: https, host: "%s:%s", cacert: %[3]s/ca.crt, cert: %[3]s/tls.crt, key: %[3]s/tls.key}`,
-		tenureName, etcdPort, f.patronisCerts())
+	f.patroni.store = fmt.Sprintf(`{protocol: https, use_proxies: true, hosts: "%s:%s", cacert: %[3]s/ca.crt, cert: %[3]s/tls.crt, key: %[3]s/tls.key}`,
+		strings.Join(tenureNames, ":"+etcdPort+","), etcdPort, f.patronisCerts())
 }
 
 func (f *fleet) patronisCerts() string { return f.dir + "/certs/etcd-postgres" }
 
-// patronictl uses the store that the primary does.
-func (f *fleet) patronictl(ctx context.Context, args ...string) *exec.Cmd {
-	return f.command(ctx, f.dir, append([]string{"patronictl", "-c", filepath.Join(f.primary.dir, "patroni.yml")}, args...))
+// patronictl uses a node's configuration.
+func (f *fleet) patronictl(ctx context.Context, n *node, args ...string) *exec.Cmd {
+	return f.command(ctx, f.dir, append([]string{"patronictl", "-c", filepath.Join(n.dir, "patroni.yml")}, args...))
 }
 
 // awaitMembers waits until the primary's store lists just these nodes, with the primary as their leader.
 func (f *fleet) awaitMembers(ctx context.Context, nodes []*node) error {
-	type member struct{ Member, Role string }
 	return eventually(ctx, "Patroni to list the nodes", func() bool {
-		var members []member
-		text, err := f.patronictl(ctx, "list", "--format", "json").Output()
-		if err != nil || json.Unmarshal(text, &members) != nil {
-			return false
-		}
-		return len(members) == len(nodes) && slices.Contains(members, member{f.primary.name, "Leader"})
+		roles := f.roles(ctx, f.primary)
+		return len(roles) == len(nodes) && roles[f.primary.name] == "Leader"
 	})
+}
+
+// roles returns what `patronictl list` shows at a node, by name.
+func (f *fleet) roles(ctx context.Context, at *node) map[string]string {
+	var members []struct{ Member, Role string }
+	if text, err := f.patronictl(ctx, at, "list", "--format", "json").Output(); err != nil || json.Unmarshal(text, &members) != nil {
+		return nil
+	}
+	roles := map[string]string{}
+	for _, m := range members {
+		roles[m.Member] = m.Role
+	}
+	return roles
 }
 
 // maxSwaps bounds the addresses that the servers' certificate names.
 const maxSwaps = 10
 
 // patroniSwap has Patroni on Tenure while Tenure's leader loses power, and then all three servers are replaced, the dead
-// one too. The old ones are destroyed at once, before the DNS name is changed, and Patroni is told nothing.
+// one too. The old ones are destroyed at once, before the DNS names are changed, and Patroni is told nothing.
 type patroniSwap struct {
 	Fleet fleetFlags `embed:""`
 	Swaps int        `default:"2" help:"How many times, up to ten."`
 }
 
 func (o *patroniSwap) Run(ctx context.Context) error {
-	return o.Fleet.run(ctx, false, func(ctx context.Context, f *fleet) (err error) {
-		for i := 0; i < min(o.Swaps, maxSwaps) && err == nil; i++ {
-			err = inOrder(
-				func() error { return f.cutLeadersPower(ctx) },
-				func() error { return pause(ctx, outlastLeases) },
-				func() error { return f.reshape(ctx, "reshape") },
-				f.publish,
-				func() error { return pause(ctx, outlastLeases) },
-			)
-		}
-		return err
+	return o.Fleet.run(ctx, false, fleetTimes, func(ctx context.Context, f *fleet) error {
+		return f.keepsItsPrimary(ctx, func(ctx context.Context) (err error) {
+			for i := 0; i < min(o.Swaps, maxSwaps) && err == nil; i++ {
+				err = inOrder(
+					func() error { return f.cutLeadersPower(ctx) },
+					func() error { return pause(ctx, outlastLeases) },
+					func() error { return f.reshape(ctx, "reshape") },
+					f.publish,
+					func() error { return pause(ctx, outlastLeases) },
+				)
+			}
+			return err
+		})
 	})
 }
 
 // cutLeadersPower drops its packets first, so that it closes no connection, and nothing refuses a new one.
 func (f *fleet) cutLeadersPower(ctx context.Context) error {
+	i, err := f.leader(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "s%d loses power\n", i)
+	defer killAllIn(f.serverDir(i))
+	return errors.Join(drop("ip saddr "+f.host(i)), drop("ip daddr "+f.host(i)))
+}
+
+func (f *fleet) leader(ctx context.Context) (i int, err error) {
 	var status struct{ Leader string }
 	text, err := f.command(ctx, f.dir, []string{f.dir + "/tenure", "cluster", "status", "--json"}).Output()
 	if err := errors.Join(err, json.Unmarshal(text, &status)); err != nil {
-		return fmt.Errorf("ask who leads: %w", err)
+		return 0, fmt.Errorf("ask who leads: %w", err)
 	}
-	var i int
 	if _, err := fmt.Sscanf(status.Leader, "s%d", &i); err != nil {
-		return fmt.Errorf("the leader is %q: %w", status.Leader, err)
+		return 0, fmt.Errorf("the leader is %q: %w", status.Leader, err)
 	}
-	fmt.Fprintln(os.Stderr, status.Leader, "loses power")
-	defer killAllIn(f.serverDir(i))
-	return complete(exec.Command("nft", fmt.Sprintf(
-		"table ip power { chain in { type filter hook input priority 0; ip saddr %[1]s drop; ip daddr %[1]s drop; }; }", f.host(i))))
+	return i, nil
 }
 
-// patroniMove follows docs/operate/patroni.md, badly: one standby is forgotten on etcd until long after the rest have
-// moved and resumed, and the import is repeated when it should not be.
-type patroniMove struct {
-	Fleet   fleetFlags `embed:""`
-	NoPause bool       `help:"Leave out the pause, to see that the run then fails."`
+// drop loses the packets that match, as they arrive.
+func drop(match string) error {
+	return complete(exec.Command("nft", "table ip faults { chain in { type filter hook input priority 0; "+match+" drop; }; }"))
 }
 
-func (o *patroniMove) Run(ctx context.Context) error {
-	return o.Fleet.run(ctx, true, func(ctx context.Context, f *fleet) error {
-		standby, forgotten := f.others(f.primary)[0], f.others(f.primary)[1]
-		return inOrder(
-			func() error { return o.patronictl(ctx, f, "pause") },
-			func() error { return f.importKeys(ctx) },
-			func() error { f.useTenure(); return f.restartPatroni(ctx, f.primary) },
-			func() error { return f.restartPatroni(ctx, standby) },
-			func() error { return pause(ctx, outlastLeases) },
-			func() error { return f.awaitMembers(ctx, []*node{f.primary, standby}) },
-			func() error { return o.patronictl(ctx, f, "resume") },
-			func() error { return f.importIsRefused(ctx) },
-			func() error { return pause(ctx, outlastLeases) },
-			func() error { return f.restartPatroni(ctx, forgotten) },
-		)
+// patroniSick has the server that Patroni uses cut off from its peers, and then the next frozen. Beside that one the primary is lost.
+type patroniSick struct {
+	Fleet fleetFlags `embed:""`
+	Last  string     `default:"frozen" enum:"frozen,cut-off" help:"Which fault comes last, and lasts while the primary is lost."`
+}
+
+func (o *patroniSick) Run(ctx context.Context) error {
+	return o.Fleet.run(ctx, false, fleetTimes, func(ctx context.Context, f *fleet) error {
+		freeze := func(i int) error { signalAll(processesIn(f.serverDir(i)), syscall.SIGSTOP); return nil }
+		cutOff := func(i int) error {
+			return errors.Join(drop("ip saddr "+f.host(i)+" tcp sport != "+etcdPort), drop("ip daddr "+f.host(i)+" tcp dport != "+etcdPort))
+		}
+		first, last := cutOff, freeze
+		if o.Last != "frozen" {
+			first, last = freeze, cutOff
+		}
+		mend := func() error {
+			signalAll(processesIn(f.serverDir(1)), syscall.SIGCONT)
+			return errors.Join(complete(exec.Command("nft", "flush", "ruleset")),
+				eventually(ctx, "three sound servers", func() bool { return f.run(ctx, f.dir+"/tenure", "health", "--strict") == nil }))
+		}
+		err := f.keepsItsPrimary(ctx, func(ctx context.Context) error {
+			outlast := func() error { return pause(ctx, outlastLeases) }
+			return inOrder(func() error { return first(1) }, outlast, mend, func() error { return last(2) }, outlast)
+		})
+		if err != nil {
+			return err
+		}
+		f.primary.kill()
+		_, err = f.app.firstCommit(ctx, time.Now(), func(c commit) bool { return c.node != f.primary })
+		return errors.Join(err, f.app.noRowIsLost(ctx))
 	})
-}
-
-func (o *patroniMove) patronictl(ctx context.Context, f *fleet, verb string) error {
-	if o.NoPause {
-		return nil
-	}
-	return complete(f.patronictl(ctx, verb, "--wait"))
-}
-
-func (f *fleet) importKeys(ctx context.Context, flags ...string) error {
-	return f.run(ctx, append([]string{f.dir + "/tenure", "etcd", "import", fleetPrefix, "--certs", f.patronisCerts(),
-		"--from", "http://" + f.coordinators(12379)[0], "--to", net.JoinHostPort(tenureName, etcdPort)}, flags...)...)
-}
-
-func (f *fleet) importIsRefused(ctx context.Context) error {
-	if err := f.importKeys(ctx, "--overwrite"); !strings.Contains(fmt.Sprint(err), "a client of Tenure holds") {
-		return fmt.Errorf("an import over the live cluster was not refused: %v", err)
-	}
-	return nil
-}
-
-// restartPatroni leaves PostgreSQL running, if the cluster is paused.
-func (f *fleet) restartPatroni(ctx context.Context, n *node) error {
-	signalAll(n.named("patroni.yml"), syscall.SIGTERM)
-	return inOrder(
-		func() error {
-			return eventually(ctx, "Patroni to end", func() bool { return len(n.named("patroni.yml")) == 0 })
-		},
-		func() error { return f.patroni.start(n) },
-		func() error {
-			return eventually(ctx, "Patroni to start", func() bool { _, err := callPatroni(ctx, n, "GET", "/cluster", ""); return err == nil })
-		},
-	)
 }
 
 // named returns those of a node's processes whose command lines have a word.

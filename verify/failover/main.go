@@ -10,7 +10,7 @@
 // same application. The time is from just before the fault to the first commit of a new or restarted
 // primary. The run fails if a committed row is missing at the end, or if the primary changes with no fault.
 //
-// Its commands patroni-swap and patroni-move put Patroni on Tenure, through etcd's API (fleet.go).
+// Its commands patroni-swap, patroni-sick and patroni-move put Patroni on Tenure, through etcd's API (fleet.go and move.go).
 package main
 
 import (
@@ -52,7 +52,8 @@ type system interface {
 type commands struct {
 	Time        options     `cmd:"" default:"withargs" help:"Time each fault, under examples/postgres and under Patroni on etcd."`
 	PatroniSwap patroniSwap `cmd:"" help:"Keep Patroni on Tenure while its leader loses power and all its servers are replaced."`
-	PatroniMove patroniMove `cmd:"" help:"Move a running Patroni cluster from etcd to Tenure."`
+	PatroniSick patroniSick `cmd:"" help:"Keep Patroni on Tenure, and have it fail over, while the server that it uses is sick."`
+	PatroniMove patroniMove `cmd:"" help:"Move a running Patroni cluster from etcd to Tenure, with each fault before each step."`
 }
 
 func main() {

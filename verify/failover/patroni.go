@@ -36,6 +36,7 @@ name: {name}
 restapi: {listen: "{host}:18008", connect_address: "{host}:18008"}
 etcd3: {store}
 watchdog: {mode: "off"}
+tags: {nofailover: {nofailover}}
 bootstrap:
   initdb: [data-checksums]
   pg_hba: ["host all,replication all 127.0.0.0/8 trust"]
@@ -78,14 +79,27 @@ func (p *patroni) found(context.Context) error {
 }
 
 func (p *patroni) start(n *node) error {
+	if err := p.configure(n, false); err != nil {
+		return err
+	}
+	return p.launch(n)
+}
+
+// launch gives each node a group of its own, by which a firewall knows its packets.
+func (p *patroni) launch(n *node) error {
+	own := *p.site
+	own.owner.Gid = p.group(n)
+	return own.spawn(n.name, n.dir, "patroni", "patroni.yml")
+}
+
+func (p *patroni) group(n *node) uint32 { return 60_000 + uint32(slices.Index(p.nodes, n)) }
+
+func (p *patroni) configure(n *node, noFailover bool) error {
 	times := fmt.Sprintf("ttl: %d\n    loop_wait: %d\n    retry_timeout: %d\n    primary_start_timeout: %d",
 		p.times.TTL, p.times.LoopWait, p.times.RetryTimeout, p.times.StartTimeout)
 	config := strings.NewReplacer("{name}", n.name, "{host}", n.host, "{dir}", n.dir, "{bin}", postgresBin,
-		"{store}", p.store, "{times}", times).Replace(patroniConfig)
-	if err := os.WriteFile(filepath.Join(n.dir, "patroni.yml"), []byte(config), 0o644); err != nil {
-		return err
-	}
-	return p.spawn(n.name, n.dir, "patroni", "patroni.yml")
+		"{store}", p.store, "{times}", times, "{nofailover}", fmt.Sprint(noFailover)).Replace(patroniConfig)
+	return os.WriteFile(filepath.Join(n.dir, "patroni.yml"), []byte(config), 0o644)
 }
 
 // switchOver goes to the API, which spares the time that patronictl takes to start.

@@ -28,7 +28,9 @@ const (
 
 // introduced has the version of each field and enum value that came after Oldest, by a name such as "tenure.wire.Command.warn".
 // That is enough to keep it out of the log until the cluster is at that version.
-var introduced = map[protoreflect.FullName]uint32{}
+var introduced = map[protoreflect.FullName]uint32{
+	"tenure.v1.KeyspaceRequest.RAISE": 9,
+}
 
 // Build returns the versions of this build.
 func Build() *pb.Build { return &pb.Build{Oldest: Oldest, Newest: Version} }

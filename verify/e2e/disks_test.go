@@ -19,6 +19,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/datadir"
 )
 
@@ -91,7 +92,7 @@ func TestADirectoryOfAnUnknownFormatIsRefused(t *testing.T) {
 	m := newCluster(t).spares(1)[0]
 	m.kill()
 	format := func(version int) string { return filepath.Join(m.dir, fmt.Sprint("tenure-format-", version)) }
-	check(t, os.Rename(format(datadir.Format), format(datadir.Format+1)))
+	check(t, os.Rename(format(datadir.Format), format(wire.Version+1)))
 	launch(t, nil, m.cmd.Args[1:]...).fails("format")
 }
 

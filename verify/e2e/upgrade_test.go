@@ -81,7 +81,7 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 
 	// Until the switch, whatever the next build writes, this one can read: entries, a directory, a snapshot and a backup.
 	c.roll(nextBuild, s1, s2)
-	c.tenure("cluster", "status").succeeds(old+"; "+later+" is known to 2 of the 3", `versions \d+ to \d+: s1 s2`, old+": s3")
+	c.tenure("cluster", "status").succeeds(old+"; "+later+" is known to 2 of the 3", `versions \d+ to \d+: s1 s2`, wire.Build().Versions()+": s3")
 	c.tenure("cluster", "upgrade").fails("s3 knows only " + old)
 	c.roll(nextBuild, s3)
 	c.tenure("cluster", "upgrade", "--dry-run").succeeds("stays at " + old)

@@ -110,8 +110,9 @@ type Cluster struct {
 	// It gains a way back after a restart, if the servers have been replaced since Servers was written; that was not measured. It is off
 	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
 	StateFile string
-	// ID names the only cluster to talk to. Without it, that is the one in StateFile, or else the
-	// first that answers. A cluster that was restored or recovered has a new id: give it here to
+	// ID names the only cluster to talk to. Without it, that is the one in StateFile, or else the one that Servers agree on.
+	// A node should have one of the two: if a reused address is the only one to answer, nothing else tells that its cluster is another.
+	// A cluster that was restored or recovered has a new id: give it here to
 	// move a node onto it, and a StateFile that names the old one is replaced.
 	//
 	// It is off because the id is usually learned, and there is no gain to measure. See journal/restores.md.

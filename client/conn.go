@@ -49,6 +49,10 @@ type Conn struct {
 	stop    context.CancelFunc
 	overdue mailbox.Bell // Rung while a call has waited for longer than leaderGrace.
 
+	poll       *poll
+	identify   func()          // Begins the poll, if one is needed and has not begun.
+	identified context.Context // Done once there is an id, or the Conn is closed.
+
 	mu       sync.Mutex
 	channels map[string]*grpc.ClientConn // Nil once closed.
 	heard    map[string]time.Time        // When each server was turned to, or last described itself.
@@ -57,7 +61,6 @@ type Conn struct {
 	term     uint64            // The highest heard of.
 	leader   string            // Where calls go. Empty if that has to be found out.
 	used     bool              // A call has found the cluster.
-	told     bool              // The id was given or on file, and is not just that of the first server to answer.
 	settled  bool              // The last search found a member, and no leader.
 
 	leaderName string       // Of the last that any server has named.
@@ -79,9 +82,15 @@ func Dial(cluster Cluster) (*Conn, error) {
 	if known != nil {
 		c.id = known.ClusterId
 	}
-	c.told = c.id != ""
 	var life context.Context
 	life, c.stop = context.WithCancel(context.Background())
+	identified, done := context.WithCancel(life)
+	c.identified = identified
+	c.identify = done
+	if c.id == "" {
+		c.poll = newPoll(cluster, (*Cluster).claimByCall)
+		c.identify = sync.OnceFunc(func() { go c.findCluster(life, done) })
+	}
 	go c.follow(life)
 	return c, nil
 }

@@ -17,6 +17,9 @@ import (
 
 // locate returns where a call should go, and the id of the cluster that it is meant for.
 func (c *Conn) locate(ctx context.Context) (address, id string, err error) {
+	if err := c.awaitID(ctx); err != nil {
+		return "", "", err
+	}
 	c.mu.Lock()
 	address = c.leader
 	c.mu.Unlock()
@@ -242,15 +245,10 @@ func (s *search) failure() error {
 // supplanted reports whether another cluster answers at most of the addresses that this one was last known to have.
 func (s *search) supplanted() bool {
 	s.conn.mu.Lock()
-	servers := s.conn.config.GetServers()
-	s.conn.mu.Unlock()
-	strangers := 0
-	for _, server := range servers {
-		if pb.RefusalOf(s.errs[server.Address]).GetReason() == pb.Reason_WRONG_CLUSTER {
-			strangers++
-		}
-	}
-	return 2*strangers > len(servers)
+	defer s.conn.mu.Unlock()
+	return supplanted(s.conn.config, func(address string) bool {
+		return pb.RefusalOf(s.errs[address]).GetReason() == pb.Reason_WRONG_CLUSTER
+	})
 }
 
 // addresses returns those that the Conn knows.
@@ -306,18 +304,12 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	config := d.Configuration
-	if c.mistook(d) {
-		c.id, c.config, c.term = "", nil, 0
-	}
 	switch {
-	case config == nil && len(d.Asides) > 0:
-		return sighting{err: fmt.Errorf("%s has set its data aside, and is in no cluster", address)}
 	case config == nil:
-		return sighting{err: fmt.Errorf("%s is a spare, in no cluster", address)}
-	case c.id != "" && config.ClusterId != c.id:
+		return sighting{err: inNoCluster(address, d)}
+	case config.ClusterId != c.id:
 		return sighting{err: pb.Refuse(pb.Reason_WRONG_CLUSTER, "%s belongs to cluster %s, not to %s", address, config.ClusterId, c.id)}
 	case c.config == nil || config.Number > c.config.Number:
-		c.id = config.ClusterId
 		c.config = config
 		c.file.save(config)
 	}
@@ -332,17 +324,51 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	return sighting{member: true, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
 }
 
-// mistook reports whether the first server to answer was left over from a cluster that has been restored: the leader of another
-// cluster has most of its addresses. Once a call has been made it is too late, since the caller may hold the first cluster's numbers.
-func (c *Conn) mistook(d *pb.Description) bool {
-	if c.told || c.used || d.Configuration.GetClusterId() == c.id || d.Stage != pb.Description_MEMBER || d.Leader != d.Server.GetName() {
-		return false
+func inNoCluster(address string, d *pb.Description) error {
+	if len(d.Asides) > 0 {
+		return fmt.Errorf("%s has set its data aside, and is in no cluster", address)
 	}
-	taken := 0
-	for _, ours := range c.config.GetServers() {
-		if slices.ContainsFunc(d.Configuration.GetServers(), func(theirs *pb.Server) bool { return theirs.Address == ours.Address }) {
-			taken++
-		}
+	return fmt.Errorf("%s is a spare, in no cluster", address)
+}
+
+// findCluster outlasts the call that began it, or callers who are all impatient would never have an id.
+func (c *Conn) findCluster(life context.Context, done func()) {
+	defer done()
+	id, lead := c.poll.run(life, false)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.id = id
+	if c.config = lead; lead != nil {
+		c.file.save(lead)
 	}
-	return 2*taken > len(c.config.GetServers())
+}
+
+// awaitID returns nil once the Conn knows which cluster is its own, or is closed.
+func (c *Conn) awaitID(ctx context.Context) error {
+	c.identify()
+	select {
+	case <-c.identified.Done():
+	case <-ctx.Done():
+	}
+	if c.identified.Err() == nil {
+		return c.poll.trouble()
+	}
+	return nil
+}
+
+// claimByCall is how a Conn polls a server.
+func (c *Cluster) claimByCall(ctx context.Context, address string) claim {
+	channel, err := c.channel(address, grpc.WithContextDialer(c.connect))
+	if err != nil {
+		return claim{err: err}
+	}
+	defer channel.Close()
+	d, err := pb.NewClusterServiceClient(channel).Describe(ctx, &pb.DescribeRequest{})
+	switch {
+	case err != nil:
+		return claim{err: fmt.Errorf("%s: %w", address, err)}
+	case d.Configuration == nil:
+		return claim{err: inNoCluster(address, d)}
+	}
+	return claim{config: d.Configuration, led: d.Leader != ""}
 }

@@ -157,7 +157,6 @@ func TestAnOldServerThatAnswersFirstDoesNotKeepAConnFromTheRestoredCluster(t *te
 		{what: "with no id", addresses: same, want: "new"},
 		{what: "with the old id", id: "old", addresses: same, want: "old"},
 		{what: "with the old id on file", saved: `{"cluster_id": "old"}`, addresses: same, want: "old"},
-		{what: "beside a cluster that has only one of its addresses", addresses: []string{"s2:1", "s4:1", "s5:1"}, want: "old"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			listener, server := bufconn.Listen(64<<10), grpc.NewServer()

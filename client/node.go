@@ -86,6 +86,17 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if known == nil && cfg.Cluster.ID == "" {
+		if err := cfg.deciding().Check(); err != nil {
+			return nil, err
+		}
+		poll := newPoll(cfg.Cluster, (*Cluster).claimBySession)
+		if cfg.Cluster.ID, known = poll.run(ctx, true); cfg.Cluster.ID == "" {
+			return nil, fmt.Errorf("join as %s: %w", cfg.Name, withHint(withTrouble(context.Cause(ctx), poll.trouble()), false))
+		} else if known != nil {
+			file.save(known)
+		}
+	}
 	cfg.Cluster.prepare(known)
 	deciding := cfg.deciding()
 	deciding.Known = known

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -66,20 +67,49 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	n.mu.Unlock()
 	in := bufio.NewReaderSize(conn, sessionBuffer)
 	buf := make([]byte, 0, sessionBuffer)
-	for greeted := false; ; greeted = true {
-		delivery, err := readDelivery(in, buf)
-		if err != nil && !greeted && n.cfg.Cluster.TLS == nil {
-			return fmt.Errorf("%w before it had said anything; if it uses certificates, this node needs its own", err)
-		}
-		if err != nil {
-			return err
-		}
+	delivery, err := n.cfg.Cluster.readFirstDelivery(in, buf)
+	for ; err == nil; delivery, err = readDelivery(in, buf) {
 		expired := takeUnauthenticated(delivery)
 		n.step(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
 		if expired != nil {
 			return expired
 		}
 	}
+	return err
+}
+
+// claimBySession is how a node polls a server, whose first message in a session has its view.
+func (c *Cluster) claimBySession(ctx context.Context, address string) claim {
+	view, err := c.firstView(ctx, address)
+	if err == nil && view.GetConfiguration() == nil {
+		err = errors.New("it is a spare")
+	}
+	if err != nil {
+		return claim{err: fmt.Errorf("server %s: %w", address, err)}
+	}
+	return claim{config: view.Configuration, led: view.Leader != 0}
+}
+
+func (c *Cluster) firstView(ctx context.Context, address string) (*pb.View, error) {
+	conn, err := c.connect(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, closer(conn))()
+	if conn, err = c.greet(ctx, address, conn); err != nil {
+		return nil, err
+	}
+	delivery, err := c.readFirstDelivery(bufio.NewReader(conn), nil)
+	return delivery.GetView(), err
+}
+
+func (c *Cluster) readFirstDelivery(in *bufio.Reader, buf []byte) (*pb.Delivery, error) {
+	delivery, err := readDelivery(in, buf)
+	if err != nil && c.TLS == nil {
+		err = fmt.Errorf("%w before it had said anything; if it uses certificates, this node needs its own", err)
+	}
+	return delivery, err
 }
 
 // takeUnauthenticated removes the refusals that are about the session's certificate, and returns one. The certificate on

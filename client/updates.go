@@ -76,6 +76,9 @@ const (
 //
 // It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal.
 func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) error) error {
+	if trouble := c.awaitID(ctx); trouble != nil {
+		return giveUp(context.Cause(ctx), trouble)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.keepFollowing()
@@ -402,18 +405,12 @@ func (f *following) open(address string) *tap {
 
 // watchAt is readWatch at one server. What that says of the cluster keeps the Conn current, so that it need not ask the leader.
 func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
-	if c.clusterID() == "" {
-		if seen := c.probe(ctx, address); seen.err != nil {
-			return !errors.Is(seen.err, ErrClosed), seen.err
-		}
-	}
 	server, err := c.Server(address)
 	if err != nil {
 		return false, err
 	}
 	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, func(m *pb.WatchResponse) error {
 		if m.Server != nil {
-			c.commit()
 			c.weigh(address, m.Server)
 		}
 		return each(m)
@@ -446,18 +443,11 @@ func (c *Conn) clusterID() string {
 	return c.id
 }
 
-// commit keeps the Conn to its present cluster, whose numbers the caller is about to be given.
-func (c *Conn) commit() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.told = true
-}
-
 // keepFollowing has the Conn ask for itself what a stream no longer tells it.
 func (c *Conn) keepFollowing() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.used = c.used || c.told
+	c.used = true
 }
 
 // sources returns the addresses from which the map might be had, the best first. Each Conn has its own order among equals, which

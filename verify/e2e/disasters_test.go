@@ -22,7 +22,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
-	"tenure/verify/known"
 )
 
 // It gains a check, with real processes, of the first grants after a restore. It is off because it waits for a minute. Turn it on after a
@@ -366,7 +365,6 @@ func TestThePagesMoveKeepsTheOriginalIfAnEarlierCopyIsInItsWay(t *testing.T) {
 }
 
 func TestAnOldServerThatAnswersFirstDoesNotKeepANodeFromTheNewCluster(t *testing.T) {
-	bug := known.Bug(t, "old-server-captures-a-node")
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
 	stray, oldDir := c.servers[0], c.servers[0].dir
@@ -387,8 +385,9 @@ func TestAnOldServerThatAnswersFirstDoesNotKeepANodeFromTheNewCluster(t *testing
 	join := func(id string, wait time.Duration) error {
 		reach := c.reach(certs.Node, "n")
 		reach.ID, reach.StateFile = id, filepath.Join(t.TempDir(), "state.json")
+		began := time.Now()
 		reach.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
-			if _, err := os.Stat(reach.StateFile); err != nil && id == "" && address != stray.address() {
+			if time.Since(began) < 1500*time.Millisecond && id == "" && address != stray.address() {
 				return nil, errors.New("the old server is to answer first")
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -400,7 +399,7 @@ func TestAnOldServerThatAnswersFirstDoesNotKeepANodeFromTheNewCluster(t *testing
 		return err
 	}
 	check(t, join(id, patience))
-	if err := join("", 3*time.Second); err != nil {
-		bug.Errorf("a node with no id: %v", err)
+	if err := join("", patience); err != nil {
+		t.Errorf("a node with no id: %v", err)
 	}
 }

@@ -66,6 +66,9 @@ func (c *Config) complete() error {
 	return nil
 }
 
+// Check refuses what New would.
+func (c Config) Check() error { return c.complete() }
+
 func (c *Config) terms() leases.Terms {
 	return leases.Terms{TTL: c.TTL, Margin: c.Margin, RenewInterval: c.RenewInterval, RenewPhase: c.RenewPhase}
 }

@@ -162,7 +162,7 @@ func (r *Router) silentAt(s *session) mono.Instant {
 func (s *session) deadAt() mono.Instant {
 	switch {
 	case s.view == nil:
-		return s.dialed.Add(openTimeout)
+		return s.dialed.Add(OpenTimeout)
 	case s.idle():
 		return mono.Never
 	}

@@ -19,12 +19,12 @@ const (
 	// Once an address has accepted the connection, its handshake is given this long instead.
 	handshakeStagger = time.Second
 	// The whole fleet's handshakes take a server 2-3 s. Giving up sooner would only waste them.
-	openTimeout = 8 * time.Second
+	OpenTimeout = 8 * time.Second
 
 	// An address that fails is left alone for a time that doubles between these, less up to half.
 	minBackoff, maxBackoff = 50 * time.Millisecond, time.Second
 	// One where a stranger answers is left for longer, because each try costs it a handshake.
-	strangerBackoff = 4 * time.Second
+	StrangerBackoff = 4 * time.Second
 
 	// Outside sources are asked once the first few addresses have had their turn, and then again.
 	discoverAfter = 3 * stagger
@@ -38,7 +38,7 @@ const (
 	maxRefugeDelay = time.Second
 
 	// Of the addresses that outside sources give, this many are kept, drawn afresh from each answer.
-	maxDiscovered = 64
+	MaxDiscovered = 64
 	// Dials on hearsay may fill only half of the sessions.
 	maxHearsayDials = calls.MaxStreams / 2
 )
@@ -115,10 +115,10 @@ func (r *Router) listPlaces(now mono.Instant) {
 func (r *Router) Discovered(now mono.Instant, addresses []string) {
 	r.discovering = false
 	r.discoverAt = now.Add(r.between(discoverEvery/2, discoverEvery))
-	if len(addresses) > maxDiscovered {
+	if len(addresses) > MaxDiscovered {
 		addresses = slices.Clone(addresses)
 		r.rng.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-		addresses = addresses[:maxDiscovered]
+		addresses = addresses[:MaxDiscovered]
 	}
 	if len(addresses) > 0 {
 		r.discovered = addresses
@@ -202,7 +202,7 @@ func (r *Router) adopt(now mono.Instant, config *pb.Configuration) {
 func (r *Router) backOff(now mono.Instant, p *place, why error) {
 	backoff := min(minBackoff<<min(p.failures, 8), maxBackoff)
 	if errors.Is(why, ErrStranger) {
-		backoff = strangerBackoff
+		backoff = StrangerBackoff
 	}
 	p.failures++
 	p.retryAt = now.Add(r.between(backoff/2, backoff))

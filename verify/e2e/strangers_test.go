@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/certs"
+)
+
+func TestAListThatLeadsToTwoClustersIsRefused(t *testing.T) {
+	ours, other := newCluster(t).founded(), anotherCluster(t).founded()
+	id, list := ours.status().ClusterId, addresses([]*member{other.servers[0], ours.servers[0], ours.servers[1]})
+	claims := func(said string) bool {
+		return strings.Contains(said, list[0]+" belongs to cluster "+other.status().ClusterId) && strings.Contains(said, list[1]+" belongs to cluster "+id)
+	}
+	join := func(id string, wait time.Duration) error {
+		reach := ours.reach(certs.Node, "n")
+		reach.Servers, reach.ID = list, id
+		node, err := client.Join(within(t, wait), client.Config{Name: "n", Cluster: reach, Margin: client.NoMargin})
+		if err == nil {
+			defer node.Drop()
+			equal(t, node.Will().ClusterID, ours.status().ClusterId)
+		}
+		return err
+	}
+	eventually(t, "a node to say what each server claims", func() bool { return claims(fmt.Sprint(join("", time.Second))) })
+	eventually(t, "a backup to say so", func() bool {
+		backup := launch(t, nil, "backup", filepath.Join(t.TempDir(), "backup"), "--timeout=1s", "--servers", strings.Join(list, ","))
+		return backup.exitCode() != 0 && claims(backup.stderr.String())
+	})
+	check(t, join(id, patience))
+}

@@ -20,6 +20,7 @@ import (
 
 	"tenure/internal/hostport"
 	"tenure/internal/lookup"
+	"tenure/internal/plainfile"
 )
 
 // A Source knows where servers may be. It is asked about once a second for as long as no known
@@ -223,5 +224,5 @@ func WriteServers(path string, addresses []string) error {
 		}
 		text += address + "\n"
 	}
-	return replaceFile(path, []byte(text))
+	return plainfile.Write(path, []byte(text), 0o644)
 }

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/hostport"
+	"tenure/internal/plainfile"
 )
 
 // The whole fleet hears of a configuration within milliseconds, and nodes may share machines and disks. So
@@ -131,7 +131,7 @@ func (f *stateFile) writePending() {
 	}
 	text, err := spell(config)
 	if err == nil {
-		err = replaceFile(f.path, text)
+		err = plainfile.Write(f.path, text, 0o644)
 	}
 	if err != nil && !f.failing {
 		f.log.Warn("could not save the list of servers, and will go on trying", "file", f.path, "error", err)
@@ -172,21 +172,4 @@ func (f *stateFile) close() {
 	}
 	f.mu.Unlock()
 	f.writePending()
-}
-
-// replaceFile leaves path with its old contents or the new, whenever the machine fails.
-func replaceFile(path string, text []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(text)
-	err = errors.Join(err, f.Chmod(0o644), f.Sync(), f.Close())
-	if err == nil {
-		err = os.Rename(f.Name(), path)
-	}
-	if err != nil {
-		os.Remove(f.Name())
-	}
-	return err
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/plainfile"
 )
 
 const (
@@ -58,6 +59,14 @@ func NewAuthority(dir string) (*Authority, error) {
 		return nil, err
 	}
 	return OpenAuthority(dir)
+}
+
+// Occupied reports whether dir has any of the files of an authority or a certificate.
+func Occupied(dir string) bool {
+	return slices.ContainsFunc([]string{AuthorityFile, authorityKeyFile, CertFile, KeyFile}, func(name string) bool {
+		_, err := os.Lstat(filepath.Join(dir, name))
+		return err == nil
+	})
 }
 
 // OpenAuthority opens the authority in dir.
@@ -221,23 +230,9 @@ func writeFiles(dir string, files ...file) error {
 		return err
 	}
 	for _, f := range files {
-		if err := f.writeIn(dir); err != nil {
+		if err := plainfile.Write(filepath.Join(dir, f.name), f.data, f.mode); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// writeIn leaves the old file or all of the new, whether the machine fails or another process is writing it too.
-func (f file) writeIn(dir string) error {
-	next, err := os.CreateTemp(dir, "."+f.name+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(next.Name())
-	_, err = next.Write(f.data)
-	if err := errors.Join(err, next.Chmod(f.mode), next.Sync(), next.Close()); err != nil {
-		return err
-	}
-	return os.Rename(next.Name(), filepath.Join(dir, f.name))
 }

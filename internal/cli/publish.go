@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -17,6 +16,7 @@ import (
 	"tenure/client"
 	"tenure/internal/cli/operator"
 	"tenure/internal/lookup"
+	"tenure/internal/plainfile"
 )
 
 // publishEvery is well inside the seconds for which a newcomer is a learner, so it is published
@@ -149,12 +149,5 @@ func (c *clusterPublish) writeHosts(ips []string) error {
 	for _, ip := range ips {
 		text = fmt.Appendln(text, ip, c.DNSName)
 	}
-	// dnsmasq ignores names that end in a tilde, so it never reads half of a file.
-	// The name is this process's own, or another could rename what this one has only begun.
-	next := c.HostsFile + "." + rand.Text()[:8] + "~"
-	defer os.Remove(next)
-	if err := os.WriteFile(next, text, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(next, c.HostsFile)
+	return plainfile.Write(c.HostsFile, text, 0o644)
 }

@@ -17,6 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/plainfile"
 	"tenure/internal/storage/backup"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -55,39 +56,55 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 			return p.print(summary, describeBackup(c.File, summary))
 		})
 	case c.Keep == nil:
-		return p.takeBackup(ctx, o, c.File, c.File+".next")
+		summary, err := p.replaceBackup(c.File, func(w io.Writer) error { return o.Backup(ctx, w) })
+		if err != nil {
+			return err
+		}
+		return p.reportBackup(ctx, o, c.File, summary)
 	}
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
 	}
 	kept := series{c.File, status.ClusterId}
-	unlock, err := kept.lock()
+	release, err := reserve(kept.unfinished(), "a backup of this cluster to "+c.File)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer release() // Only after the pruning. Or two that overlapped could each delete the other.
 	path := kept.pathAt(time.Now())
-	if err := p.takeBackup(ctx, o, path, kept.unfinished()); err != nil {
+	summary, err := p.writeBackup(path, kept.unfinished(), func(w io.Writer) error { return o.Backup(ctx, w) })
+	if err != nil {
 		return err
 	}
-	return kept.prune(*c.Keep, path)
+	return errors.Join(p.reportBackup(ctx, o, path, summary),
+		kept.prune(*c.Keep, path, func(err error) { p.say("warning: a backup is left out of the pruning: %v", err) }))
 }
 
-func (p *program) takeBackup(ctx context.Context, o *operator.Operator, path, unfinished string) error {
-	summary, err := p.writeBackup(path, unfinished, func(w io.Writer) error { return o.Backup(ctx, w) })
-	if err != nil {
-		return err
-	}
+func (p *program) reportBackup(ctx context.Context, o *operator.Operator, path string, summary backup.Summary) error {
 	if err := o.NoteBackup(ctx, summary.ClusterID); err != nil {
 		p.say("warning: the backup is whole, but the servers' metrics will not show it: %s", explain(err))
 	}
 	return p.print(summary, describeBackup(path, summary))
 }
 
+// replaceBackup is writeBackup to a path that the operator has named.
+func (p *program) replaceBackup(path string, write func(io.Writer) error) (backup.Summary, error) {
+	path, err := plainfile.Resolve(path)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	release, err := reserve(path+".next", path)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer release()
+	return p.writeBackup(path, path+".next", write)
+}
+
 // writeBackup gives the path a backup that has been read back and found whole. It is private, like a data directory.
 func (p *program) writeBackup(path, unfinished string, write func(io.Writer) error) (summary backup.Summary, err error) {
-	err = p.replaceFileBy(path, unfinished, func(f *os.File) error {
+	err = p.replaceFile(path, unfinished, func(f *os.File) error {
 		w := &syncingWriter{file: f}
 		if err := errors.Join(write(w), w.syncs.Wait()); err != nil {
 			return err
@@ -190,7 +207,7 @@ func (c *recoverCommand) Run(p *program) error {
 		return err
 	}
 	var r backup.Recovery
-	_, err := p.writeBackup(c.File, c.File+".next", func(w io.Writer) (err error) {
+	_, err := p.replaceBackup(c.File, func(w io.Writer) (err error) {
 		r, err = backup.Recover(p.disk(), c.Disaster.DataDir, c.From, w, time.Now())
 		return err
 	})

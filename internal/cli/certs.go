@@ -76,10 +76,11 @@ func (c *certsInit) Run(p *program) error {
 	if err := flags.confine(wanted[2:], c.scope, false); err != nil { // The reader and the nodes.
 		return err
 	}
+	if err := flags.refuseUsed(); err != nil {
+		return err
+	}
 	authority, err := certs.NewAuthority(flags.authorityDir())
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already has an authority; `tenure certs issue` makes more certificates from it", flags.Dir)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if err := flags.issue(p, authority, wanted, c.scope); err != nil {
@@ -88,6 +89,24 @@ func (c *certsInit) Run(p *program) error {
 	p.warnOfUnstated(wanted[3:])
 	p.say("\nPass a directory as --certs. Keep %s private: it is needed only to issue more, as with", flags.authorityDir())
 	p.say("  tenure certs issue node NAME --prefix PREFIX --dir %s", flags.Dir)
+	return nil
+}
+
+// refuseUsed keeps a new authority out of a folder that has had one, which may since have been moved somewhere safe.
+// Its keys would be replaced, at once or at their renewal, by ones that no running server trusts.
+func (c *certsCommands) refuseUsed() error {
+	if certs.Occupied(c.authorityDir()) {
+		return fmt.Errorf("%s already has an authority; `tenure certs issue` makes more certificates from it", c.Dir)
+	}
+	entries, err := os.ReadDir(c.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if dir := filepath.Join(c.Dir, entry.Name()); certs.Occupied(dir) {
+			return fmt.Errorf("%s already has a key or a certificate. To issue more, put their authority back at %s; for a new authority, give another --dir", dir, c.authorityDir())
+		}
+	}
 	return nil
 }
 
@@ -101,7 +120,7 @@ func (c *certsIssue) Run(p *program) error {
 	flags := &p.Certificates
 	authority, err := certs.OpenAuthority(flags.authorityDir())
 	if err != nil {
-		return fmt.Errorf("%w; give --dir, or make one with `tenure certs init`", err)
+		return fmt.Errorf("%w; put it back if it was moved, give --dir, or make a first one with `tenure certs init`", err)
 	}
 	wanted, fenced := flags.place(c.Role, c.Names), authority.Fenced()
 	if err := flags.confine(wanted, c.scope, fenced); err != nil {

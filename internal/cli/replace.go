@@ -10,22 +10,13 @@ import (
 )
 
 // replaceFile gives the path a new, private file, filled by write. A failure or a crash leaves the old one.
-//
-// It refuses while another is replacing the same path. If both went on, the one that began first could finish last,
-// and put older contents in the place of those that the other had reported.
-func (p *program) replaceFile(path string, write func(*os.File) error) error {
-	return p.replaceFileBy(path, path+".next", write)
-}
-
-// replaceFileBy is told what the file is called while it is written.
-func (p *program) replaceFileBy(path, next string, write func(*os.File) error) error {
-	f, err := claimFile(next)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("another process is writing %s: wait for it, stop it, or name another file", path)
-	} else if err != nil {
+// The caller must have reserved next, which is what the file is called meanwhile.
+func (p *program) replaceFile(path, next string, write func(*os.File) error) error {
+	f, err := os.OpenFile(next, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
 		return err
 	}
-	defer f.Close() // Only now, since it holds the lock.
+	defer f.Close()
 	if err = write(f); err == nil {
 		err = f.Sync()
 	}
@@ -36,6 +27,32 @@ func (p *program) replaceFileBy(path, next string, write func(*os.File) error) e
 		return errors.Join(err, os.Remove(next))
 	}
 	return p.disk().SyncDir(filepath.Dir(path))
+}
+
+// reserve keeps a name for this process, and removes whatever one that was killed has left under it.
+//
+// If two writers both went on, the one that began first could finish last, and put older contents in the place of
+// those that the other had reported.
+func reserve(next, what string) (release func(), err error) {
+	lock, err := claimFile(next + ".lock")
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("another process is writing %s: wait for it, or stop it, before you take another backup", what)
+	} else if err != nil {
+		return nil, err
+	}
+	release = func() {
+		os.Remove(lock.Name())
+		lock.Close()
+	}
+	// Or a lock that root had left would shut out the folder's owner. Only root has the need to give a file away, or the right.
+	if folder, err := os.Stat(filepath.Dir(next)); err == nil {
+		_ = lock.Chown(int(folder.Sys().(*syscall.Stat_t).Uid), -1)
+	}
+	if err := os.Remove(next); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		release()
+		return nil, err
+	}
+	return release, nil
 }
 
 // claimFile creates a file and locks it. Only the holder of that lock may rename or remove the name, and one

@@ -13,6 +13,14 @@ import (
 func TestOverlappingWritersLeaveOneWholeFile(t *testing.T) {
 	p, dir := &program{stderr: io.Discard}, t.TempDir()
 	path := filepath.Join(dir, "nightly.backup")
+	replace := func(write func(*os.File) error) error {
+		release, err := reserve(path+".next", path)
+		if err != nil {
+			return err
+		}
+		defer release()
+		return p.replaceFile(path, path+".next", write)
+	}
 	expect := func(want string) {
 		t.Helper()
 		got, err := os.ReadFile(path)
@@ -23,8 +31,8 @@ func TestOverlappingWritersLeaveOneWholeFile(t *testing.T) {
 	if err := os.WriteFile(path+".next", []byte("what a killed run left behind"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	err := p.replaceFile(path, func(first *os.File) error {
-		second := p.replaceFile(path, func(f *os.File) error { _, err := f.WriteString("second"); return err })
+	err := replace(func(first *os.File) error {
+		second := replace(func(f *os.File) error { _, err := f.WriteString("second"); return err })
 		if !strings.Contains(fmt.Sprint(second), "another process is writing") {
 			t.Errorf("a second writer was told %v", second)
 		}
@@ -38,7 +46,7 @@ func TestOverlappingWritersLeaveOneWholeFile(t *testing.T) {
 	if info, _ := os.Stat(path); info.Mode().Perm() != 0o600 {
 		t.Errorf("its mode is %v", info.Mode())
 	}
-	if err := p.replaceFile(path, func(*os.File) error { return io.ErrUnexpectedEOF }); !errors.Is(err, io.ErrUnexpectedEOF) {
+	if err := replace(func(*os.File) error { return io.ErrUnexpectedEOF }); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("a writer that failed was told %v", err)
 	}
 	expect("first")

@@ -1,13 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"syscall"
 	"time"
+
+	"tenure/internal/storage/backup"
 )
 
 // A series is one cluster's backups in a folder. It goes by the cluster's id, so that a cluster which was founded afresh after
@@ -25,27 +27,37 @@ func (s series) pathAt(t time.Time) string {
 // unfinished is where a backup is written before it gets its name. One that is killed leaves only this, for the next to replace.
 func (s series) unfinished() string { return filepath.Join(s.dir, s.prefix()+"next") }
 
-// lock must be held from before a backup is written until the pruning is over. Or two that overlapped could each delete the other.
-func (s series) lock() (unlock func(), err error) {
-	f, err := claimFile(filepath.Join(s.dir, s.prefix()+"lock"))
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, fmt.Errorf("another backup of this cluster is being written to %s: wait for it, or stop it", s.dir)
-	}
-	return func() { os.Remove(f.Name()); f.Close() }, err
+// A datedBackup is one file of a series.
+type datedBackup struct {
+	name     string
+	revision uint64    // Zero if it is damaged.
+	date     time.Time // Zero if that is yet to come.
 }
 
-// prune leaves so many, of which the one just written is always one, whatever the clock has done.
-func (s series) prune(keep int, written string) error {
-	entries, err := os.ReadDir(s.dir) // By name, and so by age.
-	var others []string
+// prune leaves so many, of which the one just written is always one. The clock may once have been wrong, so
+// the dates order only those of one revision. A file that cannot be read is left, and is not counted.
+func (s series) prune(keep int, written string, warn func(error)) error {
+	entries, err := os.ReadDir(s.dir)
+	var others []datedBackup
 	for _, entry := range entries {
-		date, ours := strings.CutPrefix(entry.Name(), s.prefix())
-		if _, notDated := time.Parse(seriesLayout, date); ours && notDated == nil && entry.Name() != filepath.Base(written) {
-			others = append(others, entry.Name())
+		text, ours := strings.CutPrefix(entry.Name(), s.prefix())
+		date, notDated := time.Parse(seriesLayout, text)
+		if !ours || notDated != nil || !entry.Type().IsRegular() || entry.Name() == filepath.Base(written) {
+			continue
 		}
+		m := datedBackup{name: filepath.Join(s.dir, entry.Name())}
+		if date.Before(time.Now()) {
+			m.date = date
+		}
+		if err := readFile(m.name, func(f *os.File) error { m.revision = backup.RevisionOf(f); return nil }); err != nil {
+			warn(err)
+			continue
+		}
+		others = append(others, m)
 	}
-	for _, name := range others[:max(0, len(others)+1-keep)] {
-		err = errors.Join(err, os.Remove(filepath.Join(s.dir, name)))
+	slices.SortStableFunc(others, func(a, b datedBackup) int { return cmp.Or(cmp.Compare(a.revision, b.revision), a.date.Compare(b.date)) })
+	for _, m := range others[:max(0, len(others)+1-keep)] {
+		err = errors.Join(err, os.Remove(m.name))
 	}
 	return err
 }

@@ -9,6 +9,8 @@ mapfile -t cores < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- r
 declare -A running=()
 failed=()
 memory=$(mktemp -dt ci.XXX)
+logs=out/ci
+mkdir -p $logs
 trap 'for group in "${!running[@]}"; do kill -KILL -- "-$group" 2>/dev/null || true; done; rmdir "$memory"' EXIT
 
 # start NAME FIRST LAST [COMMAND...] starts a lane on the cores FIRST to LAST of 32, scaled to this machine, under COMMAND if there is one.
@@ -24,7 +26,7 @@ start() {
 			time memory=$memory GOTMPDIR=$memory taskset -c "${own// /,}" "${@:4}" \
 				unshare --net --ipc --pid --mount-proc --kill-child bash -euo pipefail -c "
 					ip link set lo up; mount -t tmpfs tmpfs /dev/shm; mount -t tmpfs tmpfs $memory; lane_$name; exit"
-		} </dev/null 2>&1 | sed -u "s/^/$name: /"
+		} </dev/null 2>&1 | tee "$logs/$name.log" | sed -u "s/^/$name: /"
 	) &
 	running[$!]=$name
 	set +m
@@ -60,10 +62,15 @@ require_lanes() {
 	done
 }
 
-# verdict waits for every lane, and exits.
+# verdict waits for every lane, and exits. It repeats what failed, since often only the end of the output is kept.
 verdict() {
+	local name
 	finish "${running[@]}"
 	if ((${#failed[@]} > 0)); then
+		for name in "${failed[@]}"; do
+			echo "=== $name failed; all of its output is in $logs/$name.log"
+			awk -f .ci/failures.awk "$logs/$name.log"
+		done
 		echo "FAIL after $SECONDS s: ${failed[*]}"
 		exit 1
 	fi

@@ -101,6 +101,9 @@ func (c *Cluster) firstView(ctx context.Context, address string) (*pb.View, erro
 		return nil, err
 	}
 	delivery, err := c.readFirstDelivery(bufio.NewReader(conn), nil)
+	if answers := delivery.GetAnswers(); len(answers) > 0 && answers[0].GetRefusal() != nil { // The session itself is refused.
+		return nil, answers[0].GetRefusal()
+	}
 	return delivery.GetView(), err
 }
 

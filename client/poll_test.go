@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
@@ -76,4 +77,24 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALoneStrangerDoesNotCaptureANode(t *testing.T) {
+	bug := known.Bug(t, "lone-stranger-captures-a-node")
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		p := newPoll(Cluster{Servers: []string{"a", "b", "c"}}, func(_ *Cluster, _ context.Context, address string) claim {
+			if address == "c" {
+				return claim{config: &pb.Configuration{ClusterId: "other"}, led: true}
+			} else if time.Since(began) < 5*time.Second {
+				return claim{err: errors.New("refused")}
+			}
+			return claim{config: &pb.Configuration{ClusterId: "ours"}, led: true}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if id, _ := p.run(ctx, true); id == "other" {
+			bug.Errorf("it joined the other cluster while its own was restarting")
+		}
+	})
 }

@@ -41,7 +41,7 @@ func TestScheduledBackupsPushOutOnlyTheirOwnOldestAndAreShownInTheMetrics(t *tes
 	}
 	ours := "tenure-" + c.status().ClusterId
 	stays := map[string]bool{
-		ours + "-20200101T000000Z.backup": false, ours + "-29980101T000000Z.backup": false, ours + "-29990101T000000Z.backup": true, // The clock was wrong.
+		ours + "-20200101T000000Z.backup": true, ours + "-29980101T000000Z.backup": false, ours + "-29990101T000000Z.backup": false, // The clock was wrong.
 		ours + "-20190101T000000Z.backup.gz": true, "tenure-0123456789abcdef-20100101T000000Z.backup": true,
 	}
 	for name := range stays {

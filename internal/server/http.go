@@ -183,6 +183,9 @@ func (s *server) jsonCall(impl any, method grpc.MethodDesc, right pb.Right) http
 			return readJSON(connOf(ctx), http.MaxBytesReader(w, r.Body, pb.MaxMessageBytes), request.(proto.Message))
 		}
 		response, err := method.Handler(impl, ctx, decode, nil)
+		if cluster := s.status.Load().View.GetConfiguration().GetClusterId(); cluster != "" {
+			w.Header().Set(pb.AnsweredByHeader, cluster)
+		}
 		switch refusal := pb.RefusalOf(err); {
 		case refusal != nil:
 			s.writeRefusal(w, r, refusal)

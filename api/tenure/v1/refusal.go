@@ -17,7 +17,11 @@ import (
 // ClusterHeader names the cluster that a unary call is meant for. It is optional.
 const ClusterHeader = "tenure-cluster"
 
-// AnyServerHeader, with any value, lets a follower look up a unary read itself. Without it a follower names the leader.
+// AnsweredByHeader has the id of the cluster that gives an answer in JSON. A successful renewal may be an empty object, which any web
+// service at a server's former address could send. The name is not ClusterHeader, since such a service might echo that.
+const AnsweredByHeader = "tenure-answered-by"
+
+// AnyServerHeader, with any value, lets a follower look up a unary read itself, and relay a node's call. Without it a follower names the leader.
 const AnyServerHeader = "tenure-any-server"
 
 // StampHeader carries Call.stamp and Answer.stamp, in hexadecimal, for a unary call.

@@ -91,3 +91,22 @@ func TestAnOldBuildOnAnEmptyDiskIsNotBroughtIn(t *testing.T) {
 	s.install(OldBuild, wiped)
 	s.nothingBeginsFor(5 * time.Second)
 }
+
+// A leader of version 8 would take the call for a session's, and send the node's notices nowhere.
+func TestAUnaryCallIsRelayedOnlyFromVersion9(t *testing.T) {
+	t.Parallel()
+	for version, want := range map[uint32]pb.Reason{8: pb.Reason_NOT_LEADER, 9: pb.Reason_REASON_UNSPECIFIED} {
+		w := New(1)
+		w.Replica.Build = &pb.Build{Oldest: 8, Newest: version}
+		s := storyIn(t, w)
+		follower := s.Servers[0]
+		if follower == s.Leader() {
+			follower = s.Servers[1]
+		}
+		var answer *pb.Answer
+		follower.Read(pb.CallOf(&pb.RegisterRequest{Node: "unary"}), func(a *pb.Answer) { answer = a })
+		if s.Run(Promptly); answer == nil || answer.GetRefusal().GetReason() != want {
+			t.Errorf("at version %d a follower answers %v", version, answer)
+		}
+	}
+}

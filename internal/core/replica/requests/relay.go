@@ -3,6 +3,7 @@ package requests
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -57,6 +58,27 @@ func (c *Call) lane() wire.Lane {
 	return wire.LaneOf(c.Kind.Class)
 }
 
+// noSession stands for the session of a unary call that is relayed. No host gives a session that number.
+const noSession = math.MaxUint64
+
+// A leader of an earlier version would send notices to noSession, and the node would never hear of a vacancy.
+const relaysUnaryFrom = 9
+
+// mayRelay takes a node's unary call too, if any server will do, or a node that is cut off from the leader alone would lose its leases.
+func (t *Table) mayRelay(c *Call) bool {
+	if c.from.via != 0 {
+		return false
+	}
+	return !c.Unary || !c.forLeader && c.Kind.By == pb.ByNode && t.peers.Known().VersionInForce() >= relaysUnaryFrom
+}
+
+func (c *Call) relayedSession() uint64 {
+	if c.Unary {
+		return noSession
+	}
+	return c.from.session
+}
+
 func (t *Table) forward(c *Call) {
 	t.tickets++
 	c.ticket = t.tickets
@@ -75,7 +97,7 @@ func (t *Table) forward(c *Call) {
 	if c.Kind.Class == pb.Renewals {
 		t.forwardRenewal(e, c, arrived)
 	} else {
-		e.Calls = append(e.Calls, &wire.RelayedCall{Ticket: c.ticket, Session: c.from.session, Call: c.Call, Term: t.role.Term, Arrived: arrived})
+		e.Calls = append(e.Calls, &wire.RelayedCall{Ticket: c.ticket, Session: c.relayedSession(), Call: c.Call, Term: t.role.Term, Arrived: arrived})
 	}
 }
 
@@ -144,6 +166,7 @@ func (t *Table) serveRelayed(c *Call, arrived mono.Instant) {
 		t.relayBack(c, t.notLeader().Answer())
 		return
 	}
+	c.Unary = c.from.session == noSession
 	t.countRelayed(c, arrived)
 	t.admit(c, arrived)
 }

@@ -33,7 +33,7 @@ func (t *Table) forwardRenewal(e *wire.Envelope, c *Call, arrived int64) {
 	}
 	v := e.Renewals[len(e.Renewals)-1]
 	v.Tickets = append(v.Tickets, c.ticket)
-	v.Sessions = append(v.Sessions, c.from.session)
+	v.Sessions = append(v.Sessions, c.relayedSession())
 	v.Incarnations = append(v.Incarnations, c.Renews())
 	v.Arrivals = append(v.Arrivals, arrived)
 	v.Calls = codec.AppendElement(v.Calls, c.Call)
@@ -85,7 +85,7 @@ func (t *Table) Decide(v Vector, answer func(*Call) *pb.Answer) {
 		if c.Kind.Class != pb.Renewals {
 			return // No server sends that.
 		}
-		if !t.tooOld(c) {
+		if !t.tooOld(c) && c.from.session != noSession { // Only an open call is given the notices that wait for it.
 			if a := answer(c); a != nil && a.GetRefusal() == nil {
 				answers = t.addRenewed(answers, c, a)
 				continue

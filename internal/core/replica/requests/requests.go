@@ -26,12 +26,12 @@ import (
 
 // A Request is a call and where it came from.
 type Request struct {
-	Session uint64 // Any number that the host likes; it comes back in the Reply.
+	Session uint64 // Any number but noSession; it comes back in the Reply.
 	Call    *pb.Call
 	Arrived mono.Instant // When the host read it. Zero means now.
-	// A unary call is redirected, where a session's would be relayed.
+	// It has no session, so its node's notices must wait for a heartbeat to fetch them.
 	Unary bool
-	// A follower must not look it up itself.
+	// A follower must name the leader, and neither look it up nor relay it.
 	ForLeader bool
 	// For a reshape: who asks, and what answered at each address.
 	By        string
@@ -200,7 +200,7 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 
 // route sends a call on its way, at first and again whenever the leader changes under it.
 func (t *Table) route(c *Call) {
-	mayRelay := !c.Unary && c.from.via == 0
+	mayRelay := t.mayRelay(c)
 	switch {
 	case c.Answered():
 	case c.InDoubt && c.GetTransfer() != nil && t.local == nil:

@@ -231,20 +231,13 @@ func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 // The server dies between the head of a refusal and its body, which would have said whether it is final.
 func TestThePythonClientTakesHalfARefusalForNoAnswer(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(pb.AnsweredByHeader, "ours")
 		w.Header().Set("Content-Length", "100")
 		w.WriteHeader(http.StatusConflict)
 	}))
 	defer server.Close()
-	cmd := python(t, "-c", `
-import sys, tenure_client
-try:
-    tenure_client.Node(sys.argv[1], "n", [], len, timeout=0)
-except TimeoutError as error:
-    assert "IncompleteRead" in str(error), error
-`, server.URL)
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Errorf("%v: %s", err, out)
-	}
+	start(t, python(t, "-c", `import sys, tenure_client; tenure_client.Node(sys.argv[1], "n", [], len, margin=0)`, server.URL)).
+		prints("is being tried again: .*IncompleteRead")
 }
 
 // pythonHolder stands for orders/1, and prints each change of its token.

@@ -67,7 +67,7 @@ dist=$PWD/dist arch=$(go env GOARCH)
 python_node=(env PYTHONPATH="$work/python" /usr/bin/python3 -c '
 import logging, sys, tenure_client
 logging.basicConfig(level=logging.INFO)
-tenure_client.Node("127.0.0.1", sys.argv[1], ["orders"], len, certs="certs/node-b").ended.wait()')
+tenure_client.Node("127.0.0.1", sys.argv[1], ["orders"], len, margin=0, certs="certs/node-b").ended.wait()')
 
 root=$work/root
 mkdir -p "$root/var/lib/dpkg"

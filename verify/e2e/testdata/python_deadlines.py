@@ -1,49 +1,79 @@
-"""python_deadlines.py gives the Python client one late grant and one heartbeat on a make-believe clock, and fails unless its lease ends when it should."""
-import http.client, json, sys
+"""python_deadlines.py fails unless the Python client ends a lease, and gives one up, just when it should."""
+import asyncio
 from typing import Any
-from unittest import mock
 
-from tenure_client import Node
-from tenure_client.connections import Reply
-
-clock = 0.0
-script: list[tuple[float, Any]] = []  # When each answer arrives. None is one that was lost.
+from python_world import TOKEN, World, play
 
 
-class Over(Exception):
-    pass
+async def one_late_grant_and_one_heartbeat(w: World, arrives: float, answer: Any, ends: float) -> None:
+    """The accept is first sent at 0 s and the heartbeat at 3 s. Each is good for 9.9 s, less the margin of 1 s."""
+    began = w.clock.time
+
+    async def until(time: float) -> None:
+        await asyncio.sleep(began + time - w.clock.time)
+
+    async def accept(_: Any) -> Any:
+        await until(3)
+        return {"tokens": [TOKEN]}
+
+    async def heartbeat(request: Any) -> Any:
+        if not request["if_token_sum"]:
+            return w.answer("node/heartbeat")
+        await until(arrives if w.clock.time < began + arrives else 3600)
+        return answer
+
+    w.members, w.instead = [1], {"lease/accept": accept, "node/heartbeat": heartbeat}
+    node = w.node(ttl=10, margin=1)
+    for time, want in [(ends - 0.01, TOKEN), (ends + 0.01, None)] if ends else [(arrives + 0.01, None)]:
+        await until(time)
+        assert node.token("s") == want, f"at {time} s its token is {node.token('s')}, and should be {want}"
 
 
-def post(*_: object) -> Reply:
-    global clock
-    if not script:
-        raise Over
-    clock, answer = script.pop(0)
-    if answer is None:
-        raise OSError
-    return Reply(200, http.client.HTTPMessage(), json.dumps(answer).encode())
+async def it_says_that_it_is_late(w: World) -> None:
+    node = await w.leading()
+    w.ills = dict.fromkeys(w.members, "silent")
+    await asyncio.sleep(0.6)
+    assert node.token("s") is None and w.requests("node/heartbeat")[-1]["late"]
 
 
-mock.patch("tenure_client.connections.Connections.post", post).start()
-mock.patch("tenure_client.node.now", lambda: clock).start()
-mock.patch("tenure_client.Node._forever").start()
+async def it_yields_after_the_margin(w: World) -> None:
+    async def lose_the_first(_: Any) -> Any:
+        del w.instead["lease/releasemany"]
+        raise ConnectionResetError
 
-# The accept is first sent at 0 s and the heartbeat at 3 s. Each is good for 9.9 s, less the margin of 1 s.
-for what, arrives, answer, ends in (
-    ("kept", 5, {"kept": True}, 11.9),
-    ("not kept", 5, {}, 8.9),
-    ("withheld", 5, {"kept": True, "withheld": ["7"]}, 8.9),
-    ("kept, but heard of after the lease had lapsed", 10, {"kept": True}, 0),
-    ("stale", 5, {"kept": True, "stale": ["7"]}, 0),
+    node = await w.leading(ttl=10, margin=4)
+    w.notice, w.instead = {"yield": [TOKEN]}, {"lease/releasemany": lose_the_first}
+    while node.token("s"):
+        await asyncio.sleep(0.001)
+    await asyncio.sleep(3.99)
+    assert not w.requests("lease/releasemany")
+    await asyncio.sleep(0.1)
+    assert [(r["tokens"], r["why"]) for r in w.requests("lease/releasemany")] == 2 * [([TOKEN], "PLANNED")]
+    w.notice = {"invite": ["s"]}
+    await asyncio.sleep(1)
+    assert node.token("s") is None, "it uses a token that it has released"
+
+
+async def it_leaves_after_the_margin(w: World, why: BaseException, calls: list[str]) -> None:
+    node = await w.leading(ttl=10, margin=4)
+    w.calls.clear()
+    closed_at = w.clock.time
+    node.__exit__(None, why, None)
+    assert node.token("s") is None
+    await asyncio.sleep(4.2)
+    made = [(at, path) for at, _, path, _, _ in w.calls if path not in ("node/heartbeat", "cluster/describe")]
+    assert [path for _, path in made] == calls and made[0][0] >= closed_at + 4, made
+
+
+for case in (
+    (5, {"kept": True}, 11.9),
+    (5, {}, 8.9),
+    (5, {"kept": True, "withheld": ["7"]}, 8.9),
+    (10, {"kept": True}, 0),  # It is heard of after the lease has run out.
+    (5, {"kept": True, "stale": ["7"]}, 0),
 ):
-    script = [(0, {"cluster_id": "ours", "config": 1, "revision": "5", "servers": []}), (0, {"incarnation": "6"}), (0, {}),
-              (2, None), (3, {"tokens": ["7"]}), (arrives, answer)]
-    node = Node("a", "n", ["s"], lambda shard: 0)
-    node.accept(["s"])
-    try:
-        node._heartbeats()
-    except Over:
-        pass
-    for clock, want in [(ends - 0.01, 7), (ends + 0.01, None)] if ends else [(arrives, None)]:
-        if node.token("s") != want:
-            sys.exit(f"{what}: at {clock} s its token is {node.token('s')}, and should be {want}")
+    play(one_late_grant_and_one_heartbeat, *case)
+play(it_says_that_it_is_late)
+play(it_yields_after_the_margin)
+play(it_leaves_after_the_margin, SystemExit(), ["node/stand", "node/bid", "lease/releasemany", "node/deregister"])
+play(it_leaves_after_the_margin, OSError("a crash"), ["node/deregister"])

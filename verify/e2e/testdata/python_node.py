@@ -4,63 +4,76 @@ Even after that, the grants of node a come late, and just ahead of the answer to
 For each time that it may act it prints: SHARD TOKEN FROM TO, in seconds of the machine's boot clock.
 With the RULE "orphans" it releases the leases that a complete list leaves out, unless it is still asking for their shards.
 """
-import contextlib, random, signal, sys, threading, time
-from typing import Any, Callable, Sequence
+import asyncio, contextlib, random, signal, sys
+from typing import Any, Sequence
+from unittest import mock
 
-from tenure_client import Node, TryAgain
-from tenure_client.clock import now
+from tenure_client import Node, Refused, TryAgain
+from tenure_client.addresses import Server
+from tenure_client.agent import Agent
+from tenure_client.clock import Flag, now
+from tenure_client.cluster import HEDGE_AFTER, Answer, Cluster
+from tenure_client.tasks import disregard, within
 
 seed, rule, name, urls, shards = sys.argv[1:]
 TTL, MARGIN = 2, 0.1
-dice, mended = random.Random(seed), threading.Event()
+dice, mended = random.Random(seed), Flag()
 signal.signal(signal.SIGUSR1, lambda *_: mended.set())
+agent: Agent
 
 
-class OnABadNetwork(Node):
+class NotedAgent(Agent):
+    def __init__(self, *arguments: Any) -> None:
+        global agent
+        super().__init__(*arguments)
+        agent = self
+
+
+class OnABadNetwork(Cluster):
     withheld: int | None = None  # While the answer to an accept is: how many more heartbeats are to be answered first.
-    passed, deaf_until = threading.Event(), 0.0
+    passed, deaf_until = asyncio.Event(), 0.0
 
-    def call(self, path: str, **request: Any) -> Any:
-        send: Callable[[], Any] = lambda: Node.call(self, path, **request)
-        roll = 1 if mended.is_set() else dice.random()
+    async def _attempt(self, server: Server, path: str, body: bytes) -> Answer:
+        roll, attempt = 1 if mended.is_set() else dice.random(), super()._attempt
         if path == "node/heartbeat" and now() < self.deaf_until:
-            time.sleep(0.02)
             raise TryAgain
         if roll < 0.03:  # The request is lost...
             raise TryAgain
         if roll < 0.06:  # ...or only seems to be.
-            threading.Timer(dice.uniform(0, 2 * TTL), self.ignore, [send]).start()
+            asyncio.get_running_loop().call_later(dice.uniform(0, 2 * TTL), lambda: asyncio.create_task(attempt(server, path, body)).add_done_callback(disregard))
             raise TryAgain
-        answer = send()
+        answer = await attempt(server, path, body)
         if roll < 0.09:
             raise TryAgain
-        if roll < 0.10:
-            time.sleep(dice.uniform(0, 2 * TTL))
-        elif path == "lease/accept" and name == "a":  # The others are quick to take what it lets fall.
-            self.withhold()
-        if path == "node/heartbeat":
-            self.overtake()
         return answer
 
-    def ignore(self, send: Callable[[], object]) -> None:
-        with contextlib.suppress(TryAgain, RuntimeError):
-            send()
+    async def call(self, path: str, request: dict[str, Any], patience: float = HEDGE_AFTER) -> dict[str, Any]:
+        """Delays are made here, where no copy of the call can get round them."""
+        answer = await super().call(path, request, patience)
+        if not mended.is_set() and dice.random() < 0.01 / 0.91:
+            await asyncio.sleep(dice.uniform(0, 2 * TTL))
+        elif path == "lease/accept" and name == "a":  # The others are quick to take what it lets fall.
+            await self.withhold()
+        if path == "node/heartbeat":
+            await self.overtake()
+        return answer
 
-    def withhold(self) -> None:
+    async def withhold(self) -> None:
         self.passed.clear()
         self.withheld = 4
-        self.beat_now.set()
-        self.passed.wait(TTL)
+        agent._beat_now.set()
+        with contextlib.suppress(TimeoutError):
+            await within(TTL, self.passed.wait())
         self.withheld = None
 
-    def overtake(self) -> None:
+    async def overtake(self) -> None:
         """Lets a grant arrive just before an answer that was made while it was on its way, and then lets no news follow."""
         if left := self.withheld:
             self.withheld = left - 1
-            self.beat_now.set()
+            agent._beat_now.set()
             if left == 1:
                 self.passed.set()
-                time.sleep(0.1)
+                await asyncio.sleep(0.1)
                 self.deaf_until = now() + 0.8 * TTL  # Not for so long that it lapses.
 
 
@@ -68,28 +81,30 @@ class ReleasingOrphans(OnABadNetwork):
     asking: Sequence[str] = ()
     differences = 0, 0
 
-    def accept(self, shards: list[str]) -> None:
-        self.asking = shards
-        super().accept(shards)
-        self.asking = ()
-
-    def call(self, path: str, **request: Any) -> Any:
+    async def call(self, path: str, request: dict[str, Any], patience: float = HEDGE_AFTER) -> dict[str, Any]:
+        if path == "lease/accept":
+            self.asking = request["shards"]
+            try:
+                return await super().call(path, request, patience)
+            finally:
+                self.asking = ()
         if path != "node/heartbeat":
-            return super().call(path, **request)
+            return await super().call(path, request, patience)
         own = request.pop("if_token_sum")
         if self.differences[0] == self.differences[1] != 0:
-            request |= {"tokens": list(self.deadlines), "complete": {"last": 2**64 - 1}}
-        answer = super().call(path, **request)
+            request |= {"tokens": [lease.token for lease in agent._leases.held()], "complete": {"last": 2**64 - 1}}
+        answer = await super().call(path, request, patience)
         self.differences = self.differences[1], int(answer.get("token_sum", 0)) - own
         for orphan in answer.get("orphans", []):
             if orphan["shard"] not in self.asking:
                 self.differences = 0, 0
-                self.try_once("lease/release", **orphan)
+                with contextlib.suppress(Refused):
+                    await agent._call("lease/release", **orphan)
         return answer
 
 
-kind = ReleasingOrphans if rule == "orphans" else OnABadNetwork
-node = kind(urls.split(","), name, shards.split(","), lambda shard: 0, TTL, MARGIN)
+mock.patch.multiple("tenure_client.node", Agent=NotedAgent, Cluster=ReleasingOrphans if rule == "orphans" else OnABadNetwork).start()
+node = Node(urls.split(","), name, shards.split(","), lambda shard: 0, TTL, MARGIN)
 while not node.ended.wait(0.02):
     for shard in shards.split(","):
         before = now()

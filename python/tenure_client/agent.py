@@ -1,0 +1,204 @@
+"""All that a node says to its cluster, from registering to leaving. The numbered rules are those of docs/use/writing-a-node.md."""
+import asyncio
+import contextlib
+import itertools
+import secrets
+from typing import Any, Coroutine, TypeVar
+
+from . import discovery
+from .clock import POLL, Flag, now, sleep_until
+from .cluster import Cluster
+from .errors import Refused
+from .leases import Lease, Leases
+from .log import Log
+from .positions import Positions
+from .tasks import within
+
+MAX_BATCH = 4096  # The most shards in one request.
+PATIENCE = 0.25  # Before a call other than a heartbeat is copied to another server. It costs the cluster more, and no lease hangs on it.
+
+T = TypeVar("T")
+
+
+def batches(items: list[T]) -> list[list[T]]:
+    return [items[i:i + MAX_BATCH] for i in range(0, len(items), MAX_BATCH)]
+
+
+class Agent:
+    """Other threads may only read its flags and its error, and set `ended`."""
+
+    def __init__(self, name: str, ttl: float, interval: float, cluster: Cluster, leases: Leases, positions: Positions, log: Log) -> None:
+        self.started = Flag()  # It stands for all of its shards, or has ended.
+        self.ended = Flag()
+        self.error: Exception | None = None
+        self._me = {"node": name}
+        self._ttl, self._interval = ttl, interval
+        self._cluster, self._leases, self._positions, self._log = cluster, leases, positions, log
+        self._invitations: dict[str, None] = {}
+        self._bidding = False
+        self._ids = itertools.count(1)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._beat_now, self._invited, self._ending = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._planned, self._leave_within = False, 2.0
+
+    async def run(self, cluster_id: str, registration: dict[str, Any], shards: list[str], timeout: float | None) -> None:
+        joining = self._spawn(self._join_within(timeout, self._join(cluster_id, registration, shards)))
+        await self._ending.wait()
+        joining.cancel()
+        try:
+            if "incarnation" in self._me:
+                await self._leave()
+        except (TimeoutError, Refused) as error:
+            self._log.warning(f"any leases that have not been released will run out: {error}")
+
+    def close(self, planned: bool, timeout: float) -> None:
+        if not self._ending.is_set():
+            self._planned, self._leave_within = planned, timeout
+            self._ending.set()
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._finished)
+        return task
+
+    def _finished(self, task: asyncio.Task[None]) -> None:
+        """Rule 5: STALE_INCARNATION ends the node, as does any other failure of a task."""
+        self._tasks.remove(task)
+        if task.cancelled() or not isinstance(error := task.exception(), Exception) or self._ending.is_set():
+            return
+        if self.started.is_set():
+            self._log.error(f"node {self._me['node']} has ended, and leads nothing: {error}", None if isinstance(error, Refused) else error)
+        self.error = error
+        self.ended.set()
+        self.started.set()
+        self._ending.set()
+
+    async def _call(self, path: str, **request: Any) -> dict[str, Any]:
+        return await self._cluster.call(path, self._me | request, PATIENCE)
+
+    async def _join_within(self, timeout: float | None, joining: Coroutine[Any, Any, None]) -> None:
+        try:
+            await within(timeout, joining)
+        except TimeoutError:
+            raise TimeoutError(f"no leader has answered; the last failure was: {self._cluster.last_failure}") from None
+        self.started.set()
+
+    async def _join(self, cluster_id: str, registration: dict[str, Any], shards: list[str]) -> None:
+        await discovery.identify(self._cluster, cluster_id)
+        self._spawn(discovery.follow(self._cluster))
+        self._me["incarnation"] = await self._register(registration | {"heartbeat_interval": f"{self._interval:.3f}s"})
+        for work in self._heartbeats, self._positions.add_readers, self._bid, self._accept:
+            self._spawn(work())
+        for batch in batches(shards):
+            await self._call("node/stand", candidacies=[{"shard": shard} for shard in batch], request_id=next(self._ids))
+
+    async def _register(self, request: dict[str, Any]) -> str:
+        revision = 0
+        while True:
+            try:
+                answer = await self._call("node/register", if_none_since=revision, request_id=secrets.randbits(64), **request)
+                return str(answer["incarnation"])
+            except Refused as refusal:
+                if refusal.reason != "TOO_OLD":
+                    raise
+                revision = refusal.revision
+
+    async def _heartbeats(self) -> None:
+        lapses_at, late_until, was_kept = now() + self._ttl, 0.0, True
+        while True:
+            self._beat_now.clear()
+            renewal = self._leases.renewal()
+            lapsed = renewal.sent >= lapses_at
+            request = self._me | renewal.request() | {"late": lapsed or renewal.sent < late_until}
+            try:
+                answer = await within(None if lapsed else lapses_at - renewal.sent, self._cluster.call("node/heartbeat", request))
+            except TimeoutError:
+                continue  # Its copies may be arriving, and keeping shards that we cannot lead. The next says so.
+            if now() > lapses_at:
+                if now() > late_until:
+                    self._log.warning(f"no heartbeat was answered in time, so this node led nothing for {now() - lapses_at:.1f} s")
+                late_until = now() + 1
+            lapses_at = renewal.sent + self._leases.usable_for
+            for lease in self._leases.count(renewal, answer):
+                self._log.warning(f"lost {lease.shard}: token {lease.token} has expired or was revoked")
+            self._heed(answer.get("notice", {}))
+            kept = answer.get("kept", False)
+            if kept or not was_kept:  # Otherwise all must be named at once (rule 7).
+                with contextlib.suppress(TimeoutError):
+                    await within(renewal.sent + self._interval - now(), self._beat_now.wait())
+            was_kept = kept
+
+    def _heed(self, notice: dict[str, Any]) -> None:
+        for shard in notice.get("canvass", []):
+            self._positions.ask(shard, int(notice["revision"]))
+        if "invite" in notice:
+            self._invitations |= dict.fromkeys(notice["invite"])
+            self._invited.set()
+        leases, idle_at = self._leases.stop(map(int, notice.get("yield", [])))
+        if leases:
+            self._spawn(self._yield(leases, idle_at))
+
+    async def _bid(self) -> None:
+        while bids := await self._positions.bids(MAX_BATCH):
+            self._bidding = True
+            try:
+                await self._call("node/bid", bids=bids)
+            except Refused as refusal:  # We shall be asked again.
+                self._log.warning(f"a bid was refused: {refusal}")
+            self._bidding = False
+            self._beat_now.set()
+
+    async def _accept(self) -> None:
+        while await self._invited.wait() and not self.ended.is_set():
+            self._invited.clear()
+            for shards in batches(list(self._invitations)):
+                for shard in shards:
+                    del self._invitations[shard]
+                await self._accept_some(shards)
+
+    async def _accept_some(self, shards: list[str]) -> None:
+        first_sent = now()  # Rule 1.
+        try:
+            answer = await self._call("lease/accept", shards=shards, ttl=f"{self._ttl}s", request_id=next(self._ids))
+        except Refused as refusal:
+            if refusal.reason in ("INVALID", "FORBIDDEN", "STALE_INCARNATION"):  # So would every other accept be.
+                raise
+            return self._log.warning(f"an invitation could not be accepted: {refusal}")
+        for shard, token in zip(shards, map(int, answer["tokens"])):
+            if self._leases.grant(shard, token, first_sent):
+                self._log.info(f"leading {shard} under token {token}")
+        self._beat_now.set()
+
+    async def _yield(self, leases: list[Lease], idle_at: float) -> None:
+        for lease in leases:
+            self._log.info(f"giving up {lease.shard}, as an operator has asked")
+        await sleep_until(idle_at)  # Rule 3.
+        try:
+            for batch in batches(leases):
+                await self._release(batch)
+        except Refused as refusal:
+            self._leases.forget(leases)
+            self._log.warning(f"a release was refused, so its leases will run out: {refusal}")
+
+    async def _release(self, leases: list[Lease]) -> None:
+        self._leases.forget(leases)  # So that they run out if the release never gets through.
+        await self._call("lease/releasemany", shards=[lease.shard for lease in leases], tokens=[lease.token for lease in leases], why="PLANNED")
+
+    async def _leave(self) -> None:
+        await sleep_until(self._leases.idle_at())  # Rule 3, and the proof that rule 6 asks for.
+        if self._planned:
+            await self._hand_over()
+        await within(self._leave_within, self._call("node/deregister", release_all=True))
+
+    async def _hand_over(self) -> None:
+        """To deregister alone would count as a death, and leave the cluster not knowing how far a successor must have got."""
+        leases = self._leases.held()
+        for lease in leases:
+            self._positions.ask(lease.shard, lease.token)
+        shards, give_up_at = {lease.shard for lease in leases}, now() + self._leave_within
+        await within(self._leave_within, self._call("node/stand", withdraw_all=True, request_id=next(self._ids)))
+        while (self._bidding or not shards.isdisjoint(self._positions.open)) and now() < give_up_at:
+            await asyncio.sleep(POLL)
+        for batch in batches(leases):
+            await within(self._leave_within, self._release(batch))

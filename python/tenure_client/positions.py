@@ -1,0 +1,79 @@
+"""Turns canvasses into bids. A shard has one reading at a time, and one that is slow or stuck holds up no other."""
+import asyncio
+import collections
+import contextlib
+import operator
+from typing import Any, Callable
+
+from .log import Log
+from .tasks import post, start_thread
+
+MAX_READERS = 1024  # Threads. While so many readings are stuck, the rest wait.
+ADD_READER_EVERY = 0.001  # While readings wait. So quick ones share a few threads, and slow ones have one each.
+
+
+class Positions:
+    def __init__(self, read: Callable[[str], int | None], log: Log) -> None:
+        self._read, self._log = read, log
+        self.open: set[str] = set()  # The shards that have a bid to come.
+        self._asked: dict[str, int] = {}  # The revision of each one's latest canvass, until a reading begins.
+        self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
+        self._done: collections.deque[tuple[str, int, int | None]] = collections.deque()  # ...and add to this.
+        self._readers = 0
+        self._wanted, self._ready = asyncio.Event(), asyncio.Event()
+
+    def ask(self, shard: str, revision: int) -> None:
+        self._asked[shard] = max(revision, self._asked.get(shard, 0))
+        if shard not in self.open:
+            self.open.add(shard)
+            self._waiting.append(shard)
+            self._wanted.set()
+
+    async def bids(self, limit: int) -> list[dict[str, Any]]:
+        """Waits until there are some."""
+        while not self._done:
+            await self._ready.wait()
+            self._ready.clear()
+        bids: list[dict[str, Any]] = []
+        while self._done and len(bids) < limit:
+            shard, revision, position = self._done.popleft()
+            bids.append({"shard": shard, "canvassed_at": revision, "position": position or 0, "decline": position is None})
+            self.open.remove(shard)
+            if shard in self._asked:  # That may be for a later vacancy, for which this reading began too soon.
+                self.ask(shard, self._asked[shard])
+        return bids
+
+    async def add_readers(self) -> None:
+        loop = asyncio.get_running_loop()
+        while await self._wanted.wait():
+            while self._waiting:
+                if self._readers < MAX_READERS:
+                    with contextlib.suppress(RuntimeError):
+                        start_thread("position", lambda: self._work(loop))
+                        self._readers += 1
+                await asyncio.sleep(ADD_READER_EVERY)
+            self._wanted.clear()
+
+    def _work(self, loop: asyncio.AbstractEventLoop) -> None:
+        while True:
+            try:
+                shard = self._waiting.popleft()
+            except IndexError:
+                return post(loop, self._retire)
+            revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
+            self._done.append((shard, revision, self._position(shard)))
+            post(loop, self._ready.set)
+
+    def _retire(self) -> None:
+        self._readers -= 1
+
+    def _position(self, shard: str) -> int | None:
+        try:
+            if (position := self._read(shard)) is None:
+                return None
+            if not 0 <= operator.index(position) < 2**64:
+                raise ValueError(f"{position} is not from 0 to 2**64 - 1")
+            return int(position)
+        except BaseException as error:  # Such as asyncio.CancelledError, or SystemExit.
+            self._log.error(f"declining {shard}, since its position could not be read", error)
+            return None

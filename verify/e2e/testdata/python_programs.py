@@ -1,0 +1,116 @@
+"""python_programs.py SERVERS STORY is a program that is awkward for the Python client, on a real cluster. It hangs or fails if the client does.
+
+The ttl is so long that no lease runs out within a test's patience.
+"""
+import asyncio, logging, os, signal, sys, threading, time
+from types import FrameType
+from typing import Any, Callable
+from unittest import mock
+
+from tenure_client import Node
+
+servers, story = sys.argv[1:]
+
+
+def join(name: str, shards: list[str], position: Callable[[str], int | None] = lambda shard: 1, margin: float = 0.1) -> Node:
+    return Node(servers, name, shards, position, ttl=60, margin=margin)
+
+
+def leads(node: Node, *shards: str) -> None:
+    while not all(map(node.token, shards)):
+        assert not node.ended.is_set(), f"it has ended: {node.error}"
+        time.sleep(0.01)
+
+
+def slow_positions() -> None:
+    """One is stuck for good, and none of the others returns until all of them have been asked for."""
+    shards, asked = [f"s/{i}" for i in range(100)], list[str]()
+
+    def position(shard: str) -> int:
+        asked.append(shard)
+        while shard == "stuck" or len(set(asked)) <= len(shards):
+            time.sleep(0.05)
+        return 1
+
+    leads(join("a", ["stuck", *shards], position), *shards)
+    time.sleep(1)
+    assert asked.count("stuck") == 1, "readings of one shard pile up"
+
+
+def positions_that_raise() -> None:
+    errors = {"cancelled": asyncio.CancelledError(), "exits": SystemExit(), "interrupted": KeyboardInterrupt(), "fails": OSError()}
+    shards = list(errors)
+
+    def position(shard: str) -> int:
+        if shard in errors:
+            raise errors.pop(shard)
+        return 1
+
+    leads(join("a", shards, position), *shards)
+
+
+def close_in_a_handler() -> None:
+    """The signal comes at each line of token() and of ended.wait() in turn, and while the program is writing to its log."""
+    logging.basicConfig(level=logging.DEBUG, filename=os.devnull)
+    lines_left = 0
+    node: Node
+
+    def trace(_frame: FrameType, event: str, _argument: object) -> Any:
+        nonlocal lines_left
+        if event == "line" and (lines_left := lines_left - 1) == 0:
+            signal.raise_signal(signal.SIGTERM)
+        return trace
+
+    signal.signal(signal.SIGTERM, lambda *_: node.close(timeout=30))
+    nodes = {f"s/{i}": join(f"n{i}", [f"s/{i}"], margin=0) for i in range(20)}
+    for line, (shard, node) in enumerate(nodes.items(), 1):
+        leads(node, shard)
+        lines_left = line
+        sys.settrace(trace)
+        node.token(shard)
+        while lines_left > 0:
+            node.ended.wait(0)
+        sys.settrace(None)
+    node = join("logging", list(nodes))
+    leads(node, *nodes)  # So all have released.
+    logging.root.handlers[0].acquire()
+    signal.raise_signal(signal.SIGTERM)
+    leads(join("last", list(nodes)), *nodes)
+    logging.root.handlers[0].release()
+
+
+def clock_steps_forward() -> None:
+    """Every timed wait for an event ends at once, as it does in a Python whose locks go by the time of day. The test drains node a."""
+    wait, margin = threading.Event.wait, 3
+    mock.patch("threading.Event.wait", lambda event, timeout=None: wait(event, timeout and 0.01)).start()
+    a = join("a", ["s"], margin=margin)
+    promised_at = time.monotonic()
+    leads(a, "s")
+    b = join("b", ["s"])
+    print("ready", flush=True)
+    while not b.token("s"):
+        asked = time.monotonic()
+        if a.token("s"):
+            promised_at = asked
+        time.sleep(0.01)
+    assert time.monotonic() >= promised_at + margin, "the margin was cut short"
+
+
+def no_margin() -> None:
+    try:
+        Node(servers, "a", ["s"], len)
+    except TypeError as error:
+        assert "give a margin" in str(error)
+    else:
+        sys.exit("it has made up a margin")
+
+
+def many_shards() -> None:
+    shards = [f"s/{i}" for i in range(5000)]
+    for name in "a", "b":
+        node = join(name, shards)
+        leads(node, *shards)
+        node.close(timeout=30)
+
+
+globals()[story]()

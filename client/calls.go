@@ -85,7 +85,7 @@ func (n *Node) awaitAnswer(ctx context.Context, since Instant, answered <-chan s
 		case <-answered:
 			return nil
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return whyEnded(ctx)
 		case <-timer.C:
 		}
 		n.mu.Lock()
@@ -132,7 +132,7 @@ func (n *Node) Do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
 // do takes the call over. It is given ids, and may be sent even after do has returned.
 func (n *Node) do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
 	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+		return nil, whyEnded(ctx)
 	}
 	if call.GetRelease() != nil {
 		return nil, pb.Refuse(pb.Reason_INVALID, "a token is released through its lease")

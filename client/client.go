@@ -86,6 +86,16 @@ var (
 	ErrReleased = errors.New("the lease was released")
 )
 
+// whyEnded is the cause of a caller's context, as the error of a call. A cause may be the refusal of some other call, as under
+// an errgroup or another lease's context, and must not pass for the cluster's answer to this one.
+func whyEnded(ctx context.Context) error {
+	cause := context.Cause(ctx)
+	if pb.RefusalOf(cause) != nil {
+		return fmt.Errorf("%w: %v", ctx.Err(), cause)
+	}
+	return cause
+}
+
 // uncertain adds to err that the request may have taken effect all the same.
 func uncertain(err error) error {
 	if errors.Is(err, ErrOutcomeUnknown) {

@@ -296,7 +296,7 @@ func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.C
 		}
 		pause(ctx, retryDelay(failures, pb.RefusalOf(err)))
 		if ctx.Err() != nil {
-			return giveUp(context.Cause(ctx), trouble)
+			return giveUp(whyEnded(ctx), trouble)
 		}
 	}
 }

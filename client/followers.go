@@ -53,7 +53,7 @@ func (f followers) Invoke(ctx context.Context, method string, request, reply any
 		}
 		pause(ctx, retryDelay(0, refusal)) // The leader has no room for what all the followers turn away.
 		if ctx.Err() != nil {
-			return withHint(giveUp(context.Cause(ctx), refusal), false)
+			return withHint(giveUp(whyEnded(ctx), refusal), false)
 		}
 	}
 }

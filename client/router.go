@@ -35,7 +35,7 @@ func (c *Conn) Router(ctx context.Context, prefix string) (*Router, error) {
 	case <-filled:
 		return r, nil
 	case <-ctx.Done():
-		stop(context.Cause(ctx))
+		stop(whyEnded(ctx))
 	case <-r.stopped:
 	}
 	<-r.stopped
@@ -52,7 +52,7 @@ func (r *Router) run(ctx context.Context, c *Conn, prefix string) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if why := context.Cause(ctx); why != nil && !errors.Is(err, why) {
+	if why := whyEnded(ctx); why != nil && !errors.Is(err, why) {
 		err = withTrouble(why, err)
 	}
 	r.err = err
@@ -137,7 +137,7 @@ func (r *Router) Await(ctx context.Context, shard string, above uint64) (Route, 
 		case <-r.stopped:
 			return Route{}, r.Err()
 		case <-ctx.Done():
-			return Route{}, context.Cause(ctx)
+			return Route{}, whyEnded(ctx)
 		}
 	}
 }

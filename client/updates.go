@@ -77,7 +77,7 @@ const (
 // It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal.
 func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) error) error {
 	if trouble := c.awaitID(ctx); trouble != nil {
-		return giveUp(context.Cause(ctx), trouble)
+		return giveUp(whyEnded(ctx), trouble)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -99,7 +99,7 @@ func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) err
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {
-			return giveUp(context.Cause(ctx), f.trouble)
+			return giveUp(whyEnded(ctx), f.trouble)
 		} else if err != nil {
 			return err
 		}

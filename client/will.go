@@ -111,7 +111,7 @@ func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 		case <-ctx.Done():
 		}
 	}
-	return uncertain(withTrouble(context.Cause(ctx), trouble))
+	return uncertain(withTrouble(whyEnded(ctx), trouble))
 }
 
 // relayThrough makes the call in a session of its own.
@@ -157,6 +157,6 @@ func sleep(ctx context.Context, d time.Duration) error {
 	case <-time.After(d):
 		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return whyEnded(ctx)
 	}
 }

@@ -101,6 +101,9 @@ func (p *program) run(ctx context.Context, args []string) int {
 		args = []string{"--help"}
 	}
 	command, err := parser.Parse(args)
+	if err == nil {
+		err = refuseStrays(command)
+	}
 	if err != nil {
 		p.say("tenure: %v; see --help", err)
 		return exitUsage

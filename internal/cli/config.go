@@ -1,16 +1,20 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // settings are what a configuration file says, by the TENURE_* variable that each stands in for. So the command line comes
@@ -41,20 +45,24 @@ func readSettings(path string, known []string) (settings, error) {
 		return nil, errors.Unwrap(err)
 	}
 	defer f.Close()
-	for s, documents := (settings{}), yaml.NewDecoder(f); ; {
+	text, err := io.ReadAll(transform.NewReader(f, unicode.BOMOverride(transform.Nop)))
+	if err != nil {
+		return nil, err
+	}
+	for s, documents := (settings{}), yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var document yaml.Node
 		if err := documents.Decode(&document); err == io.EOF {
 			return s, nil
 		} else if err != nil {
 			return nil, err
 		}
-		if err := s.add(document.Content[0], known); err != nil {
+		if err := s.add(document.Content[0], known, string(text)); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (s settings) add(lines *yaml.Node, known []string) error {
+func (s settings) add(lines *yaml.Node, known []string, text string) error {
 	if lines.Kind != yaml.MappingNode && lines.Tag != "!!null" {
 		return fmt.Errorf("line %d: write each setting in YAML, as in `data-dir: /var/lib/tenure`", lines.Line)
 	}
@@ -66,12 +74,27 @@ func (s settings) add(lines *yaml.Node, known []string) error {
 			return fmt.Errorf("line %d: %q is not a flag that a file may set", name.Line, name.Value)
 		case s[variable] != nil:
 			return fmt.Errorf("line %d: %s was already set on line %d", name.Line, name.Value, s[variable].Line)
+		case negation.MatchString(textFrom(value, text)):
+			return fmt.Errorf("line %d: YAML would drop the ! with which %s begins; put its value in quotes", value.Line, name.Value)
 		case value.Tag == "!!null":
 			return fmt.Errorf("line %d: %s has no value", name.Line, name.Value)
 		}
 		s[variable] = value
 	}
 	return nil
+}
+
+// To YAML a shell's negation is a tag, and the parser keeps no trace of a bare one.
+var (
+	negation = regexp.MustCompile(`^(&\S+\s+)?![^!]`)
+	lineEnd  = regexp.MustCompile(`\r\n|[\r\n\x{85}\x{2028}\x{2029}]`)
+)
+
+// textFrom returns the rest of the file, from where a node begins.
+func textFrom(node *yaml.Node, text string) string {
+	lines := lineEnd.Split(text, node.Line)
+	rest := []rune(lines[len(lines)-1])
+	return string(rest[min(node.Column-1, len(rest)):])
 }
 
 // variablesOf returns those of a command and of the commands under it.

@@ -30,7 +30,7 @@ type holdCommand struct {
 	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
 	StateFile string `placeholder:"PATH" help:"Keeps the newest list of servers across restarts, and a stamp by which to notice a cluster that has lost history."`
 	// It gains a move to a restored cluster, and a refusal of any other; there is nothing to measure. It is off because the state file, or
-	// the first server to answer, gives the id. Turn it on after a restore or a recovery. See journal/restores.md.
+	// else the servers, if they agree, give the id. Turn it on after a restore or a recovery. See journal/restores.md.
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
 	// This hook and the two other optional ones are off because only whoever knows the database can write them. Position gains the

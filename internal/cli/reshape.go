@@ -62,8 +62,11 @@ func (c *clusterRemove) Run(ctx context.Context, p *program, o *operator.Operato
 }
 
 func (f *reshapeFlags) amend(ctx context.Context, p *program, o *operator.Operator, edit operator.Edit) error {
-	o.AwaitStarting(ctx, edit.Add)
+	added := o.AwaitStarting(ctx, edit.Add)
 	begun, err := o.Amend(ctx, edit, f.DryRun, f.IfConfig)
+	if err == nil {
+		err = edit.Unmade(begun.Change, added)
+	}
 	if err != nil {
 		return err
 	}

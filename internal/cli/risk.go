@@ -20,12 +20,16 @@ func awaitsOthers(f operator.Finding) bool { return len(f.GetAwaits()) > 0 }
 type clusterAcceptRisk struct{}
 
 func (clusterAcceptRisk) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	found := o.Survey(ctx, surveyPatience)
+	if ids := operator.Clusters(found); len(ids) > 1 {
+		return fmt.Errorf("nothing was done: the servers are of different clusters, %s; give only the addresses of one", strings.Join(ids, " and "))
+	}
 	var told []string
-	for _, f := range o.Survey(ctx, surveyPatience) {
+	for _, f := range found {
 		if !awaitsOthers(f) {
 			continue
 		}
-		if err := o.AcceptRisk(ctx, f.Address); err != nil {
+		if err := o.AcceptRisk(ctx, f); err != nil {
 			return fmt.Errorf("tell %s: %w", f.Server.Name, err)
 		}
 		told = append(told, f.Server.Name)

@@ -9,6 +9,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/certs"
+	"tenure/internal/cli/operator"
 )
 
 func TestAListThatLeadsToTwoClustersIsRefused(t *testing.T) {
@@ -33,4 +34,28 @@ func TestAListThatLeadsToTwoClustersIsRefused(t *testing.T) {
 		return backup.exitCode() != 0 && claims(backup.stderr.String())
 	})
 	check(t, join(id, patience))
+}
+
+func TestAReplacementThatChangesNothingFails(t *testing.T) {
+	c := newCluster(t).founded()
+	dead := c.servers[0]
+	dead.kill()
+	c.tenure("cluster", "replace", dead.name, dead.address()).fails(dead.name + " has not been replaced")
+}
+
+func TestASurveyPassesOverAnAddressThatHasGoneToAnotherCluster(t *testing.T) {
+	ours, other := newCluster(t).founded(), anotherCluster(t)
+	reused := ours.servers[2]
+	reused.kill()
+	reused.name, reused.dir = "reused", t.TempDir()
+	reused.start()
+	other.spares(2)
+	other.tenure(append([]string{"cluster", "init", reused.address()}, addresses(other.servers)...)...).succeeds()
+
+	o := must(operator.Dial(client.Cluster{Servers: addresses(ours.servers[:2])}, patience))
+	defer o.Close()
+	found := o.Survey(t.Context(), patience)
+	equal(t, len(operator.Clusters(found)), 1)
+	matches(t, fmt.Sprint(found[2].Err), "has gone to cluster")
+	launch(t, nil, "cluster", "accept-risk", "--servers", strings.Join(addresses(ours.servers), ",")).fails("different clusters")
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -115,7 +116,24 @@ func (o *Operator) Survey(ctx context.Context, within time.Duration) []Finding {
 			}
 		}
 	}
-	return append(found, o.describe(ctx, more, within)...)
+	ours := Clusters(found)
+	for _, f := range o.describe(ctx, more, within) {
+		if id := f.GetConfiguration().GetClusterId(); id != "" && !slices.Contains(ours, id) {
+			f = Finding{Address: f.Address, Err: pb.Refuse(pb.Reason_WRONG_CLUSTER, "the address has gone to cluster %s", id)}
+		}
+		found = append(found, f)
+	}
+	return found
+}
+
+// Clusters returns the id of each cluster that was found.
+func Clusters(found []Finding) (ids []string) {
+	for _, f := range found {
+		if id := f.GetConfiguration().GetClusterId(); id != "" && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // SurveyLive asks the servers that the leader has heard from.
@@ -127,8 +145,9 @@ func (o *Operator) SurveyLive(ctx context.Context, status *pb.StatusResponse, wi
 }
 
 // AcceptRisk has one server stop waiting for others to confirm its disk.
-func (o *Operator) AcceptRisk(ctx context.Context, address string) error {
-	_, err := callAt(ctx, o, address, pb.ClusterServiceClient.AcceptRisk, &pb.AcceptRiskRequest{})
+func (o *Operator) AcceptRisk(ctx context.Context, f Finding) error {
+	ctx = metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, f.GetConfiguration().GetClusterId())
+	_, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.AcceptRisk, &pb.AcceptRiskRequest{})
 	return err
 }
 

@@ -61,8 +61,8 @@ func (o *Operator) outcome(ctx context.Context, change *pb.Change) (*pb.Change, 
 const startingTime = 5 * time.Second
 
 // AwaitStarting gives servers that are still starting a moment to answer. Whether they must is for the leader to say.
-func (o *Operator) AwaitStarting(ctx context.Context, addresses []string) {
-	o.describe(ctx, addresses, startingTime)
+func (o *Operator) AwaitStarting(ctx context.Context, addresses []string) []Finding {
+	return o.describe(ctx, addresses, startingTime)
 }
 
 // An Edit describes the voters that are wanted by how they differ from the present ones.
@@ -95,6 +95,29 @@ func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig u
 			return response, err
 		}
 	}
+}
+
+// Unmade explains an edit that has come to no change, though what it removes is still a voter. That is right only if a
+// replacement in the same place has been made already, and then a member is found there.
+func (e Edit) Unmade(change *pb.Change, added []Finding) error {
+	for _, voter := range change.GetTo() {
+		removes := func(old string) bool {
+			address, _ := hostport.Parse(old)
+			return voter.Name == old || SamePlace(voter.Address, address)
+		}
+		if change.InFlight() || !slices.ContainsFunc(e.Remove, removes) {
+			continue
+		}
+		for _, f := range added {
+			switch {
+			case f.Err != nil:
+				return fmt.Errorf("%s has not been replaced: no server answers at %s; start one there, and run this again", voter.Name, f.Address)
+			case f.Stage != pb.Description_MEMBER && f.Server.GetId() == voter.Id && !SamePlace(voter.Address, f.Address):
+				return fmt.Errorf("%s has not been replaced: %s has its id, as when two machines are made from one image; restart that on an empty directory", voter.Name, f.Address)
+			}
+		}
+	}
+	return nil
 }
 
 // apply returns the addresses of the voters that are wanted, and the configuration that they are

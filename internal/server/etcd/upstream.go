@@ -15,8 +15,12 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A server that is no member asks this often who is, so that it can outlast any number of reshapes.
-const followEvery = 500 * time.Millisecond
+const (
+	// A server that is no member asks this often who is, so that it can outlast any number of reshapes.
+	followEvery = 500 * time.Millisecond
+	// With three of seven members frozen, a keep-alive still comes in time for the least ttl.
+	askNextAfter = 250 * time.Millisecond
+)
 
 // upstream gets a call to the leader. A member's own replica does that, and holds the call through an election. A server
 // that is retired, stopping or installing a snapshot asks some member instead.
@@ -38,17 +42,52 @@ func (u *upstream) ask(ctx context.Context, call *pb.Call) *pb.Answer {
 		return u.askReplica(ctx, call)
 	}
 	config := u.configuration()
-	member, conn := u.choose()
-	if config == nil || conn == nil {
-		return pb.Refuse(pb.Reason_NOT_LEADER, "this server knows no other").Answer()
+	if config == nil {
+		return pb.Refuse(pb.Reason_NOT_LEADER, "this server is a spare").Answer()
 	}
 	call.Certificate = guestOf(ctx).account.Certificate() // The member may know of a ban that we have yet to hear of.
-	answer, err := u.askAt(ctx, conn, config.ClusterId, call)
-	if err != nil {
-		answer = pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "%v", err).Answer()
+	return u.askMembers(ctx, config, call)
+}
+
+// askMembers asks the next member too whenever the last is slow. Nothing tells this server which of them are sick,
+// and every call may be sent twice.
+func (u *upstream) askMembers(ctx context.Context, config *pb.Configuration, call *pb.Call) (answer *pb.Answer) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan *pb.Answer, len(config.Servers))
+	var turn uint64
+	askNext := func() {
+		var conn *grpc.ClientConn
+		turn, conn = u.choose()
+		go func() { answers <- u.askMember(ctx, conn, config.ClusterId, call) }()
 	}
-	if refusal := answer.GetRefusal(); refusal != nil && ctx.Err() == nil {
-		u.passOver(member)
+	askNext()
+	for asked, refused := 1, 0; refused < asked; {
+		select {
+		case answer = <-answers:
+			if answer.GetRefusal() == nil || ctx.Err() != nil {
+				return answer
+			}
+			refused++
+		case <-time.After(askNextAfter):
+			if asked < len(config.Servers) {
+				u.passOver(turn)
+				askNext()
+				asked++
+			}
+		}
+	}
+	u.passOver(turn)
+	return answer
+}
+
+func (u *upstream) askMember(ctx context.Context, conn *grpc.ClientConn, cluster string, call *pb.Call) *pb.Answer {
+	if conn == nil {
+		return pb.Refuse(pb.Reason_NOT_LEADER, "this server knows no other").Answer()
+	}
+	answer, err := u.askAt(ctx, conn, cluster, call)
+	if err != nil {
+		return pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "%v", err).Answer()
 	}
 	return answer
 }

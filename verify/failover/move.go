@@ -50,6 +50,7 @@ func (m *move) standbys() []*node {
 type patroniStatus struct {
 	Role  string
 	Pause bool
+	Tags  struct{ NoFailover bool }
 }
 
 func (s patroniStatus) primary() bool { return s.Role == "primary" || s.Role == "master" }
@@ -144,6 +145,12 @@ func (m *move) untag(ctx context.Context) (err error) {
 	for _, n := range m.standbys() {
 		err = errors.Join(err, m.patroni.configure(n, false))
 		signalAll(n.named("patroni.yml"), syscall.SIGHUP)
+	}
+	for _, n := range m.on {
+		m.require(ctx, n, func(ctx context.Context) bool {
+			s := n.says(ctx)
+			return s.Role != "" && !s.Pause && !s.Tags.NoFailover
+		})
 	}
 	return err
 }

@@ -295,6 +295,17 @@ func TestWhatIsOutsideEtcdsSubsetIsRefused(t *testing.T) {
 	equal(t, deleted.Deleted, int64(4))
 }
 
+func TestAConnectionWithOverAThousandWatchesIsStillServed(t *testing.T) {
+	e := newCluster(t).steady().withEtcd().founded().servers[0].etcdCaller(nil)
+	e.put("/key", "", 0)
+	ctx := within(t, 2*patience)
+	for range 1100 {
+		_, err := e.Watch(ctx)
+		check(t, err)
+	}
+	e.put("/key", "", 0)
+}
+
 // These are the calls that Patroni makes, with the field of its own that it adds.
 func TestEtcdsGatewaySpeaksAsPatroniExpects(t *testing.T) {
 	c := newCluster(t).steady().withEtcd()

@@ -4,7 +4,7 @@
 // core/keyspace decides. A server that has no state, such as one that is retired, serves as well by way of another.
 //
 //	port.go  gateway.go  services.go     how calls come in
-//	guest.go  hearing.go                 how fast, and what that means for leases
+//	guest.go  answers.go  hearing.go     how fast, and what that means for leases
 //	check.go  access.go                  what is refused at once
 //	kv.go  lease.go  cluster.go          the calls, and raise.go for an import
 //	watch.go  feed.go                    watchers, and the one stream of events that they share
@@ -98,7 +98,7 @@ func (d *Door) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceR
 	defer account.Hold(-2 * len(req.Txn))
 	for {
 		account.Spend(backpressure.CostOf(callOf(req).Kind()) + time.Duration(len(req.Txn))*storingCost)
-		response, err := d.attempt(ctx, s, req)
+		response, err := guestOf(ctx).withRoom(ctx, req.Effort, func() (*pb.KeyspaceResponse, error) { return d.attempt(ctx, s, req) })
 		account.Spend(time.Duration(len(response.GetTxn())) * recodingCost)
 		if err != nil {
 			return nil, err

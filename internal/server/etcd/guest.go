@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
 
 	"tenure/internal/core/backpressure"
@@ -15,8 +16,12 @@ import (
 	"tenure/internal/server/callers"
 )
 
-// connectionCost is that of accepting one, and of starting and ending its goroutines.
-const connectionCost = 100 * time.Microsecond
+const (
+	// connectionCost is that of accepting one, and of starting and ending its goroutines.
+	connectionCost = 100 * time.Microsecond
+	// The most that is paid for in one turn of the budget.
+	turnTime, turnBytes = 5 * time.Millisecond, 512 << 10
+)
 
 // The ledger's charges are for a node's session. By way of gRPC and a goroutine, and with its share of the collector and of
 // every server's storer, a call takes about this many times as long.
@@ -44,11 +49,14 @@ type guest struct {
 	owed    atomic.Int64 // Nanoseconds that the account has been charged, and the budget has not.
 	sent    atomic.Int64 // Likewise, the bytes written.
 	waiting sync.RWMutex // Shared by its calls that wait for room.
+	answers answers
+	streams atomic.Int64 // Of watches and keep-alives.
 	leases  carried
 }
 
 func (d *Door) newGuest(account *callers.Conn, a access) *guest {
-	g := &guest{Addr: account.RemoteAddr(), access: a, account: account, door: d}
+	g := &guest{Addr: account.RemoteAddr(), access: a, account: account, door: d, answers: answers{room: semaphore.NewWeighted(answerRoom)}}
+	g.leases.look = func() { g.carry(0) }
 	account.Tally(&g.owed)
 	account.Spend(connectionCost)
 	return g
@@ -63,36 +71,53 @@ func (g *guest) calling(ctx context.Context) context.Context {
 	return peer.NewContext(ctx, &peer.Peer{Addr: g, LocalAddr: g.account.LocalAddr()})
 }
 
-// pay waits for the budget, if the guest owes as much as a request costs.
-func (g *guest) pay() error {
-	if time.Duration(g.owed.Load()) < backpressure.RequestCost {
+func (g *guest) owes() bool { return time.Duration(g.owed.Load()) >= backpressure.RequestCost }
+
+// pay waits for the budget, if the guest owes as much as a request costs. The budget grants a turn before it has earned the price,
+// and whoever is next waits for that. So a large debt is paid in many turns, or it would be everybody's.
+func (g *guest) pay() (err error) {
+	if !g.owes() {
 		return nil
 	}
-	cost := budget.Cost{Time: time.Duration(g.owed.Swap(0)), Bytes: int(g.sent.Swap(0))}
+	owed, sent := time.Duration(g.owed.Swap(0)), int(g.sent.Swap(0))
 	if g.door.givesWay.Load() {
-		cost.Time *= markup
+		owed *= markup
 	}
-	return g.door.budget.Wait(g.account.Context(), g.account.Caller(), budget.Etcd, cost)
+	turns := 1 + max(int(owed/turnTime), sent/turnBytes)
+	each := budget.Cost{Time: owed / time.Duration(turns), Bytes: sent / turns}
+	for ; turns > 0 && err == nil; turns-- {
+		err = g.door.budget.Wait(g.account.Context(), g.account.Caller(), budget.Etcd, each)
+	}
+	return err
 }
 
 // awaitTurn returns when the guest may be read.
 func (g *guest) awaitTurn() error {
-	if time.Duration(g.owed.Load()) < backpressure.RequestCost {
+	if !g.owes() {
 		return nil
 	}
-	began := time.Now()
-	if err := g.account.Pay(0); err != nil { // Its caller's own debt excuses nobody else's leases.
+	g.carry(+1)
+	defer g.carry(-1)
+	if err := g.account.Pay(0); err != nil {
 		return err
 	}
+	g.awaitRoom()
+	return g.pay()
+}
+
+// awaitRoom returns when the guest's calls so far have found room in the replica.
+func (g *guest) awaitRoom() {
 	defer g.door.hearing.end(g.door.hearing.begin())
 	g.waiting.Lock()
 	//lint:ignore SA2001 It only waits for those that share the lock.
 	g.waiting.Unlock()
-	err := g.pay()
-	if due := g.leases.leftUnread(began); len(due) > 0 {
+}
+
+// carry takes a change in how many wait to read the guest. While any does, it keeps the guest's leases alive.
+func (g *guest) carry(waiters int) {
+	if due := g.leases.leftUnread(waiters); len(due) > 0 {
 		go g.door.keepAllAlive(g.calling(g.account.Context()), due)
 	}
-	return err
 }
 
 // inTurns passes on what a guest has sent.

@@ -2,12 +2,19 @@ package etcd
 
 import (
 	"context"
+	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/server/callers"
 )
 
 // A keeper answers every call at once, unless its share is full, and counts the keep-alives of lease 1.
@@ -104,4 +111,118 @@ func TestOnlyALeaseWhoseConnectionIsLeftUnreadIsKeptAliveByTheDoor(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestOneGuestsDebtIsNotEverybodys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := openOn(t, &keeper{}, 3)
+		debtor, began := guestOf(calling(t, d)), time.Now()
+		debtor.owed.Add(int64(10 * time.Second))
+		paid := make(chan error)
+		go func() { paid <- debtor.awaitTurn() }()
+		synctest.Wait()
+		if err := guestOf(calling(t, d)).awaitTurn(); err != nil || time.Since(began) > 50*time.Millisecond {
+			t.Errorf("another guest waited %v: %v", time.Since(began), err)
+		}
+		if err := <-paid; err != nil || time.Since(began) < 9*time.Second {
+			t.Errorf("the debtor waited %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestACallerThatWaitsBehindItselfKeepsItsOwnLeasesAndPutsOffNobodyElses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, ledger := &keeper{}, callers.NewLedger(callers.Limits{Cores: 64, Connections: 10_000, Bytes: 1 << 30})
+		d := openOn(t, k, 1)
+		d.GiveWay(true)
+		connect := func() *guest {
+			end, _ := net.Pipe()
+			account := ledger.Enter(end)
+			account.Claim("team")
+			return d.newGuest(account, access{})
+		}
+		holder := connect()
+		if _, err := d.keepAlive(holder.calling(t.Context()), 1); err != nil {
+			t.Fatal(err)
+		}
+		flood(t, holder, new(atomic.Int64))
+		for range 500 { // A round of them takes 4.5 s.
+			flood(t, connect(), new(atomic.Int64))
+		}
+		for range 10 {
+			before := k.kept.Load()
+			if time.Sleep(1500 * time.Millisecond); k.kept.Load() == before {
+				t.Fatal("the caller's own lease was left to run out")
+			}
+			if behind := time.Since(d.HeardThrough()); behind > 100*time.Millisecond {
+				t.Fatalf("the door says that it is %v behind", behind)
+			}
+		}
+	})
+}
+
+func TestLargeAnswersAreMadeNoFasterThanTheyAreSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := openOn(t, &leader{}, 64)
+		ctx, link := calling(t, d), time.Tick(10*time.Millisecond)
+		account := guestOf(ctx).account
+		var reads sync.WaitGroup
+		for range 600 {
+			reads.Go(func() {
+				if _, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ, Effort: pb.KeyspaceRequest_HEAVY}); err != nil {
+					t.Error(err)
+				}
+				defer account.Sending(1 << 20)()
+				if unsent := account.Unsent(); unsent > 2*answerRoom {
+					t.Errorf("%d MiB are unsent", unsent>>20)
+				}
+				<-link
+			})
+		}
+		reads.Wait()
+	})
+}
+
+func TestCallsThatWaitForRoomAreToldInTimeThatThereIsNoLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := openOn(t, &refuser{reason: pb.Reason_NO_QUORUM}, 64)
+		ctx, began := calling(t, d), time.Now()
+		var reads sync.WaitGroup
+		for range 100 {
+			reads.Go(func() {
+				_, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ, Effort: pb.KeyspaceRequest_HEAVY})
+				if took := time.Since(began); err == nil || took > patience+retrySoon {
+					t.Errorf("after %v: %v", took, err)
+				}
+			})
+		}
+		reads.Wait()
+	})
+}
+
+// A talker is a stream that always has another message.
+type talker struct{ *pipe }
+
+func (talker) RecvMsg(any) error { return nil }
+
+func TestAStreamPaysAsItGoesAndOneTooManyIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := openOn(t, &keeper{}, 3)
+		stream, began := talker{&pipe{ctx: calling(t, d)}}, time.Now()
+		g := guestOf(stream.ctx)
+		serve := paced(func(_ any, stream grpc.ServerStream) (err error) {
+			for i := 0; i < 1000 && err == nil; i++ {
+				err = stream.RecvMsg(nil)
+				g.account.Spend(time.Millisecond)
+			}
+			return err
+		})
+		if err := serve(d, stream); err != nil || time.Since(began) < 900*time.Millisecond {
+			t.Errorf("a second's work was done in %v: %v", time.Since(began), err)
+		}
+		g.streams.Add(maxStreams)
+		if err := serve(d, stream); status.Code(err) != codes.ResourceExhausted {
+			t.Errorf("a stream too many ends with %v", err)
+		}
+	})
 }

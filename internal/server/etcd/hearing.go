@@ -4,19 +4,24 @@ import (
 	"container/list"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"tenure/internal/server/budget"
 )
 
 // A server's own queue is no evidence against a lease. A keep-alive may wait in two ways:
 //
 //   - for the server, as everybody's do. The leader is told for how long, and puts off every lapse by that much (hearing);
-//   - behind its own connection's calls, for as long as their sender likes. That must not put off anybody else's failover, so the
-//     door keeps just that connection's leases alive (carried).
+//   - behind its own caller's calls, for as long as that caller likes. That must not put off anybody else's failover, so the
+//     door keeps the leases of each connection alive while it is not read (carried).
 
-// hearing has the instant at which each keep-alive under way, and each connection that waits to be read, began to wait.
+// hearing has the instant at which each wait of the first kind began.
 type hearing struct {
 	mu    sync.Mutex
 	waits list.List // The oldest first.
+
+	probing atomic.Bool
 }
 
 func (h *hearing) begin() *list.Element {
@@ -34,12 +39,22 @@ func (h *hearing) end(wait *list.Element) {
 // HeardThrough returns an instant. No keep-alive that came before it is still waiting for this server.
 func (d *Door) HeardThrough() time.Time {
 	h := &d.hearing
+	if !h.probing.Swap(true) {
+		go d.probe(h.begin())
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if oldest := h.waits.Front(); oldest != nil {
 		return oldest.Value.(time.Time)
 	}
 	return time.Now()
+}
+
+// probe waits for the budget as a caller would that has asked for nothing else.
+func (d *Door) probe(wait *list.Element) {
+	_ = d.budget.Wait(d.own, &d.hearing, budget.Etcd, budget.Cost{}) // It fails only when the door is closed.
+	d.hearing.end(wait)
+	d.hearing.probing.Store(false)
 }
 
 const (
@@ -53,10 +68,15 @@ const (
 
 // carried has the leases that one connection keeps alive.
 type carried struct {
-	mu       sync.Mutex
-	leases   map[int64]*carriedLease
-	unread   time.Duration // In all.
-	lookedAt time.Duration // By that count.
+	look func() // Is called now and then during a long wait.
+
+	mu        sync.Mutex
+	leases    map[int64]*carriedLease
+	unread    time.Duration // In all.
+	lookedAt  time.Duration // By that count.
+	waiters   int
+	countedAt time.Time
+	timer     *time.Timer
 }
 
 type carriedLease struct {
@@ -93,12 +113,21 @@ func (c *carried) prune(now time.Time) {
 	maps.DeleteFunc(c.leases, func(_ int64, l *carriedLease) bool { return c.listened(l, now) > min(l.ttl, longestMemory) })
 }
 
-// leftUnread takes a wait that has just ended. It returns the leases that have used half of their time, most of it while we were not listening.
-func (c *carried) leftUnread(since time.Time) (due []int64) {
+// leftUnread takes a change in how many wait to read the connection. It returns the leases that have used half of their time,
+// most of it while we were not listening.
+func (c *carried) leftUnread(waiters int) (due []int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	c.unread += now.Sub(since)
+	if c.waiters > 0 {
+		c.unread += now.Sub(c.countedAt)
+		c.timer.Stop()
+	}
+	c.countedAt = now
+	c.waiters += waiters
+	if c.waiters > 0 {
+		c.timer = time.AfterFunc(lookEvery, c.look)
+	}
 	if c.unread-c.lookedAt < lookEvery {
 		return nil
 	}

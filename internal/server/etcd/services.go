@@ -10,6 +10,13 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+const (
+	// A connection may have so many streams of watches and keep-alives, which hold about 60 MiB.
+	maxStreams = 4096
+	// MaxOpen is HTTP/2's limit, at which a client waits in silence. So it leaves room for calls beside those streams.
+	MaxOpen = maxStreams + 1024
+)
+
 // Services returns all of etcd's, for a Door to implement. A method outside the subset says why it is.
 func Services() []*grpc.ServiceDesc {
 	const newer = "the call is newer than this server"
@@ -32,11 +39,36 @@ func only(service grpc.ServiceDesc, otherwise string, served ...string) *grpc.Se
 		}
 	}
 	for i, stream := range service.Streams {
+		service.Streams[i].Handler = paced(stream.Handler)
 		if !slices.Contains(served, stream.StreamName) {
 			service.Streams[i].Handler = func(any, grpc.ServerStream) error { return err }
 		}
 	}
 	return &service
+}
+
+// paced refuses a stream too many, and has each message of one wait for its turn. A single read of a connection can bring thousands.
+func paced(serve grpc.StreamHandler) grpc.StreamHandler {
+	return func(door any, stream grpc.ServerStream) error {
+		g := guestOf(stream.Context())
+		defer g.streams.Add(-1)
+		if g.streams.Add(1) > maxStreams {
+			return status.Errorf(codes.ResourceExhausted, "tenure: the connection has %d streams; put several watches on one, or use another connection", maxStreams)
+		}
+		return serve(door, pacedStream{stream, g})
+	}
+}
+
+type pacedStream struct {
+	grpc.ServerStream
+	guest *guest
+}
+
+func (s pacedStream) RecvMsg(into any) error {
+	if err := s.ServerStream.RecvMsg(into); err != nil {
+		return err
+	}
+	return s.guest.awaitTurn()
 }
 
 func unimplemented(why string) error { return status.Error(codes.Unimplemented, "tenure: "+why) }

@@ -214,7 +214,9 @@ func (c *recoverCommand) Run(p *program) error {
 	if err != nil {
 		return err
 	}
-	defer p.say("\nRecover every survivor. Pass over any file that lacks an entry which another knows to be committed, or has it in another term.\n" +
+	defer p.say("\nRecover every survivor. Keep to the files in which a loss was accepted last, if any was.\n" +
+		"Two files are of different histories if neither has the other's last mark, unless one ends before the other's marks begin: keep to the one that you want.\n" +
+		"Pass over any file that lacks an entry which another knows to be committed, or has it in another term.\n" +
 		"Of the rest, `tenure restore` the one with the highest term, and then the highest entry.")
 	return p.print(r, describeBackup(c.File, r.Summary), describeRecovery(r))
 }
@@ -226,6 +228,12 @@ func describeRecovery(r backup.Recovery) string {
 	for _, end := range r.TermEnds {
 		text += fmt.Sprintf("\nEntries %d to %d, of term %d, were not known to be committed, and may hold writes that were never acknowledged.", from, end.Index, end.Term)
 		from = end.Index + 1
+	}
+	if r.Marks != nil {
+		text += "\nThe marks of its history, by term, are " + strings.Join(r.Marks, " ") + "."
+	}
+	if r.LossAcceptedAt != 0 {
+		text += fmt.Sprintf("\nThe loss of another history was accepted in it, at revision %d.", r.LossAcceptedAt)
 	}
 	if r.SetAside {
 		text += "\nIt comes from data that the server had set aside as damaged, out of date or a copy."

@@ -104,7 +104,7 @@ func statusSummary(s *pb.StatusResponse) string {
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
 	}
-	return summary + describeVersions(s) + describeHealing(s) + describeLoss(s.LostHistory)
+	return summary + describeVersions(s) + describeHealing(s) + describeLoss(s.LostHistory) + describeOtherHistories(s.OtherHistories)
 }
 
 // stateOf puts the leader's view of a server into words.
@@ -159,6 +159,9 @@ func surveyTable(found []operator.Finding) *table {
 		}
 		if awaitsOthers(f) {
 			state += ", waiting for " + strings.Join(f.Awaits, " ")
+		}
+		if hasParted(f) {
+			state += ", with another history than " + strings.Join(f.PartedFrom, " ")
 		}
 		if hasAsides(f) {
 			state += ", with data set aside"

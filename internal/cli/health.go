@@ -51,6 +51,9 @@ func problemsIn(s *pb.StatusResponse) (problems []string) {
 	if s.LostHistory != nil {
 		problems = append(problems, "history is lost, which bars "+count(s.LostHistory.Barred, "node"))
 	}
+	for _, address := range s.OtherHistories {
+		problems = append(problems, "the server at "+address+" has history that the cluster has lost")
+	}
 	for _, progress := range s.Progress {
 		switch {
 		case !progress.Live && !progress.Deaf:

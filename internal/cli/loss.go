@@ -30,6 +30,15 @@ func describeLoss(lost *pb.LostHistory) string {
 	return text.String() + lossAdvice
 }
 
+func describeOtherHistories(addresses []string) string {
+	if len(addresses) == 0 {
+		return ""
+	}
+	return "\nHISTORY IS LOST: the cluster lacks what was committed at " + strings.Join(addresses, ", ") + ".\n" +
+		"To keep that, and give up what was written since, stop every server and run `tenure recover` there.\n" +
+		"To give it up, accept the loss if nodes are barred. Otherwise stop each such server, and empty its directory.\n"
+}
+
 type clusterAcceptLoss struct{}
 
 func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -43,6 +52,9 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision})
 	if err != nil {
 		return err
+	}
+	if err := o.AwaitEpoch(ctx, status); err != nil {
+		return fmt.Errorf("the loss is accepted, but keep the servers of the lost history away until `tenure cluster status` shows a new configuration: %w", err)
 	}
 	return p.print(accepted, fmt.Sprintf("%s may register again, and every new token is above %d", count(status.LostHistory.Barred, "node"), accepted.Revision))
 }

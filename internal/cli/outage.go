@@ -26,6 +26,11 @@ const majorityLost = `Nothing is granted or renewed, so holders stop leading as 
      and ` + "`tenure restore`" + ` into new directories the file that its output says to choose. The last writes may be lost.
 `
 
+const historiesDiffer = `These servers have committed different histories, so some were put back to earlier disks or images. A history is served only if
+a majority of the voters has it. If none can get one, stop every server, run ` + "`tenure recover FILE --data-dir DIR`" + ` on each,
+and ` + "`tenure restore`" + ` a file of the history that you want. The other's writes are then lost.
+`
+
 const leaderOutOfReach = `The cluster may well be serving. See that this machine reaches every server's address, or ask from another.
 `
 
@@ -44,6 +49,10 @@ func (p *program) explainNoLeader(ctx context.Context, o *operator.Operator, err
 		return err
 	}
 	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
+	if slices.ContainsFunc(found, hasParted) {
+		p.say("%s", historiesDiffer)
+		return errors.New("no leader answers, and the servers have different histories")
+	}
 	if slices.ContainsFunc(found, awaitsOthers) {
 		p.say("%s", waitingAdvice)
 	}
@@ -96,6 +105,8 @@ func missingMajorities(found []operator.Finding) (shortfalls []string) {
 	}
 	return shortfalls
 }
+
+func hasParted(f operator.Finding) bool { return len(f.GetPartedFrom()) > 0 }
 
 func isSpare(f operator.Finding) bool { return f.Err == nil && f.Configuration == nil }
 

@@ -16,6 +16,7 @@ type knownBans struct {
 	mu      sync.RWMutex
 	cluster string
 	list    bans.List
+	applied uint64          // The revision of this server's state. A list that is no newer, and is not in that state, is old or of a lost history.
 	behind  map[uint64]bool // The servers whose last gossip named an older list.
 }
 
@@ -25,11 +26,25 @@ func (k *knownBans) covers(c *pb.Certificate) bool {
 	return k.list.Covers(c)
 }
 
-// learn reports whether the list is news. A server that becomes a spare keeps its list until it is in another cluster.
+// learn reports whether another server's list is news.
 func (k *knownBans) learn(cluster string, list bans.List) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if cluster == "" || cluster == k.cluster && list.GetRevision() <= k.list.GetRevision() {
+	if cluster != k.cluster || list.GetRevision() <= max(k.list.GetRevision(), k.applied) {
+		return false
+	}
+	k.list, k.behind = list, map[uint64]bool{}
+	return true
+}
+
+// apply is learn, for the list in this server's own state, which has reached a revision. A server that becomes a spare keeps
+// its list until it is in another cluster.
+func (k *knownBans) apply(cluster string, list bans.List, revision uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.applied = revision
+	told := k.list.GetRevision()
+	if cluster == "" || cluster == k.cluster && (told > revision || told == list.GetRevision()) {
 		return false
 	}
 	k.cluster, k.list, k.behind = cluster, list, map[uint64]bool{}

@@ -162,6 +162,10 @@ func (s *server) settle(e *ending) error {
 	case e.snapshot != "":
 		s.Log.Info("installing a snapshot")
 		err := s.dir.Install(e.snapshot)
+		if errors.Is(err, datadir.ErrOtherHistory) {
+			s.dir.Quarantine(datadir.ErrOtherHistory.Error())
+			return nil
+		}
 		if !errors.Is(err, datadir.ErrUnusable) {
 			return err
 		}
@@ -271,7 +275,9 @@ func (h *host) carryOut(out replica.Effects) {
 
 func (h *host) publish() {
 	status := h.replica.Status()
-	h.enforce(status.View.Configuration.GetClusterId(), status.Bans)
+	if h.bans.apply(status.View.Configuration.GetClusterId(), status.Bans, status.Description.Revision) {
+		go h.callers.Expel(h.bans.covers)
+	}
 	h.status.Store(&status)
 	h.sessions.show(status.View)
 	h.publishedAt = h.now()

@@ -272,6 +272,8 @@ type Configuration struct {
 	// It is the first of a cluster that was founded on a backup. Its number is then drawn at random, and is not 1, so that
 	// no number of an earlier cluster means anything in this one.
 	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Zero until a loss of history has been accepted. From then on, the number from which configurations and terms have gone on.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Servers write and send only what this version has, whatever their builds know. Zero means 8.
 	Version       uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -341,6 +343,13 @@ func (x *Configuration) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *Configuration) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *Configuration) GetVersion() uint32 {
@@ -722,6 +731,8 @@ type StatusResponse struct {
 	Fleet *Fleet `protobuf:"bytes,171,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	// Absent unless nodes are barred.
 	LostHistory *LostHistory `protobuf:"bytes,20,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
+	// The Raft addresses of running servers, members or not, that have committed history which the cluster lacks.
+	OtherHistories []string `protobuf:"bytes,21,rep,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
 	// The caller's certificate is for some prefixes only, so all that tells of nodes and shards is left out.
 	TotalsWithheld bool   `protobuf:"varint,40,opt,name=totals_withheld,json=totalsWithheld,proto3" json:"totals_withheld,omitempty"`
 	Version        uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
@@ -883,6 +894,13 @@ func (x *StatusResponse) GetFleet() *Fleet {
 func (x *StatusResponse) GetLostHistory() *LostHistory {
 	if x != nil {
 		return x.LostHistory
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetOtherHistories() []string {
+	if x != nil {
+		return x.OtherHistories
 	}
 	return nil
 }
@@ -2588,7 +2606,9 @@ type Description struct {
 	// Oldest first.
 	Asides []*Aside `protobuf:"bytes,13,rep,name=asides,proto3" json:"asides,omitempty"`
 	// It has restarted, and nothing vouches for its disk. It casts no vote until it has heard from a leader, or from these servers.
-	Awaits        []string `protobuf:"bytes,14,rep,name=awaits,proto3" json:"awaits,omitempty"`
+	Awaits []string `protobuf:"bytes,14,rep,name=awaits,proto3" json:"awaits,omitempty"`
+	// The running members that have committed another history than this server. It takes nothing from them.
+	PartedFrom    []string `protobuf:"bytes,15,rep,name=parted_from,json=partedFrom,proto3" json:"parted_from,omitempty"`
 	Build         *Build   `protobuf:"bytes,250,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2718,6 +2738,13 @@ func (x *Description) GetAsides() []*Aside {
 func (x *Description) GetAwaits() []string {
 	if x != nil {
 		return x.Awaits
+	}
+	return nil
+}
+
+func (x *Description) GetPartedFrom() []string {
+	if x != nil {
+		return x.PartedFrom
 	}
 	return nil
 }
@@ -3328,14 +3355,15 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fraft_address\x18\x06 \x01(\tR\vraftAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\ajoining\x18\b \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\t \x01(\bR\aleaving\"\xc0\x01\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\"\xd6\x01\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12+\n" +
 	"\aservers\x18\x03 \x03(\v2\x11.tenure.v1.ServerR\aservers\x12\x14\n" +
 	"\x05joint\x18\x04 \x01(\bR\x05joint\x12\x1a\n" +
-	"\brestored\x18\x05 \x01(\bR\brestored\x12\x19\n" +
+	"\brestored\x18\x05 \x01(\bR\brestored\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\aversion\x18\xfa\x01 \x01(\rR\aversion\"\xe1\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -3373,7 +3401,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xd9\x06\n" +
+	"\rStatusRequest\"\x82\a\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3396,6 +3424,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06pauses\x18\xaa\x01 \x03(\v2\x10.tenure.v1.PauseR\x06pauses\x12'\n" +
 	"\x05fleet\x18\xab\x01 \x01(\v2\x10.tenure.v1.FleetR\x05fleet\x129\n" +
 	"\flost_history\x18\x14 \x01(\v2\x16.tenure.v1.LostHistoryR\vlostHistory\x12'\n" +
+	"\x0fother_histories\x18\x15 \x03(\tR\x0eotherHistories\x12'\n" +
 	"\x0ftotals_withheld\x18( \x01(\bR\x0etotalsWithheld\x12\x19\n" +
 	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12-\n" +
 	"\ahealing\x18\xfb\x01 \x01(\v2\x12.tenure.v1.HealingR\ahealing\x1a/\n" +
@@ -3511,7 +3540,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\bR\ahistory\"\x9e\x05\n" +
+	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xbf\x05\n" +
 	"\vDescription\x12)\n" +
 	"\x06server\x18\x01 \x01(\v2\x11.tenure.v1.ServerR\x06server\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12>\n" +
@@ -3527,7 +3556,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06backup\x18\v \x01(\tR\x06backup\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
 	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\x12\x16\n" +
-	"\x06awaits\x18\x0e \x03(\tR\x06awaits\x12'\n" +
+	"\x06awaits\x18\x0e \x03(\tR\x06awaits\x12\x1f\n" +
+	"\vparted_from\x18\x0f \x03(\tR\n" +
+	"partedFrom\x12'\n" +
 	"\x05build\x18\xfa\x01 \x01(\v2\x10.tenure.v1.BuildR\x05build\"^\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\t\n" +

@@ -159,6 +159,11 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Restored {
 		i--
 		if m.Restored {
@@ -682,6 +687,17 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1
 			i--
 			dAtA[i] = 0xca
+		}
+	}
+	if len(m.OtherHistories) > 0 {
+		for iNdEx := len(m.OtherHistories) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherHistories[iNdEx])
+			copy(dAtA[i:], m.OtherHistories[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherHistories[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
 		}
 	}
 	if m.LostHistory != nil {
@@ -2529,6 +2545,15 @@ func (m *Description) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.PartedFrom) > 0 {
+		for iNdEx := len(m.PartedFrom) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PartedFrom[iNdEx])
+			copy(dAtA[i:], m.PartedFrom[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartedFrom[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if len(m.Awaits) > 0 {
 		for iNdEx := len(m.Awaits) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Awaits[iNdEx])
@@ -3009,6 +3034,9 @@ func (m *Configuration) SizeVT() (n int) {
 	if m.Restored {
 		n += 2
 	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
@@ -3218,6 +3246,12 @@ func (m *StatusResponse) SizeVT() (n int) {
 	if m.LostHistory != nil {
 		l = m.LostHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OtherHistories) > 0 {
+		for _, s := range m.OtherHistories {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.SomeUnled) > 0 {
 		for _, e := range m.SomeUnled {
@@ -3935,6 +3969,12 @@ func (m *Description) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.PartedFrom) > 0 {
+		for _, s := range m.PartedFrom {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Build != nil {
 		l = m.Build.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4495,6 +4535,25 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restored = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -5851,6 +5910,38 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.LostHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherHistories", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherHistories = append(m.OtherHistories, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 25:
 			if wireType != 2 {
@@ -10225,6 +10316,38 @@ func (m *Description) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Awaits = append(m.Awaits, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartedFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartedFrom = append(m.PartedFrom, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 250:
 			if wireType != 2 {

@@ -38,6 +38,14 @@ func (l List) Covers(c *pb.Certificate) bool {
 	return before == 0 || c.NotBeforeUnix < before
 }
 
+// Since returns the list with at least that revision, so that it outranks any from a history whose loss was accepted there.
+func (l List) Since(revision uint64) List {
+	if l.GetRevision() >= revision {
+		return l
+	}
+	return List{&wire.Bans{Bans: l.GetBans(), Revision: revision}}
+}
+
 // Apply returns the list as a request leaves it, which was made with that certificate and has that revision.
 func (l List) Apply(r *pb.BanRequest, by *pb.Certificate, revision uint64) (List, *pb.Refusal) {
 	at, found := l.find(r.Role, r.Name)

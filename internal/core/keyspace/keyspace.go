@@ -78,8 +78,7 @@ func (s *space) snapshot() *Snapshot {
 	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Clone(), s.leases.Clone(), s.attached.Clone(), s.window.Clone()}
 }
 
-// raise takes a restored keyspace past every revision that an earlier cluster issued. A backup has no window, and nothing is
-// written before this, so whoever watches from one of those revisions is told that it is compacted.
+// raise takes the keyspace past every revision that another history issued.
 func (s *space) raise(first uint64) {
 	s.first = first
 	s.revision = max(s.revision, int64(first))
@@ -139,7 +138,7 @@ func (r *Replica) TakeBatch(head *wire.Head) *Batch {
 	}
 	r.written = false
 	r.first = head.FirstRevision
-	b := &Batch{space: r.space, applied: head.Applied, raisedTo: head.FirstRevision}
+	b := &Batch{space: r.space, applied: head.Applied}
 	r.batches = append(r.batches, b)
 	return b
 }

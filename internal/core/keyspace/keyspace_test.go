@@ -80,6 +80,7 @@ func (r *rig) send(req *pb.KeyspaceRequest) *pb.KeyspaceResponse {
 	r.serial++
 	r.keeper.Applied(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: req}})
 	b := r.keeper.TakeBatch(r.head())
+	b.BeginAt(r.store, r.first)
 	answer := b.Write(r.store, req, r.serial, false)
 	b.Finish()
 	r.keeper.Stored(r.now, r.serial)

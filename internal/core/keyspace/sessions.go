@@ -29,14 +29,18 @@ func newSession(record *wire.KeyspaceSession) *session {
 func (b *Batch) openSession(serial uint64) (id uint64) {
 	if len(b.sessions) >= maxSessions {
 		idlest := slices.MinFunc(slices.Collect(maps.Values(b.sessions)), func(a, b *session) int { return cmp.Compare(a.UsedAt, b.UsedAt) })
-		b.settle(idlest, math.MaxUint64)
-		b.used = slices.DeleteFunc(b.used, func(s *session) bool { return s == idlest })
-		b.to.Delete(numbered(sessionPrefix, idlest.Id))
-		delete(b.sessions, idlest.Id)
+		b.closeSession(idlest)
 	}
 	b.sessions[serial] = newSession(&wire.KeyspaceSession{Id: serial})
 	b.use(b.sessions[serial], serial)
 	return serial
+}
+
+func (b *Batch) closeSession(s *session) {
+	b.settle(s, math.MaxUint64)
+	b.used = slices.DeleteFunc(b.used, func(used *session) bool { return used == s })
+	b.to.Delete(numbered(sessionPrefix, s.Id))
+	delete(b.sessions, s.Id)
 }
 
 func (b *Batch) use(s *session, serial uint64) {

@@ -31,8 +31,7 @@ func Growth(r *pb.KeyspaceRequest) int {
 // A Batch is the keyspace's part of one update. It is the storer's until the update is stored. Batches must be carried out in order.
 type Batch struct {
 	*space
-	applied  *wire.EntryID
-	raisedTo uint64
+	applied *wire.EntryID
 
 	to     Writer
 	record []byte
@@ -46,7 +45,6 @@ type Batch struct {
 // A lapse has no answer.
 func (b *Batch) Write(to Writer, req *pb.KeyspaceRequest, serial uint64, noRoom bool) *pb.Answer {
 	b.to = to
-	b.raise(b.raisedTo)
 	switch req.Op {
 	case pb.KeyspaceRequest_LAPSE:
 		b.lapse(req)
@@ -63,7 +61,6 @@ func (b *Batch) Finish() {
 	if b == nil {
 		return
 	}
-	b.raise(b.raisedTo)
 	for _, s := range b.used {
 		s.used = false
 		b.set(numbered(sessionPrefix, s.Id), s.KeyspaceSession)
@@ -232,8 +229,12 @@ func (b *Batch) remember(events []*mvccpb.Event) {
 	b.to.Set(numbered(windowPrefix, b.revision), record)
 	b.windowBytes += int64(len(record))
 	for b.windowBytes > windowBytes || b.window.Len() > windowRevisions {
-		revision, oldest, _ := b.window.DeleteMin()
-		b.to.Delete(numbered(windowPrefix, revision))
-		b.windowBytes -= int64(len(oldest))
+		b.forgetOldest()
 	}
+}
+
+func (b *Batch) forgetOldest() {
+	revision, oldest, _ := b.window.DeleteMin()
+	b.to.Delete(numbered(windowPrefix, revision))
+	b.windowBytes -= int64(len(oldest))
 }

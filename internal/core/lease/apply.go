@@ -55,8 +55,7 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_AcceptLoss:
 		return t.acceptLoss(k.AcceptLoss)
 	case *wire.Command_RaiseRevision:
-		t.revision = max(t.revision, Revision(k.RaiseRevision.Revision))
-		t.restored.firstRevision = t.Revision()
+		t.beginHistory(k.RaiseRevision.Revision)
 	case *wire.Command_LiftEmbargo:
 		t.restored.embargo = false
 	}

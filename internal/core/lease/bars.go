@@ -10,12 +10,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-const (
-	// No lost history has gone this far past the last revision that anybody tells of. It is 20 months of 20,000 writes a second.
-	leap = 1 << 40
-	// The status names so many barred nodes.
-	barredInStatus = 16
-)
+// The status names so many barred nodes.
+const barredInStatus = 16
 
 // bars has the nodes that were told of history which the cluster lacks (package lineage). Their databases may have seen
 // tokens that the cluster is about to issue again, so they get nothing until an operator has accepted the loss.
@@ -64,7 +60,11 @@ func (t *Table) acceptLoss(m *wire.AcceptLoss) *pb.Answer {
 	for _, n := range t.bars.nodes {
 		t.changes.Bars = append(t.changes.Bars, BarChange{Node: n.Name})
 	}
-	t.revision = max(t.revision, Revision(m.Revision))
+	if t.rules >= wire.RulesOf9 {
+		t.beginHistory(m.Revision)
+	} else {
+		t.revision = max(t.revision, Revision(m.Revision))
+	}
 	answer := t.LossAnswer()
 	t.bars = bars{acceptedAt: t.Revision()}
 	return answer
@@ -77,6 +77,9 @@ func (t *Table) LossAnswer() *pb.Answer {
 
 // LossAccepted reports whether an operator has given up any other history that reached a revision. No token that it issued will be again.
 func (t *Table) LossAccepted(revision uint64) bool { return revision < t.bars.acceptedAt }
+
+// LossAcceptedAt is the revision at which a loss was last accepted, or zero.
+func (t *Table) LossAcceptedAt() uint64 { return t.bars.acceptedAt }
 
 // LostHistory is nil unless nodes are barred.
 func (t *Table) LostHistory() *pb.LostHistory {
@@ -108,19 +111,13 @@ func (o *Office) Bar(c *pb.Call, seen uint64) bool {
 	return true
 }
 
-// AcceptanceOfLoss returns the command for an operator's request. The revision leaps past all that the barred nodes tell of, but
-// never past the wall clock in microseconds. No history gets that far (RevisionAfter), a restore counts on that, and a liar
-// could otherwise use up all the numbers.
+// AcceptanceOfLoss returns the command for an operator's request. It goes by the wall clock, as a restore does, and not by what the
+// barred nodes tell of. They may lie, and the lost history may have had an acceptance of its own that none of them has seen.
 func (t *Table) AcceptanceOfLoss(r *pb.AcceptLossRequest, wall time.Time) (*wire.Command, *pb.Refusal) {
-	ceiling, furthest := uint64(max(wall.UnixMicro(), 0)), t.Revision()
-	if ceiling <= furthest {
-		return nil, pb.Refuse(pb.Reason_RESERVED, "the leader's wall clock reads %v, which is too early for revision %d; set it right, and restart that server", wall.UTC().Truncate(time.Second), furthest)
+	revision, err := RevisionAfter(t.Revision()+1, 0, wall)
+	if err != nil {
+		return nil, pb.Refuse(pb.Reason_RESERVED, "the leader's wall clock reads %v, which is too early for revision %d; set it right, and restart that server", wall.UTC().Truncate(time.Second), t.Revision())
 	}
-	for _, n := range t.bars.nodes {
-		if n.SeenRevision < ceiling {
-			furthest = max(furthest, n.SeenRevision)
-		}
-	}
-	accept := &wire.AcceptLoss{Revision: min(furthest+leap, ceiling), IfNoneSince: r.IfNoneSince}
+	accept := &wire.AcceptLoss{Revision: revision, IfNoneSince: r.IfNoneSince}
 	return &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: accept}}, nil
 }

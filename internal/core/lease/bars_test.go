@@ -33,10 +33,10 @@ func TestAnAcceptedLossLeapsPastEveryRevisionThatCanHaveBeen(t *testing.T) {
 		seen []uint64
 		want uint64
 	}{
-		"the furthest node counts":            {10, []uint64{500, 900, 20}, 900 + leap},
-		"an impossible claim does not":        {10, []uint64{500, math.MaxUint64}, 500 + leap},
-		"no lie takes it past the clock":      {10, []uint64{clock - 1}, clock},
-		"nor does a cluster's being restored": {clock - 1e9, []uint64{clock - 1e9 + 5}, clock},
+		"a node may know little of the lost history": {10, []uint64{500, 900, 20}, clock},
+		"or lie":                                 {10, []uint64{500, math.MaxUint64}, clock},
+		"or know of an acceptance that was lost": {10, []uint64{clock - 1}, clock},
+		"the cluster may have been restored":     {clock - 1e9, []uint64{clock - 1e9 + 5}, clock},
 	} {
 		o := barred(NewTable(&wire.Head{Revision: c.from}), c.seen...)
 		cmd, _ := o.AcceptanceOfLoss(&pb.AcceptLossRequest{}, wall)

@@ -57,6 +57,16 @@ func RevisionAfter(revision uint64, takenAtUnix int64, wall time.Time) (uint64, 
 	return uint64(wall.UnixMicro()), nil
 }
 
+// beginHistory is for a restore and an accepted loss alike. All that is counted from revisions goes on from this one,
+// and so does the keyspace. Whoever watches from before it must begin again.
+func (t *Table) beginHistory(revision uint64) {
+	t.revision = max(t.revision, Revision(revision))
+	t.restored.firstRevision = t.Revision()
+}
+
+// FirstRevision is where the history last began, or zero.
+func (t *Table) FirstRevision() uint64 { return t.restored.firstRevision }
+
 // RaiseRevision proposes to raise a restored cluster's revision, unless that has been done. It is for the
 // start of a term, ahead of every call. A leader whose clock is refused does not try again: that clock
 // would pass the backup in time, and be as wrong as before.

@@ -156,3 +156,27 @@ func (r *Record) agrees(series Series, s Stamp) bool {
 	}
 	return marks[later-1].Digest == s.digest(series)
 }
+
+// A Relation is how another server's history stands to ours.
+type Relation uint8
+
+const (
+	// Unopposed is a beginning of ours, or there is no stamp to tell by.
+	Unopposed Relation = iota
+	// Ahead is longer, so only the other server can compare the two.
+	Ahead
+	// Parted has committed another entry than we have.
+	Parted
+)
+
+// Compare takes a server's stamp, and the revision that we have reached. No history's revision ever falls. An accepted loss raises
+// ours above those of the lost history, so from then on we can tell that one however long it is.
+func (r *Record) Compare(s Stamp, revision uint64) Relation {
+	switch {
+	case !r.begun(), r.Includes(s), !s.madeBy(r.cluster):
+		return Unopposed
+	case s.index() > r.tip().Index && s.Revision() >= revision:
+		return Ahead
+	}
+	return Parted
+}

@@ -127,6 +127,8 @@ func (s State) Apply(step *wire.Step) (next State, ok bool) {
 		next = s.configured(s.Config().Servers, false)
 		next.Config().Version = step.Version
 		return next, true
+	case step.Kind == wire.Step_EPOCH && s.mayBeginEpoch(step.Epoch):
+		return s.inEpoch(step.Epoch), true
 	case step.Kind == wire.Step_RESTED && c == nil:
 		next = s.At(s.Entry)
 		next.Resting = false
@@ -169,7 +171,7 @@ func (s State) inPhase(phase pb.Change_Phase, endedAt uint64) State {
 func (s State) configured(servers []*pb.Server, joint bool) State {
 	next := s.At(s.Entry)
 	next.Configurations = remember(s.Configurations,
-		&pb.Configuration{ClusterId: s.Config().ClusterId, Number: s.Config().Number + 1, Servers: servers, Joint: joint, Version: s.Config().Version})
+		&pb.Configuration{ClusterId: s.Config().ClusterId, Number: s.Config().Number + 1, Servers: servers, Joint: joint, Version: s.Config().Version, Epoch: s.Config().Epoch})
 	next.Seats = slices.DeleteFunc(slices.Clone(s.Seats), func(seat *wire.Seat) bool { return !contains(servers, seat.Server) })
 	return next
 }

@@ -46,11 +46,17 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 		r.peers.Probed(e)
 		return
 	}
+	if !r.life.Heeds(e) {
+		if r.life.Ended() {
+			r.standDown()
+		}
+		return
+	}
 	p, restarted := r.peers.Hear(e)
 	if restarted {
 		r.life.PeerRestarted()
 	}
-	if e.Gossip != nil && e.Gossip == p.Gossip { // Otherwise it has been overtaken.
+	if e.Gossip != nil && e.Gossip == p.Gossip && !r.life.Doubts(p, e) { // If the two differ, it has been overtaken.
 		r.hearGossip(p, e)
 	}
 	// A removed server may have any term, and must not be able to raise ours.
@@ -59,7 +65,7 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 			r.step(p, e, m)
 		}
 	}
-	if e.Tail != nil {
+	if e.Tail != nil && r.life.Compared(p, e) {
 		r.life.TakeTail(p.ID, e.Tail)
 	}
 	r.requests.Hear(e)
@@ -95,12 +101,15 @@ func (r *Replica) step(p *peers.Peer, e *wire.Envelope, sent *wire.Raft) {
 		return
 	}
 	m := r.raft.Decode(p.ID, sent)
-	if m == nil || !r.raft.OfTheRightRun(m) {
+	if m == nil || !r.raft.OfTheRightRun(m) || raft.IsResponseMsg(m.GetType()) && r.life.Doubts(p, e) {
 		return
 	}
 	r.life.Examine(m, r.lead.InOffice())
 	if r.life.Ended() {
 		r.standDown()
+		return
+	}
+	if !r.life.Compared(p, e) {
 		return
 	}
 	if !r.life.Screen(m) || !r.raft.Takes(m) {

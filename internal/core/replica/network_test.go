@@ -95,7 +95,7 @@ func (s *script) intercept(m *world.Message) world.Fate {
 }
 
 func emptied(e *wire.Envelope) *wire.Envelope {
-	return &wire.Envelope{ClusterId: e.ClusterId, From: e.From, To: e.To, Config: e.Config, Boot: e.Boot, Lane: e.Lane, Clock: e.Clock, Window: e.Window, GapMs: e.GapMs, Applied: e.Applied}
+	return &wire.Envelope{ClusterId: e.ClusterId, From: e.From, To: e.To, Config: e.Config, Boot: e.Boot, Lane: e.Lane, Clock: e.Clock, Window: e.Window, GapMs: e.GapMs, Applied: e.Applied, Stamp: e.Stamp}
 }
 
 func (s *script) takeApart(m *world.Message) (parts []part) {

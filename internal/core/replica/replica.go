@@ -142,12 +142,21 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 		r.life.Join()
 	}
 	r.peers.Seal()
-	for i := 0; r.lead != nil && i < len(r.env.Out.Sends); i++ {
-		r.env.Out.Sends[i].Envelope.Applied = r.state.Applied.Index
+	if r.state != nil {
+		r.stampEnvelopes()
 	}
 	out := r.env.Out
 	r.env.Out = Effects{}
 	return out
+}
+
+func (r *Replica) stampEnvelopes() {
+	for _, send := range r.env.Out.Sends {
+		send.Envelope.Stamp = r.state.Stamp()
+		if r.lead != nil {
+			send.Envelope.Applied = r.state.Applied.Index
+		}
+	}
 }
 
 func (r *Replica) flushRaft() {

@@ -81,7 +81,7 @@ func (r *Replica) Status() Status {
 	s.Ready = s.View.Serving && r.life.Votes() && (r.life.CountedOn() || r.lead.InOffice() && r.lead.CountsOn(r.env.ID))
 	if r.state != nil {
 		s.Needed, s.Downloading = r.peers.Needed(r.state.StoredIndex())
-		s.Bans = r.state.Bans
+		s.Bans = r.state.Bans.Since(r.state.Leases.LossAcceptedAt())
 		s.Failovers = r.state.Leases.History().Totals()
 	}
 	if r.lead.InOffice() {
@@ -94,6 +94,7 @@ func (r *Replica) describe() *pb.Description {
 	d := &pb.Description{
 		Server: proto.CloneOf(r.self), Stage: r.life.Stage(), Configuration: r.peers.Known(),
 		Leader: r.peers.Name(r.life.Leader()), Download: r.life.Download(), Awaits: r.life.Awaited(), Build: r.env.Build,
+		PartedFrom: r.life.PartedFrom(),
 	}
 	d.Server.Id = r.env.ID
 	if r.life.Member() {

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,15 +19,23 @@ func Includes(r Reader, p *wire.Proposal) (bool, error) {
 	return last.Proposer == p.Proposer && last.Index >= p.Index, err
 }
 
-// LastProposal returns the last that a state has applied, or nil.
-func LastProposal(r Reader) (last *wire.Proposal, err error) {
+// Proposals returns the last that a state has applied of each term, oldest first.
+func Proposals(r Reader) (all []*wire.Proposal, err error) {
 	err = scan(r, proposalPrefix, "", func(p *wire.Proposal) bool {
-		if p.Index > last.GetIndex() {
-			last = p
-		}
+		all = append(all, p)
 		return true
 	})
-	return last, err
+	slices.SortFunc(all, func(a, b *wire.Proposal) int { return cmp.Compare(a.Index, b.Index) })
+	return all, err
+}
+
+// LastProposal returns the last that a state has applied, or nil.
+func LastProposal(r Reader) (*wire.Proposal, error) {
+	all, err := Proposals(r)
+	if len(all) == 0 {
+		return nil, err
+	}
+	return all[len(all)-1], err
 }
 
 // ProposalIn returns nil for an entry that is only Raft's, or a step of a reshape.

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/wire"
 )
 
@@ -183,11 +184,19 @@ func ClusterID(r Reader) (string, error) {
 
 // Config returns the configuration in force in a store.
 func Config(r Reader) (*pb.Configuration, error) {
-	members := &wire.Membership{}
-	if err := get(r, membershipKey, members); err != nil {
+	members, err := Members(r)
+	if err != nil {
 		return nil, err
-	} else if len(members.Configurations) == 0 {
-		return nil, fmt.Errorf("%w: it has no configuration", ErrCorrupt)
 	}
-	return members.Configurations[len(members.Configurations)-1], nil
+	return members.Config(), nil
+}
+
+// Members reads a stored state's membership.
+func Members(r Reader) (membership.State, error) {
+	members := membership.State{Membership: &wire.Membership{}}
+	err := get(r, membershipKey, members.Membership)
+	if err == nil && len(members.Configurations) == 0 {
+		err = fmt.Errorf("%w: it has no configuration", ErrCorrupt)
+	}
+	return members, err
 }

@@ -96,6 +96,8 @@ type Write struct {
 	NoRoom   bool // See wire.Command.
 	// Whether somebody on this server waits for its answer.
 	Awaited bool
+	// As in wire.Head.
+	FirstRevision uint64
 }
 
 // Load reads the memory's part of the state.
@@ -199,7 +201,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
 			m.writes = slices.Grow(m.writes, len(batch.Commands)-i)
-			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited})
+			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited, m.Leases.FirstRevision()})
 			m.Keyspace.Applied(cmd.GetCall())
 		case cmd.GetCall().GetSetSpares() != nil:
 			answers[i] = m.setSpares(cmd.GetCall().GetSetSpares())

@@ -40,6 +40,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		// Servers cut the log into updates at different places, so this must keep the log's order.
 		forgotten = s.forgetBefore(w, write.Revision, forgotten)
 		if req := write.Call.GetKeyspace(); req != nil {
+			u.Keyspace.BeginAt(w, write.FirstRevision)
 			if answer := u.Keyspace.Write(w, req, write.Revision, write.NoRoom); write.Awaited && answer != nil {
 				answers = append(answers, answer)
 			}
@@ -62,6 +63,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		}
 	}
 	s.forgetBefore(w, math.MaxUint64, forgotten)
+	u.Keyspace.BeginAt(w, u.Head.FirstRevision)
 	u.Keyspace.Finish()
 	for _, r := range s.dirty {
 		s.value = r.encode(s.value[:0])

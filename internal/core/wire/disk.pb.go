@@ -40,6 +40,8 @@ const (
 	Step_UPGRADE Step_Kind = 250
 	// End the rest that follows the replacement of a dead voter. The configuration and its number stay as they are.
 	Step_RESTED Step_Kind = 251
+	// Begin an epoch, in a new configuration of the same servers.
+	Step_EPOCH Step_Kind = 8
 )
 
 // Enum value maps for Step_Kind.
@@ -55,6 +57,7 @@ var (
 		7:   "SEAT",
 		250: "UPGRADE",
 		251: "RESTED",
+		8:   "EPOCH",
 	}
 	Step_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -67,6 +70,7 @@ var (
 		"SEAT":             7,
 		"UPGRADE":          250,
 		"RESTED":           251,
+		"EPOCH":            8,
 	}
 )
 
@@ -1339,6 +1343,7 @@ type Step struct {
 	By      string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
 	Repair  bool                   `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
 	Seats   []*Seat                `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Version uint32                 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	// With a BEGIN or a RETARGET: the named spare that it brings in. The step is void unless that is still named.
 	Spare         string `protobuf:"bytes,251,opt,name=spare,proto3" json:"spare,omitempty"`
@@ -1430,6 +1435,13 @@ func (x *Step) GetSeats() []*Seat {
 		return x.Seats
 	}
 	return nil
+}
+
+func (x *Step) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *Step) GetVersion() uint32 {
@@ -1560,7 +1572,7 @@ type Head struct {
 	Embargo bool `protobuf:"varint,3,opt,name=embargo,proto3" json:"embargo,omitempty"`
 	// When that backup was taken.
 	BackupTakenAtUnix int64 `protobuf:"varint,4,opt,name=backup_taken_at_unix,json=backupTakenAtUnix,proto3" json:"backup_taken_at_unix,omitempty"`
-	// Where RaiseRevision put the revision. Those below it may have been issued by another cluster.
+	// Where RaiseRevision or AcceptLoss last put the revision. Those below it may have been issued in another history.
 	FirstRevision uint64 `protobuf:"varint,5,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	// The revision of the last registration or drain of any node that has been forgotten.
 	Forgotten uint64 `protobuf:"varint,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
@@ -3217,7 +3229,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"AcceptLoss\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
 	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\"\x13\n" +
-	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc3\x03\n" +
+	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xe4\x03\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\x04R\x06config\x12\x16\n" +
@@ -3226,9 +3238,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x03(\v2\x11.tenure.v1.ServerR\x02to\x12\x0e\n" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\x16\n" +
 	"\x06repair\x18\a \x01(\bR\x06repair\x12'\n" +
-	"\x05seats\x18\b \x03(\v2\x11.tenure.wire.SeatR\x05seats\x12\x19\n" +
+	"\x05seats\x18\b \x03(\v2\x11.tenure.wire.SeatR\x05seats\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\x04R\x05epoch\x12\x19\n" +
 	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12\x15\n" +
-	"\x05spare\x18\xfb\x01 \x01(\tR\x05spare\"\x89\x01\n" +
+	"\x05spare\x18\xfb\x01 \x01(\tR\x05spare\"\x94\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\f\n" +
@@ -3240,7 +3253,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05LEAVE\x10\x06\x12\b\n" +
 	"\x04SEAT\x10\a\x12\f\n" +
 	"\aUPGRADE\x10\xfa\x01\x12\v\n" +
-	"\x06RESTED\x10\xfb\x01\"0\n" +
+	"\x06RESTED\x10\xfb\x01\x12\t\n" +
+	"\x05EPOCH\x10\b\"0\n" +
 	"\x04Seat\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +

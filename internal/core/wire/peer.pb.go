@@ -111,6 +111,8 @@ type Envelope struct {
 	GapMs  uint32 `protobuf:"varint,120,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	// The last entry that the sender has applied. A follower tells no reader of one that its leader has yet to.
 	Applied uint64 `protobuf:"varint,150,opt,name=applied,proto3" json:"applied,omitempty"`
+	// A lineage.Stamp of the state that the sender has applied, if it has one.
+	Stamp []byte `protobuf:"bytes,18,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// A build that knows only version 8 takes a node for silent unless its leader has named the node's renewals, and may end its leases by that
 	// when it comes to lead. So at that version this always rises, which tells such a build that it has missed some names.
 	NamedBefore uint64 `protobuf:"varint,16,opt,name=named_before,json=namedBefore,proto3" json:"named_before,omitempty"`
@@ -282,6 +284,13 @@ func (x *Envelope) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Envelope) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
 }
 
 func (x *Envelope) GetNamedBefore() uint64 {
@@ -527,6 +536,10 @@ type Gossip struct {
 	// What the receiver's disk has held, as of hearing from its replica heard_boot.
 	Yours     *HighWater `protobuf:"bytes,11,opt,name=yours,proto3" json:"yours,omitempty"`
 	HeardBoot uint64     `protobuf:"fixed64,12,opt,name=heard_boot,json=heardBoot,proto3" json:"heard_boot,omitempty"`
+	// A replica of the receiver's that has been found to have committed another history than the sender.
+	PartedBoot uint64 `protobuf:"fixed64,92,opt,name=parted_boot,json=partedBoot,proto3" json:"parted_boot,omitempty"`
+	// The last entry that heard_boot has told of applying, in an envelope that was heeded.
+	YourApplied *EntryID `protobuf:"bytes,93,opt,name=your_applied,json=yourApplied,proto3" json:"your_applied,omitempty"`
 	// The sender's present run.
 	Run uint64 `protobuf:"fixed64,71,opt,name=run,proto3" json:"run,omitempty"`
 	// The run that has the receiver's seat in the state that the sender has applied, if that lists the receiver.
@@ -709,6 +722,20 @@ func (x *Gossip) GetHeardBoot() uint64 {
 		return x.HeardBoot
 	}
 	return 0
+}
+
+func (x *Gossip) GetPartedBoot() uint64 {
+	if x != nil {
+		return x.PartedBoot
+	}
+	return 0
+}
+
+func (x *Gossip) GetYourApplied() *EntryID {
+	if x != nil {
+		return x.YourApplied
+	}
+	return nil
 }
 
 func (x *Gossip) GetRun() uint64 {
@@ -1829,7 +1856,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xe4\x05\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xfa\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1851,7 +1878,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12\x15\n" +
 	"\x06gap_ms\x18x \x01(\rR\x05gapMs\x12\x19\n" +
-	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12!\n" +
+	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12\x14\n" +
+	"\x05stamp\x18\x12 \x01(\fR\x05stamp\x12!\n" +
 	"\fnamed_before\x18\x10 \x01(\x04R\vnamedBefore\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
 	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bansB\x06\n" +
@@ -1875,7 +1903,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xe5\x0f\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xbf\x10\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1890,7 +1918,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\bdownload\x18\t \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12,\n" +
 	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.HighWaterR\x05yours\x12\x1d\n" +
 	"\n" +
-	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x10\n" +
+	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x1f\n" +
+	"\vparted_boot\x18\\ \x01(\x06R\n" +
+	"partedBoot\x127\n" +
+	"\fyour_applied\x18] \x01(\v2\x14.tenure.wire.EntryIDR\vyourApplied\x12\x10\n" +
 	"\x03run\x18G \x01(\x06R\x03run\x12 \n" +
 	"\tyour_seat\x18T \x01(\x06H\x00R\byourSeat\x88\x01\x01\x12\x1b\n" +
 	"\tseats_you\x18U \x01(\bR\bseatsYou\x12+\n" +
@@ -2086,31 +2117,32 @@ var file_wire_peer_proto_depIdxs = []int32{
 	22, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
 	26, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
 	25, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	5,  // 17: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	22, // 18: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 19: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	17, // 20: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	22, // 21: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	8,  // 22: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	9,  // 23: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	18, // 24: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	6,  // 25: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	19, // 26: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	22, // 27: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	22, // 28: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	22, // 29: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	10, // 30: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	22, // 31: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	27, // 32: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	28, // 33: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	29, // 34: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	30, // 35: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	7,  // 36: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	22, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
+	5,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	22, // 19: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 20: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	17, // 21: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	22, // 22: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	8,  // 23: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	9,  // 24: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	18, // 25: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	6,  // 26: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	19, // 27: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	22, // 28: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	22, // 29: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	22, // 30: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	10, // 31: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	22, // 32: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	27, // 33: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	28, // 34: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	29, // 35: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	30, // 36: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	7,  // 37: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }

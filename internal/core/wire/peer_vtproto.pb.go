@@ -105,6 +105,15 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.Stamp) > 0 {
+		i -= len(m.Stamp)
+		copy(dAtA[i:], m.Stamp)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Stamp)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.NamedBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedBefore))
 		i--
@@ -479,6 +488,26 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.YourApplied != nil {
+		size, err := m.YourApplied.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.PartedBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PartedBoot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.KeepsUp {
 		i--
@@ -1868,6 +1897,10 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.NamedBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamedBefore))
 	}
+	l = len(m.Stamp)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Lane != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lane))
 	}
@@ -2135,6 +2168,13 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.KeepsUp {
 		n += 3
+	}
+	if m.PartedBoot != 0 {
+		n += 10
+	}
+	if m.YourApplied != nil {
+		l = m.YourApplied.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BehindNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BehindNanos))
@@ -2918,6 +2958,40 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = append(m.Stamp[:0], dAtA[iNdEx:postIndex]...)
+			if m.Stamp == nil {
+				m.Stamp = []byte{}
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lane", wireType)
@@ -4719,6 +4793,52 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsUp = bool(v != 0)
+		case 92:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartedBoot", wireType)
+			}
+			m.PartedBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartedBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 93:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YourApplied", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.YourApplied == nil {
+				m.YourApplied = &EntryID{}
+			}
+			if err := m.YourApplied.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BehindNanos", wireType)

@@ -30,6 +30,8 @@ const (
 // That is enough to keep it out of the log until the cluster is at that version.
 var introduced = map[protoreflect.FullName]uint32{
 	"tenure.v1.KeyspaceRequest.RAISE": 9,
+	"tenure.wire.Step.EPOCH":          9,
+	"tenure.wire.Step.epoch":          9,
 }
 
 // Build returns the versions of this build.

@@ -37,6 +37,11 @@ type Recovery struct {
 	// The last entry that it knew to be committed, and the last of each term among the unconfirmed.
 	Committed Entry   `json:"committed"`
 	TermEnds  []Entry `json:"unconfirmed_term_ends,omitempty"`
+	// A mark for each of the last terms that have committed a command, oldest first. Two recoveries are of
+	// different histories if neither has the other's last mark, and neither ends before the other's marks begin.
+	Marks []string `json:"marks,omitempty"`
+	// The revision at which an operator last gave up another history for this one, or zero.
+	LossAcceptedAt uint64 `json:"loss_accepted_at,string"`
 	// The data had been set aside, so it may be older than what that server once held.
 	SetAside bool `json:"set_aside"`
 	// Which part of the directory it came from, and which others could be recovered.
@@ -70,6 +75,9 @@ func Recover(d disk.Disk, dir, from string, w io.Writer, now time.Time) (r Recov
 			return err
 		}
 		r = reach(head.Applied, log)
+		if err := r.markHistory(remains.Store); err != nil {
+			return err
+		}
 		if log.Short != "" {
 			r.LogDamage = "the log is damaged: " + log.Short
 		} else if log.Writes < remains.LogWrites {
@@ -100,6 +108,24 @@ func reach(applied *wire.EntryID, log raftlog.Salvaged) (r Recovery) {
 	r.Index = last.Index
 	r.Unconfirmed = last.Index - r.Committed.Index
 	return r
+}
+
+// markHistory goes by the numbers that leaders draw, since two histories can have the same terms and indexes.
+func (r *Recovery) markHistory(s *store.Store) error {
+	const maxMarks = 16
+	proposals, err := state.Proposals(s)
+	if err != nil {
+		return err
+	}
+	for _, p := range proposals {
+		if p.Term <= r.Committed.Term {
+			r.Marks = append(r.Marks, fmt.Sprintf("%d:%08x", p.Term, uint32(p.Proposer)))
+		}
+	}
+	r.Marks = r.Marks[max(0, len(r.Marks)-maxMarks):]
+	head, err := s.Head()
+	r.LossAcceptedAt = head.GetLossAcceptedAt()
+	return err
 }
 
 func replay(s *store.Store, entries []*raftpb.Entry) error {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
@@ -26,8 +27,8 @@ type aside struct {
 	last *wire.Proposal
 	// Without this, last is no bound on what could be got out of it.
 	surveyed bool
-	// The number of the configuration in its state.
-	applied uint64
+	// As in its state, if that can be read.
+	members membership.State
 	// Why the system would not read its identity, and the rest. Unlike damage, that may pass.
 	identityRefused, refused error
 }
@@ -225,7 +226,6 @@ func (d *Dir) survey(name string) aside {
 	if stateErr == nil && logErr == nil {
 		logErr = d.surveySalvage(&a, applied)
 	}
-	a.Config = max(a.Config, a.applied)
 	if a.ServerId == 0 && stateErr != nil {
 		a.Config = 0
 	} else if a.ServerId == 0 {
@@ -238,7 +238,7 @@ func (d *Dir) survey(name string) aside {
 	return a
 }
 
-// lastConfig is for an aside whose identity is damaged. It returns the highest number that a configuration in its log can have, or
+// lastConfig is for an aside whose identity is damaged. It returns the number of the last configuration in its log, or
 // zero if that cannot be read either.
 func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
 	log, err := raftlog.OpenReadOnly(d.disk, d.path(a.Directory, logDir))
@@ -250,13 +250,18 @@ func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
 	if err != nil {
 		return 0
 	}
-	number := a.applied
+	members := a.members
 	for _, e := range unapplied.Entries {
-		if e.GetType() == raftpb.EntryConfChangeV2 {
-			number++
+		if e.GetType() != raftpb.EntryConfChangeV2 {
+			continue
 		}
+		step, err := state.StepIn(e)
+		if err != nil {
+			return 0
+		}
+		members, _ = members.Apply(step)
 	}
-	return max(number, a.Config) // A damaged log may open without its end, of which a note or a salvage knows more.
+	return max(members.Config().Number, a.Config) // A damaged log may open without its end, of which a note or a salvage knows more.
 }
 
 func (d *Dir) surveyState(a *aside) error {
@@ -279,13 +284,14 @@ func (d *Dir) surveyState(a *aside) error {
 	if err != nil {
 		return err
 	}
-	config, err := state.Config(s)
+	members, err := state.Members(s)
 	if err != nil {
 		return err
 	}
 	a.last = last
-	a.ClusterId = config.ClusterId
-	a.applied = config.Number
+	a.members = members
+	a.ClusterId = members.Config().ClusterId
+	a.Config = max(a.Config, members.Config().Number)
 	a.Term = head.Applied.GetTerm()
 	a.Index = head.Applied.GetIndex()
 	return nil

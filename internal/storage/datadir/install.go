@@ -27,11 +27,7 @@ func (d *Dir) Install(staged string) error {
 }
 
 func (d *Dir) install(staged string) error {
-	var outgoing *wire.Head
-	if s := d.Store(); s != nil {
-		outgoing, _ = s.Head() // One that cannot be read sets no mark.
-	}
-	if err := d.prepare(staged, d.Log(), outgoing.GetApplied().GetIndex()); err != nil {
+	if err := d.prepare(staged, d.Log(), reachOf(d.Store())); err != nil {
 		return err
 	}
 	if err := d.closeStore(); err != nil {
@@ -47,11 +43,17 @@ func (d *Dir) install(staged string) error {
 	return d.openState()
 }
 
-// prepare readies a staged store to take the place of one that has applied so many entries, or deletes it.
-func (d *Dir) prepare(staged string, log *raftlog.Log, applied uint64) error {
-	head, err := d.vet(staged, log, applied)
-	if err == nil && head.Applied.GetIndex() < applied {
-		err = d.catchUp(staged, log, head.Applied.GetIndex()+1, applied)
+// prepare readies a staged store to take the place of one that has got so far, or deletes it.
+func (d *Dir) prepare(staged string, log *raftlog.Log, outgoing reach) error {
+	head, err := d.vet(staged, log, outgoing.applied)
+	if err == nil {
+		err = d.checkHistory(staged, outgoing.lastProposal(log, head.Applied.GetIndex()))
+	}
+	if errors.Is(err, ErrOtherHistory) {
+		return errors.Join(err, d.remove(staged), d.remove(d.DownloadDir()))
+	}
+	if err == nil && head.Applied.GetIndex() < outgoing.applied {
+		err = d.catchUp(staged, log, head.Applied.GetIndex()+1, outgoing.applied)
 	}
 	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, state.ErrCorrupt) {
 		// The fault is the snapshot's, so the error must not pass for a verdict on this directory. Its list of files goes too, or the
@@ -139,12 +141,12 @@ func (d *Dir) Mend(fetch func(dir string, minIndex uint64) (staged string, err e
 	if err != nil {
 		return err
 	}
-	outgoing, _ := store.Inspect(d.disk, d.path(dataDir, stateDir)) // One that cannot be read sets no mark.
-	applied := outgoing.GetApplied().GetIndex()
-	if applied > last.Index {
-		return disk.Corruptf("the state is at entry %d, and the log ends at %d", applied, last.Index)
+	outgoing := d.reachAt(d.path(dataDir, stateDir))
+	if outgoing.applied > last.Index {
+		return disk.Corruptf("the state is at entry %d, and the log ends at %d", outgoing.applied, last.Index)
 	}
-	if err := d.prepare(staged, log, max(applied, min(last.Index, log.HardState().GetCommit()))); err != nil {
+	outgoing.applied = max(outgoing.applied, min(last.Index, log.HardState().GetCommit()))
+	if err := d.prepare(staged, log, outgoing); err != nil {
 		return err
 	}
 	return d.disk.Move(staged, d.path(dataDir, incomingDir))

@@ -8,9 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/membership"
+	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
@@ -143,16 +146,24 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 
 // The other servers go by this, to tell a voter that has lost its data from one that was removed.
 func TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged(t *testing.T) {
-	v := &volume{t: t, fs: vfs.NewCrashableMem()}
-	dir := member(t, v.disk(), "dir")
-	step := &raftpb.Entry{Index: new(uint64(11)), Term: new(uint64(1)), Type: raftpb.EntryConfChangeV2.Enum()}
-	must(t, errors.Join(dir.Log().Append(nil, []*raftpb.Entry{step}, true), dir.Close()))
-	must(t, v.disk().WriteMessage("dir/data/identity", &wire.IdentityFile{}))
-	dir = open(t, v.disk(), "dir")
-	defer dir.Close()
-	must(t, dir.SetAside(dir.Quarantined()))
-	if a := dir.Asides()[0]; a.ServerId != 0 || a.ClusterId != "ours" || a.Config != 2 {
-		t.Errorf("it is described as %v", a)
+	for step, want := range map[*wire.Step]uint64{
+		{Kind: wire.Step_BEGIN, Config: 1, To: []*pb.Server{{Id: 1}, {Id: 2}, {Id: 3}}}: 2,
+		{Kind: wire.Step_SEAT, Config: 1}:                                               1,
+		{Kind: wire.Step_RESTED, Config: 1}:                                             1,
+		{Kind: wire.Step_CANCEL, Config: 1}:                                             1, // There is nothing to cancel.
+	} {
+		v := &volume{t: t, fs: vfs.NewCrashableMem()}
+		dir := member(t, v.disk(), "dir")
+		change, _ := proto.Marshal(state.ConfChange(step))
+		entry := &raftpb.Entry{Index: new(uint64(11)), Term: new(uint64(1)), Type: raftpb.EntryConfChangeV2.Enum(), Data: change}
+		must(t, errors.Join(dir.Log().Append(nil, []*raftpb.Entry{entry}, true), dir.Close()))
+		must(t, v.disk().WriteMessage("dir/data/identity", &wire.IdentityFile{}))
+		dir = open(t, v.disk(), "dir")
+		must(t, dir.SetAside(dir.Quarantined()))
+		if a := dir.Asides()[0]; a.ServerId != 0 || a.ClusterId != "ours" || a.Config != want {
+			t.Errorf("after a %v it is described as %v", step.Kind, a)
+		}
+		must(t, dir.Close())
 	}
 }
 

@@ -83,10 +83,10 @@ func (w *World) checked(call *pb.Call, then func(*pb.Answer)) func(*pb.Answer) {
 
 // Configuration returns the one committed under that number, or nil.
 func (l *Ledger) Configuration(number uint64) *pb.Configuration {
-	if number > l.Config().Number {
-		return nil
+	if since := l.ConfigurationsSince(number); len(since) > 0 && since[0].Number == number {
+		return since[0]
 	}
-	return l.configurations[number]
+	return nil
 }
 
 // LeaderOf returns the name of the server that won a term, if any did.

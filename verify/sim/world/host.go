@@ -75,6 +75,7 @@ func (s *Server) boot(disk replica.Disk) {
 	}
 	h.latestTerm = s.disk.Hard.GetTerm()
 	disk.Run = s.witness.Run
+	opts.Wall = opts.Wall.Add(s.w.now)
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	h.testify()
 	if s.disk.state != nil {

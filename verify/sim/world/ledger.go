@@ -2,6 +2,7 @@ package world
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -68,8 +69,9 @@ type Ledger struct {
 	digests     map[uint64]uint64 // Of the state, by index.
 	stores      map[uint64]uint64 // The highest index that each id has stored.
 	revision    uint64
+	fork        fork
 
-	configurations []*pb.Configuration // By number.
+	configurations []*pb.Configuration // In order.
 	members        membership.State
 	seatedAt       map[uint64]uint64 // The entry that last changed each server's seat.
 	phase          Phase
@@ -97,7 +99,7 @@ func newLedger(w *World) Ledger {
 }
 
 func (l *Ledger) found(first *pb.Configuration) {
-	l.committed, l.configurations = []commitment{{}, {term: 1}}, []*pb.Configuration{nil, first}
+	l.committed, l.configurations = []commitment{{}, {term: 1}}, []*pb.Configuration{first}
 	l.members, l.seatedAt = membership.Founded(first), map[uint64]uint64{}
 }
 
@@ -109,7 +111,7 @@ func (l *Ledger) Config() *pb.Configuration { return l.configurations[len(l.conf
 
 // ConfigurationsSince returns those committed, from a number on.
 func (l *Ledger) ConfigurationsSince(number uint64) []*pb.Configuration {
-	return l.configurations[max(number, 1):]
+	return l.configurations[sort.Search(len(l.configurations), func(i int) bool { return l.configurations[i].Number >= number }):]
 }
 
 // Changes returns the recent changes as last committed, oldest first.
@@ -160,7 +162,7 @@ func (l *Ledger) observe(h *host, fx *replica.Effects) {
 	}
 	if identity := fx.Identity; identity != nil {
 		l.known(h, identity.Configuration)
-		if identity.Retired && l.needs(identity.Id) {
+		if identity.Retired && l.needs(identity.Id) && !l.fork.lost[identity.Id] {
 			l.world.Violate(honestDisk, "%s has retired while it is still needed", h)
 		}
 	}
@@ -168,6 +170,9 @@ func (l *Ledger) observe(h *host, fx *replica.Effects) {
 
 // leads holds a term to one replica: a server that won it again after a restart would be a second leader.
 func (l *Ledger) leads(h *host, term uint64) {
+	if term < l.fork.epoch {
+		return
+	}
 	if first := l.leaders[term].winner; first == nil {
 		l.elected(h, term)
 	} else if first != h {
@@ -186,6 +191,14 @@ func (l *Ledger) elected(h *host, term uint64) {
 	l.announce(h.Server)
 }
 
+// ledBetween returns the terms that have had a leader, after one and through another.
+func (l *Ledger) ledBetween(after, through uint64) []uint64 {
+	if after >= through {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.leaders)), func(term uint64) bool { return term <= after || term > through })
+}
+
 // checkComplete requires that a term's leader was elected with an entry that an earlier term commits, be that before
 // or afterwards. This is Raft's leader completeness, and so the first thing that a forgetful disk breaks.
 func (l *Ledger) checkComplete(term, index uint64) {
@@ -199,6 +212,9 @@ func (l *Ledger) checkComplete(term, index uint64) {
 // appended takes the first server to write an entry for its author.
 func (l *Ledger) appended(h *host, e *raftpb.Entry) {
 	at := position{e.GetIndex(), e.GetTerm()}
+	if at.term < l.fork.epoch {
+		return
+	}
 	if first := l.written[at]; first != nil {
 		if first.GetType() != e.GetType() || !bytes.Equal(first.Data, e.Data) {
 			l.world.Violate(oneValue, "%s writes a second entry %d of term %d", h, at.index, at.term)
@@ -256,6 +272,7 @@ func (l *Ledger) slowestVoter() (slowest time.Duration) {
 func (l *Ledger) applied(h *host, u *state.Update) {
 	last := u.Head.Applied
 	switch {
+	case last.Term < l.fork.epoch:
 	case h.disk.term(last.Index) != last.Term:
 		l.world.Violate(durable, "%s applies entry %d before it is in its own log", h, last.Index)
 	case l.committed[min(last.Index, l.Committed())].term != h.disk.term(min(last.Index, l.Committed())):
@@ -274,7 +291,7 @@ func (l *Ledger) applied(h *host, u *state.Update) {
 // diverges takes a server that has committed an entry where a later term has committed another.
 func (l *Ledger) diverges(h *host, index uint64) {
 	causes := []act{{followed, h.latestTerm}}
-	for term := h.latestTerm + 1; term <= l.committed[index].term; term++ {
+	for term := max(h.latestTerm+1, l.Config().Epoch); term <= l.committed[index].term; term++ {
 		causes = append(causes, act{voted, term})
 	}
 	l.world.violateUnless(causes, oneValue, "%s applies a log that differs at entry %d from the one committed", h, index)
@@ -283,7 +300,7 @@ func (l *Ledger) diverges(h *host, index uint64) {
 // commit takes an entry that is applied for the first time, and the membership at the end of its update.
 func (l *Ledger) commit(h *host, e *raftpb.Entry, after *wire.Membership) {
 	l.committed = append(l.committed, commitment{e.GetTerm(), l.world.now, h.latestTerm, l.Config()})
-	for term := h.latestTerm + 1; term <= l.lastLedTerm; term++ {
+	for _, term := range l.ledBetween(h.latestTerm, l.lastLedTerm) {
 		l.checkComplete(term, e.GetIndex())
 	}
 	// A new leader's empty entry is acknowledged to nobody. It may follow a configuration entry, and
@@ -340,7 +357,7 @@ func (l *Ledger) reconfigure(h *host, next *pb.Configuration) {
 	_, before := Voters(l.Config())
 	old, new := Voters(next)
 	same := len(before) == len(old) && !slices.ContainsFunc(before, func(s *pb.Server) bool { return !hasID(old, s.Id) })
-	if next.Number != l.Config().Number+1 || !same || l.Config().Joint && next.Joint || len(new) < pb.MinVoters || len(new) > pb.MaxVoters {
+	if next.Number != max(l.Config().Number+1, next.Epoch) || !same || l.Config().Joint && next.Joint || len(new) < pb.MinVoters || len(new) > pb.MaxVoters {
 		l.world.Violate(oneSequence, "%s follows %v with %v", h, l.Config(), next)
 	}
 	l.checkVersion(h, next)
@@ -401,15 +418,18 @@ func phaseOf(c *pb.Change) Phase {
 
 // known checks a configuration that a server has applied or heard of.
 func (l *Ledger) known(h *host, c *pb.Configuration) {
-	if c == nil {
+	if c == nil || c.Number < l.fork.epoch {
 		return
 	}
-	if c.Number > l.Config().Number || c != l.configurations[c.Number] && !proto.Equal(c, l.configurations[c.Number]) {
+	if committed := l.Configuration(c.Number); c != committed && !proto.Equal(c, committed) {
 		l.world.Violate(oneSequence, "%s has a configuration that was never committed: %v", h, c)
 	}
 }
 
 func (l *Ledger) stored(s *Server, state *store) {
+	if state.applied.Term < l.fork.epoch {
+		return
+	}
 	index := state.applied.Index
 	l.stores[s.ID()] = max(l.stores[s.ID()], index)
 	if digest, seen := l.digests[index]; seen && digest != state.digest {
@@ -426,7 +446,7 @@ func (l *Ledger) needs(id uint64) bool {
 }
 
 func (l *Ledger) wasLetGo(id uint64) bool {
-	for n := 2; n < len(l.configurations); n++ {
+	for n := 1; n < len(l.configurations); n++ {
 		if l.configurations[n-1].Server(id) != nil && l.configurations[n].Server(id) == nil {
 			return true
 		}
@@ -435,7 +455,7 @@ func (l *Ledger) wasLetGo(id uint64) bool {
 }
 
 func (l *Ledger) ended(s *Server, end *replica.End) {
-	if s.Intact(s.ID()) && (end.Quarantined || l.needs(s.ID())) {
+	if s.Intact(s.ID()) && !l.fork.lost[s.ID()] && (end.Quarantined || l.needs(s.ID())) {
 		l.world.Violate(honestDisk, "%s gave up its id: %s", s, end.Reason)
 	}
 }

@@ -99,7 +99,7 @@ func (w *World) Found(names ...string) {
 func (w *World) Leader() (leader *Server) {
 	var term uint64
 	for _, s := range w.Servers {
-		if s.Up() && s.host.replica.InOffice() > term {
+		if s.Up() && s.host.replica.InOffice() > term && !w.fork.lost[s.ID()] {
 			leader, term = s, s.host.replica.InOffice()
 		}
 	}

@@ -258,6 +258,9 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
 	switch missing, choked := f.badLinks(s.Id, f.missing), f.badLinks(s.Id, f.Peers.LosesLarge); {
+	case f.Peers.Parted(s.Id):
+		p.Live, p.Ready = true, false
+		p.Reason = "it takes no part, since it has committed history that the cluster lacks"
 	case p.Deaf:
 		p.Ready = false
 		p.Reason = "it runs, but takes no part, since nothing from the leader reaches it at " + s.RaftAddress

@@ -143,6 +143,9 @@ func (h *healer) seenAt(address string) *membership.Sighting {
 // next is State.Next, with healing. A voter that can be repaired in its own place uses up no spare.
 func (h *healer) next(health func(id uint64) membership.Health) (step *wire.Step, handOver bool) {
 	members := h.State.Members
+	if step := members.NextEpoch(h.State.Leases.LossAcceptedAt()); step != nil {
+		return step, false
+	}
 	step, handOver = members.Next(h.Env.Now, h.Env.ID, health)
 	switch w, whole := h.watch(); {
 	case members.Change() != nil && (whole || len(members.Change().Spares) == 0):

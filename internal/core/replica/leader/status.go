@@ -44,6 +44,7 @@ func (d *desk) status() *pb.StatusResponse {
 		LostHistory: d.office.LostHistory(), Pauses: d.office.Pauses(d.now()), Fleet: d.tally.last,
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
+	status.OtherHistories = d.Peers.PartedAddresses()
 	status.Version = config.VersionInForce()
 	status.Healing = d.reshape.healer.status()
 	status.Rebalancing = d.balancer.Status(d.now())

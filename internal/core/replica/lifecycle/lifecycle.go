@@ -8,7 +8,7 @@
 // A disk that others can show to have forgotten something is quarantined (evidence.go). But evidence is always a little older than
 // the last promise, so safety does not rest on it. It rests on runs: a server that may have forgotten anything is in a new one
 // (run.go), which counts for nothing until the log or a census (census.go) gives it the server's seat. An operator may
-// overrule that (risk.go).
+// overrule that (risk.go). A disk with another history than the cluster's takes no part either (histories.go).
 package lifecycle
 
 import (
@@ -191,6 +191,10 @@ func (l *Life) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
 // Hear takes what another server's gossip says about its own disk, and about this server.
 func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	g := e.Gossip
+	if g.Configuration.GetClusterId() == e.ClusterId {
+		l.adopt(g.Configuration)
+	}
+	l.peers.TakeHint(g.CommitHint)
 	l.raiseMark(p.ID, g.Own)
 	l.saveNews()
 	known := l.peers.Known()
@@ -198,6 +202,8 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	switch reason := l.forgotten(g); {
 	case removed && l.superseded():
 		l.quarantine(p.ID, "this is an earlier disk of a server that is a member under another id")
+	case l.stage == pb.Description_RETIRED && known.Server(l.env.ID) != nil:
+		l.quarantine(p.ID, "this server was removed only in a history that has been lost")
 	case l.stage == pb.Description_RETIRED:
 	case removed:
 		l.leave()
@@ -281,8 +287,16 @@ func (l *Life) end(end *effects.End) {
 
 // Learn takes a configuration that has been applied, here or elsewhere.
 func (l *Life) Learn(config *pb.Configuration) {
-	l.peers.Learn(config)
+	l.adopt(config)
 	l.saveNews()
+}
+
+func (l *Life) adopt(config *pb.Configuration) {
+	before := l.peers.Known().GetEpoch()
+	l.peers.Learn(config)
+	if l.peers.Known().Epoch != before {
+		clear(l.marks) // The operator has excused the disks that lack what these say.
+	}
 }
 
 func (l *Life) saveNews() {

@@ -133,7 +133,9 @@ func (l *Life) abandoned(p *peers.Peer, end *wire.EntryID) bool {
 }
 
 // MayStand reports whether we may vote for ourselves.
-func (l *Life) MayStand() bool { return l.raft.Counts(l.env.ID) && l.MayVoteFor(l.raft.End()) }
+func (l *Life) MayStand() bool {
+	return l.raft.Counts(l.env.ID) && l.MayVoteFor(l.raft.End()) && !slices.ContainsFunc(l.peers.All(), l.outruns)
+}
 
 // Screen reports whether Raft may act on a message without going against something that we may have forgotten.
 func (l *Life) Screen(m *raftpb.Message) (safe bool) {

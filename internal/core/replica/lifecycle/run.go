@@ -46,6 +46,10 @@ func (l *Life) KeepRun() {
 	if l.ended || l.stage == pb.Description_RETIRED || l.raft != nil && l.raft.HasReady() {
 		return
 	}
+	if l.Member() && l.raft.Status().GetTerm() < l.peers.Known().Epoch {
+		l.raft.EnterTerm(l.peers.Known().Epoch)
+		return
+	}
 	if l.Member() {
 		l.noteSeat()
 		l.weighCensus()

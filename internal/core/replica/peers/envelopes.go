@@ -104,6 +104,8 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 		RaftAddress: t.Server(t.env.ID).GetRaftAddress(),
 		Removed:     t.Removed(p),
 		HeardBoot:   p.Boot,
+		YourApplied: p.Gossip.GetApplied(),
+		PartedBoot:  p.PartedBoot,
 		CommitHint:  t.hint,
 		Build:       t.env.Build,
 

@@ -56,6 +56,10 @@ type Peer struct {
 
 	boots []uint64 // Its last few replicas, in the order in which each was first heard.
 
+	// The last of those that was found to have another history, and when an envelope last went unheeded.
+	PartedBoot uint64
+	shunnedAt  mono.Instant
+
 	Heard bool
 	// When its last envelope came, and its last gossip.
 	HeardAt, GossipAt mono.Instant
@@ -127,7 +131,17 @@ func (t *Table) Hint() *wire.EntryID { return t.hint }
 // Learn adopts a configuration as the newest known, if it is. Only applied ones are ever passed on.
 func (t *Table) Learn(config *pb.Configuration) {
 	if config.GetNumber() > t.known.GetNumber() {
+		if config.Epoch != t.known.GetEpoch() {
+			t.hint = nil // It may be of the lost history.
+		}
 		t.known = config
+	}
+}
+
+// TakeHint takes a configuration entry that another server knows to be committed.
+func (t *Table) TakeHint(hint *wire.EntryID) {
+	if hint.GetIndex() > t.hint.GetIndex() {
+		t.hint = hint
 	}
 }
 
@@ -186,12 +200,6 @@ func (t *Table) hearGossip(p *Peer, g *wire.Gossip) {
 	p.Gossip = g
 	p.GossipAt = t.env.Now
 	p.address = g.RaftAddress
-	if g.Configuration.GetClusterId() == t.known.ClusterId {
-		t.Learn(g.Configuration)
-	}
-	if g.CommitHint.GetIndex() > t.hint.GetIndex() {
-		t.hint = g.CommitHint
-	}
 	// A server that we would not write to otherwise may have been removed without hearing, or be retired
 	// and want the news. Only members answer, or two strangers would keep each other talking for ever.
 	if t.known.Server(t.env.ID) != nil || p.Knows < t.known.Number {
@@ -261,7 +269,7 @@ func (t *Table) Needed(own uint64) (needed uint64, downloading bool) {
 // Forget drops the servers that are neither members nor heard from, and says which.
 func (t *Table) Forget() (forgotten []uint64) {
 	for id, p := range t.peers {
-		if t.known.Server(id) == nil && t.env.Since(p.HeardAt) > Memory && p.envelopes == [wire.Lanes]*wire.Envelope{} {
+		if t.known.Server(id) == nil && t.env.Since(max(p.HeardAt, p.shunnedAt)) > Memory && p.envelopes == [wire.Lanes]*wire.Envelope{} {
 			delete(t.peers, id)
 			forgotten = append(forgotten, id)
 		}

@@ -1,0 +1,39 @@
+package peers
+
+import (
+	"cmp"
+
+	"tenure/internal/core/wire"
+)
+
+// Part notes that an envelope is from a replica with another history.
+func (t *Table) Part(e *wire.Envelope) {
+	p := t.Get(e.From)
+	p.PartedBoot = e.Boot
+	p.Heard = false
+	t.GossipNow()
+}
+
+// Shun is Hear for an envelope of which nothing may be used. Its sender counts as silent, but is answered, so that it learns why.
+func (t *Table) Shun(e *wire.Envelope) {
+	p := t.Get(e.From)
+	p.address = cmp.Or(e.Gossip.GetRaftAddress(), p.address)
+	p.owed = p.owed || t.known.Server(t.env.ID) != nil
+	p.shunnedAt = t.env.Now
+}
+
+// Parted reports whether a server is running with another history.
+func (t *Table) Parted(id uint64) bool {
+	p := t.Get(id)
+	return p.PartedBoot != 0 && !t.Live(id) && t.env.Since(p.shunnedAt) < strangerMemory
+}
+
+// PartedAddresses says where those are.
+func (t *Table) PartedAddresses() (addresses []string) {
+	for _, p := range t.others {
+		if t.Parted(p.ID) {
+			addresses = append(addresses, cmp.Or(p.address, t.Server(p.ID).GetRaftAddress()))
+		}
+	}
+	return addresses
+}

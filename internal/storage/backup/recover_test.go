@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk/disktest"
+)
+
+func TestRecoveriesOfTwoHistoriesCanBeToldApart(t *testing.T) {
+	recovery := func(batch *wire.Batch) Recovery {
+		mem := vfs.NewCrashableMem()
+		dir, entry := found(t, disktest.On(mem), "old", "old-cluster"), &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(2)), Data: wire.Encode(batch)}
+		must(t, errors.Join(dir.Log().Append(&raftpb.HardState{Term: entry.Term, Commit: entry.Index}, []*raftpb.Entry{entry}, true), dir.Close()))
+		r, _ := recovered(t, mem)
+		return r
+	}
+	accept := &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1000}}}
+	lost, kept := recovery(&wire.Batch{Proposer: 1}), recovery(&wire.Batch{Proposer: 3, Commands: []*wire.Command{accept}})
+	if len(lost.Marks) != 1 || slices.Equal(lost.Marks, kept.Marks) || lost.LossAcceptedAt != 0 || kept.LossAcceptedAt != 1000 {
+		t.Errorf("recovered %+v and %+v", lost, kept)
+	}
+}

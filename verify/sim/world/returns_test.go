@@ -1,0 +1,190 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
+)
+
+// losses each make history, and return the servers that keep it. s1 is then put back, and s2 too unless it is among those. s3 was down.
+var losses = map[string]func(s *forkStory) []string{
+	"elections": func(s *forkStory) []string {
+		for range s.Rand.IntN(5) {
+			s.insist(pb.CallOf(&pb.TransferRequest{}))
+		}
+		return []string{"s2"}
+	},
+	"a growth": func(s *forkStory) []string {
+		s.settle("s1", "s2", "s3", "s4", "s5")
+		return []string{"s4", "s5"}
+	},
+	"a swap": func(s *forkStory) []string {
+		s.settle("s1", "s4", "s5")
+		return []string{"s4"} // With s5 it would be a majority, which the operator must have stopped.
+	},
+	"a retirement": func(s *forkStory) []string {
+		s.settle("s1", "s4", "s5")
+		return []string{"s2", "s4"}
+	},
+}
+
+func (s *forkStory) settle(voters ...string) {
+	s.t.Helper()
+	s.fill(1)
+	s.reshape(voters...)
+	s.await("the reshape", 20*time.Second, func() bool { return s.Change() == nil })
+}
+
+// lose leaves the keepers of the lost history switched off or frozen, and the others serving.
+func (s *forkStory) lose(loss func(*forkStory) []string) (keepers []*Server) {
+	s.Server("s3").PowerOff()
+	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk()}
+	for _, name := range loss(s) {
+		keepers = append(keepers, s.Server(name))
+	}
+	s.makeHistory()
+	s.fill(3 + s.Rand.IntN(60))
+	s.Run(time.Second)
+	s.told.Pause()
+	s.Fork(keepers...)
+	for _, server := range s.Servers {
+		if slices.Contains(keepers, server) && s.Chance(0.5) {
+			server.Pause()
+		} else {
+			server.PowerOff()
+		}
+	}
+	s.Run(4 * s.Latency.Max)
+	for i, server := range s.Servers[:3] {
+		if slices.Contains(keepers, server) {
+			continue
+		}
+		if i < len(disks) {
+			server.RestoreBlocks(disks[i])
+		}
+		server.Start()
+		server.AcceptRisk()
+	}
+	s.fill(1 + s.Rand.IntN(30))
+	for range s.Rand.IntN(3) {
+		s.insist(pb.CallOf(&pb.TransferRequest{}))
+	}
+	s.told.Resume()
+	s.await("a bar", 10*time.Second, func() bool { return s.Leader() != nil && s.Leader().Status().Cluster.LostHistory != nil })
+	return keepers
+}
+
+func (s *forkStory) bringBack(keepers []*Server, within time.Duration) {
+	for _, server := range keepers {
+		s.After(s.Draw(Range{0, within}), map[bool]func(){true: server.Resume, false: server.Start}[server.Up()])
+	}
+}
+
+// keeps writes for a while, and requires that the shard keeps its token, and that the servers of the kept history keep their ids.
+func (s *forkStory) keeps(shard string, token uint64) {
+	s.t.Helper()
+	for range 30 {
+		s.fill(1)
+		s.Run(100 * time.Millisecond)
+		if got := s.insist(pb.CallOf(&pb.GetLeaseRequest{Shard: shard})).GetLease(); got.GetToken() != token {
+			s.t.Fatalf("the lease under token %d is now {%v}", token, got)
+		}
+	}
+	for _, server := range []*Server{s.Server("s1"), s.Server("s3")} {
+		if d := server.Status().Description; d.Stage != pb.Description_MEMBER || d.History[0].Server(server.ID()) == nil {
+			s.t.Fatalf("%s is %v", server, d.Stage)
+		}
+	}
+}
+
+func TestALostHistoryThatReturnsAfterItsLossWasAcceptedChangesNothing(t *testing.T) {
+	for name, loss := range losses {
+		for seed := range *forkSeeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				s := newForkStory(t, seed)
+				keepers := s.lose(loss)
+				lostTerm, lostConfig, stamp := s.lastLedTerm, s.Config().Number, s.told.holder.Stamp()
+				s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+				s.await("the epoch", Promptly, func() bool { return s.Server("s1").Term() > 1e6 && s.Server("s3").Term() > 1e6 })
+				s.bringBack(keepers, []time.Duration{0, 100 * time.Millisecond, 3 * time.Second}[seed%3])
+				if !s.FollowAgain() {
+					t.Fatal("no epoch has begun")
+				}
+				if status := s.status(); status.Term <= lostTerm+1e6 || status.Config <= lostConfig+1e6 {
+					t.Fatalf("term %d and configuration %d may be the lost history's", status.Term, status.Config)
+				}
+				token := s.acquire(s.join("new", nil), "new")
+				s.keeps("new", token)
+				s.await("every voter to be counted on", 20*time.Second, func() bool {
+					return !slices.ContainsFunc(s.Servers[:3], func(server *Server) bool { return !server.Status().Ready })
+				})
+				for _, voter := range s.Servers[:3] {
+					s.insist(pb.CallOf(&pb.TransferRequest{Name: voter.Name}))
+					s.keeps("new", token)
+				}
+				s.settle("s1", "s3", "s6")
+				s.keeps("new", token)
+				s.acquire(s.join("later", stamp), "lost")
+			})
+		}
+	}
+}
+
+func TestAServerWithALostHistoryTakesNoPartAndKeepsItsData(t *testing.T) {
+	for seed := range *forkSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newForkStory(t, seed)
+			keeper := s.lose(losses["elections"])[0]
+			id, end := keeper.ID(), keeper.disk.promises().end
+			token := s.acquire(s.join("new", nil), "new")
+			s.bringBack([]*Server{keeper}, time.Second)
+			s.keeps("new", token)
+			if own := keeper.Status(); own.Ready || keeper.ID() != id || own.Description.AppliedIndex > end.index || len(own.Description.PartedFrom) != 2 {
+				t.Errorf("its log ended at %v, and it is now {%v}", end, own.Description)
+			}
+			if status := s.status(); status.Tolerates != 0 || !strings.Contains(status.Progress[1].Reason, "history that the cluster lacks") {
+				t.Errorf("the status is {%v}", status)
+			}
+		})
+	}
+}
+
+func TestARetiredServerOfALostHistoryStopsNothingBeforeTheLossIsAccepted(t *testing.T) {
+	s := newForkStory(t, 1)
+	bug, retired, id := known.Bug(t, "lost-history-is-remembered"), s.lose(losses["a retirement"])[0], s.Server("s1").ID()
+	retired.PowerOff()
+	retired.Start()
+	if s.Run(2 * Promptly); s.Server("s1").ID() != id || s.Leader() == nil {
+		bug.Errorf("nothing is served, and s1 is %v", s.Server("s1").Status().Description.Stage)
+	}
+}
+
+func TestAnAcceptanceThatIsItselfLostRepeatsNoToken(t *testing.T) {
+	s := newForkStory(t, 1)
+	disks := func() []*Disk { return []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()} }
+	first := disks()
+	s.makeHistory()
+	s.putBack(first)
+	s.Run(5 * time.Second)
+	s.reported("at first")
+	s.told.Kill()
+	barred, last := disks(), s.lostToken
+	for _, name := range []string{"first", "second"} {
+		s.putBack(barred)
+		s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+		n := s.join(name, nil)
+		token := s.acquire(n, "lost")
+		if token <= last+1000 {
+			t.Errorf("token %d follows %d", token, last)
+		}
+		last = token
+		n.Kill()
+	}
+}

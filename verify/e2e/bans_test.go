@@ -20,7 +20,9 @@ func (c *cluster) refuses(dir string, servers ...*member) {
 	c.t.Helper()
 	for _, m := range servers {
 		eventually(c.t, m.name+" to refuse the certificate", func() bool {
-			return curl{c.t, c.presenting(dir)}.post(m, "cluster/describe", "").status == http.StatusUnauthorized
+			// A ban that arrives in the midst of a call closes its connection.
+			reply, err := curl{c.t, c.presenting(dir)}.try(m, http.MethodPost, "/v1/cluster/describe", "")
+			return err == nil && reply.status == http.StatusUnauthorized
 		})
 	}
 }

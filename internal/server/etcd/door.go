@@ -86,7 +86,7 @@ func Open(ctx context.Context, host Host, own *callers.Conn, b *budget.Budget, s
 		d.scheme = "https://"
 	}
 	d.own = d.newGuest(own, access{}).calling(ctx)
-	d.begin("")
+	d.begin(nil)
 	go d.upstream.follow(d.own)
 	return d
 }

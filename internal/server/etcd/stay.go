@@ -22,6 +22,7 @@ var errOutOfDate = status.Error(codes.Unavailable, "tenure: this server is out o
 // and join another cluster, and no call or stream that began in one stay is answered from the next.
 type stay struct {
 	cluster string // Empty at a spare.
+	epoch   uint64 // An accepted loss ends a stay too, as it does the session.
 	id      uint64
 	over    <-chan struct{}
 	end     context.CancelFunc
@@ -35,23 +36,27 @@ type stay struct {
 
 // stay returns the present one, and ends the one before.
 func (d *Door) stay() *stay {
-	if s := d.lastStay.Load(); s.cluster == d.upstream.cluster() {
+	if s := d.lastStay.Load(); s.isIn(d.upstream.host.View().GetConfiguration()) {
 		return s
 	}
 	d.moving.Lock()
 	defer d.moving.Unlock()
-	if s, cluster := d.lastStay.Load(), d.upstream.cluster(); s.cluster != cluster {
+	if s, config := d.lastStay.Load(), d.upstream.host.View().GetConfiguration(); !s.isIn(config) {
 		s.end()
-		d.begin(cluster)
+		d.begin(config)
 	}
 	return d.lastStay.Load()
 }
 
-func (d *Door) begin(cluster string) {
+func (s *stay) isIn(config *pb.Configuration) bool {
+	return s.cluster == config.GetClusterId() && s.epoch == config.GetEpoch()
+}
+
+func (d *Door) begin(config *pb.Configuration) {
 	id := fnv.New64a()
-	id.Write([]byte(cluster))
+	id.Write([]byte(config.GetClusterId()))
 	ctx, end := context.WithCancel(d.own)
-	s := &stay{cluster: cluster, id: id.Sum64(), over: ctx.Done(), end: end, session: newSession(), feed: newFeed()}
+	s := &stay{cluster: config.GetClusterId(), epoch: config.GetEpoch(), id: id.Sum64(), over: ctx.Done(), end: end, session: newSession(), feed: newFeed()}
 	d.lastStay.Store(s)
 	go s.feed.run(ctx, d.events)
 	go d.verify(ctx, s)

@@ -140,8 +140,6 @@ func (u *upstream) configuration() *pb.Configuration {
 	return u.learn(config)
 }
 
-func (u *upstream) cluster() string { return u.host.View().GetConfiguration().GetClusterId() }
-
 func (u *upstream) learn(config *pb.Configuration) (newest *pb.Configuration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

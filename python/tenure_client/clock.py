@@ -2,6 +2,7 @@
 those go by the time of day, and end early or late when that is stepped.
 """
 import asyncio
+import contextlib
 import math
 import sys
 import threading
@@ -20,6 +21,20 @@ def now() -> float:
 async def sleep_until(deadline: float) -> None:
     while (left := deadline - now()) > 0:
         await asyncio.sleep(left)
+
+
+class ThreadClock:
+    """The processor time of the thread that made it, for any other to read. On macOS, which has no such clock, it stands still."""
+
+    def __init__(self) -> None:
+        self._id = None if sys.platform == "darwin" else time.pthread_getcpuclockid(threading.get_ident())
+        self._last = 0.0
+
+    def read(self) -> float:
+        if self._id is not None:
+            with contextlib.suppress(OSError):  # The thread has ended.
+                self._last = time.clock_gettime(self._id)
+        return self._last
 
 
 class Flag(threading.Event):

@@ -5,11 +5,14 @@ import contextlib
 import operator
 from typing import Any, Callable
 
+from .clock import ThreadClock, now
 from .log import Log
 from .tasks import post, start_thread
 
 MAX_READERS = 1024  # Threads. While so many readings are stuck, the rest wait.
 ADD_READER_EVERY = 0.001  # While readings wait. So quick ones share a few threads, and slow ones have one each.
+SHARE_OF_A_CORE = 0.2  # None is added while they use more than this between them...
+MAX_DEBT = 0.25  # ...or have within so many seconds.
 
 
 class Positions:
@@ -19,7 +22,7 @@ class Positions:
         self._asked: dict[str, int] = {}  # The revision of each one's latest canvass, until a reading begins.
         self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
         self._done: collections.deque[tuple[str, int, int | None]] = collections.deque()  # ...and add to this.
-        self._readers = 0
+        self._readers: set[ThreadClock] = set()  # Each adds and removes its own.
         self._wanted, self._ready = asyncio.Event(), asyncio.Event()
 
     def ask(self, shard: str, revision: int) -> None:
@@ -44,28 +47,28 @@ class Positions:
         return bids
 
     async def add_readers(self) -> None:
-        loop = asyncio.get_running_loop()
+        """More help only while the others are blocked. Those that compute take turns with the heartbeats, at the interpreter's lock."""
+        loop, paid_at = asyncio.get_running_loop(), 0.0  # When the readers will be back within their share.
         while await self._wanted.wait():
             while self._waiting:
-                if self._readers < MAX_READERS:
+                if not self._readers or now() >= paid_at and len(self._readers) < MAX_READERS:
                     with contextlib.suppress(RuntimeError):
                         start_thread("position", lambda: self._work(loop))
-                        self._readers += 1
+                began, before = now(), {clock: clock.read() for clock in self._readers.copy()}
                 await asyncio.sleep(ADD_READER_EVERY)
+                computed = sum(clock.read() - used for clock, used in before.items())
+                paid_at = min(max(paid_at, began) + computed / SHARE_OF_A_CORE, now() + MAX_DEBT)
             self._wanted.clear()
 
     def _work(self, loop: asyncio.AbstractEventLoop) -> None:
-        while True:
-            try:
+        self._readers.add(clock := ThreadClock())
+        with contextlib.suppress(IndexError):
+            while True:
                 shard = self._waiting.popleft()
-            except IndexError:
-                return post(loop, self._retire)
-            revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
-            self._done.append((shard, revision, self._position(shard)))
-            post(loop, self._ready.set)
-
-    def _retire(self) -> None:
-        self._readers -= 1
+                revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
+                self._done.append((shard, revision, self._position(shard)))
+                post(loop, self._ready.set)
+        self._readers.remove(clock)
 
     def _position(self, shard: str) -> int | None:
         try:

@@ -37,6 +37,23 @@ def slow_positions() -> None:
     assert asked.count("stuck") == 1, "readings of one shard pile up"
 
 
+def positions_that_compute() -> None:
+    """Each thread that computes delays every step of a heartbeat. These seem to have a whole core, however busy the machine is."""
+    mock.patch("tenure_client.clock.ThreadClock.read", lambda _: time.monotonic()).start()
+    shards, reading, most = [f"s/{i}" for i in range(100)], set[str](), 0
+
+    def position(shard: str) -> int:
+        nonlocal most
+        reading.add(shard)
+        most = max(most, len(reading))
+        time.sleep(0.03)
+        reading.remove(shard)
+        return 1
+
+    leads(join("a", shards, position), *shards)
+    assert most < 10, f"{most} were computed at once"
+
+
 def positions_that_raise() -> None:
     errors = {"cancelled": asyncio.CancelledError(), "exits": SystemExit(), "interrupted": KeyboardInterrupt(), "fails": OSError()}
     shards = list(errors)

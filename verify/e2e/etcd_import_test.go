@@ -147,7 +147,7 @@ func TestAnImportThatLeavesLessThanItsSourceHasFails(t *testing.T) {
 
 func TestAnImportRepeatsNoRevisionAndDisturbsNoWatch(t *testing.T) {
 	i := newImporting(t)
-	watch, _ := i.to.watch("/other", 0)
+	watch, _ := i.to.watch("/", 0)
 	for range 2 {
 		var last int64
 		for range 20 {
@@ -157,7 +157,7 @@ func TestAnImportRepeatsNoRevisionAndDisturbsNoWatch(t *testing.T) {
 		i.isWhole()
 		next := i.to.put("/other", "", 0).Revision
 		equal(t, next, last+2)
-		seesEach(t, watch, next, next)
+		seesEach(t, watch, last+1, next)
 	}
 	ahead := metadata.AppendToOutgoingContext(t.Context(), pb.LeastRevisionHeader, fmt.Sprint(time.Now().Add(time.Hour).UnixMicro()))
 	failsAs(t, status.Error(codes.InvalidArgument, "wall clock"))(i.to.Txn(ahead, &etcd.TxnRequest{}))

@@ -72,6 +72,7 @@ compat-short:
 	verify/compat/run.sh etcdctl import concurrency vitess
 compat: compat-short
 	verify/compat/run.sh patroni
+	for story in patroni-swap patroni-sick 'patroni-sick --last cut-off' patroni-move; do $(MAKE) failover FLAGS="$$story" || exit; done
 
 # Every package's tests. Those that wait for ten seconds or more are left out, unless LONG=yes. From eight cores up, the two
 # halves run side by side. `go list` compiles on every core first, so that no compiler competes with a test.

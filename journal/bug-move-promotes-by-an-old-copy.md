@@ -8,6 +8,7 @@ In strict synchronous mode the synchronous standby went down just after the impo
 
 **The fix.** The import comes after every Patroni has stopped, been pointed away from etcd, and been seen to hold no lease there. Only Patroni changes the synchronous standby, so the copy stays true.
 To advise a second import with `--overwrite` would have cured this case, but not one in which the primary had already used Tenure. Going back has the same trap in reverse, and the page now says where to finish.
+In one run the primary died in the two seconds in which Patroni was changing its synchronous standby, and Patroni rightly promoted nobody. The step that starts Patroni now ends only when one is listed.
 [move-makes-two-primaries](bug-move-makes-two-primaries.md) has the other steps.
 
 **The test.** The fault `standby-then-primary` of `make failover FLAGS=patroni-move`.

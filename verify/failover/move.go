@@ -127,7 +127,9 @@ func (m *move) start(ctx context.Context) error {
 			return role != "" && (role == "Leader") == (n == m.primary)
 		})
 	}
-	return nil
+	return eventually(ctx, "a synchronous standby", func() bool {
+		return !slices.Contains(m.on, m.primary) || m.patroni.ready(ctx, m.primary) != nil
+	})
 }
 
 func (m *move) resume(ctx context.Context) error {

@@ -143,7 +143,7 @@ func (c *claims) trouble() error {
 	if c.agreed() != nil {
 		why = "too few servers answer to show which cluster is meant:"
 	} else if len(said) > 0 {
-		why = "the servers are of different clusters, so correct the list of them, or give the cluster's id:"
+		why = "the servers are of different clusters; leave out any address that has gone to another cluster:"
 	}
 	lines := append(said, failed...)
 	for _, line := range lines[:min(len(lines), maxErrorsShown)] {
@@ -155,5 +155,13 @@ func (c *claims) trouble() error {
 	if silent := len(c.silent()); silent > 0 {
 		why += fmt.Sprintf("\n%d of %d addresses are silent", silent, len(c.of))
 	}
+	if len(c.rivals()) > 1 && len(c.silent()) == 0 {
+		return dispute(why)
+	}
 	return errors.Join(errors.New(why), c.sourceErr)
 }
+
+// A dispute is trouble that no further answer is likely to end.
+type dispute string
+
+func (d dispute) Error() string { return string(d) }

@@ -323,7 +323,8 @@ func retryDelay(failures int, refusal *pb.Refusal) time.Duration {
 func (c *Conn) try(ctx context.Context, attempt func(context.Context, grpc.ClientConnInterface) (bool, error)) (again bool, err error) {
 	address, id, err := c.locate(ctx)
 	if err != nil {
-		return !errors.Is(err, ErrClosed), err
+		_, disputed := err.(dispute)
+		return !disputed && !errors.Is(err, ErrClosed), err
 	}
 	server, err := c.Server(address)
 	if err != nil {

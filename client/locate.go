@@ -17,7 +17,7 @@ import (
 
 // locate returns where a call should go, and the id of the cluster that it is meant for.
 func (c *Conn) locate(ctx context.Context) (address, id string, err error) {
-	if err := c.awaitID(ctx); err != nil {
+	if err := c.awaitID(ctx, false); err != nil {
 		return "", "", err
 	}
 	c.mu.Lock()
@@ -343,15 +343,19 @@ func (c *Conn) findCluster(life context.Context, done func()) {
 	}
 }
 
-// awaitID returns nil once the Conn knows which cluster is its own, or is closed.
-func (c *Conn) awaitID(ctx context.Context) error {
-	c.identify()
-	select {
-	case <-c.identified.Done():
-	case <-ctx.Done():
-	}
-	if c.identified.Err() == nil {
-		return c.poll.trouble()
+// awaitID returns nil once the Conn knows which cluster is its own, or is closed. Only a patient caller waits out a dispute.
+func (c *Conn) awaitID(ctx context.Context, patient bool) error {
+	for c.identify(); c.identified.Err() == nil; {
+		select {
+		case <-c.identified.Done():
+			return nil
+		case <-ctx.Done():
+			return c.poll.trouble()
+		case <-time.After(leaderGrace):
+		}
+		if trouble, disputed := c.poll.trouble().(dispute); disputed && !patient {
+			return trouble
+		}
 	}
 	return nil
 }

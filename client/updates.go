@@ -76,7 +76,7 @@ const (
 //
 // It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal.
 func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) error) error {
-	if trouble := c.awaitID(ctx); trouble != nil {
+	if trouble := c.awaitID(ctx, true); trouble != nil {
 		return giveUp(whyEnded(ctx), trouble)
 	}
 	ctx, cancel := context.WithCancel(ctx)

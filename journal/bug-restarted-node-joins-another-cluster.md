@@ -19,6 +19,8 @@ The Python package has a like rule, and a way to name its cluster.
 
 **Tests.** `TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn` in `client`, and `TestAListThatLeadsToTwoClustersIsRefused` in `verify/e2e`.
 
+`TestAnotherClustersDirectoryIsLeftAlone` gives a command such a list too. By reading, it used to pass only if the stranger was not the first to answer, so it could fail the gate by chance.
+
 **Cost.** A client with no id makes one more handshake with each given address as it starts. A silent address that is no member's delays it by 0.3 s, or by 1.2 s if most of its list is stale. A client with an id or a state file pays nothing.
 
 **Wrong guess.** That a session's first message always has a view. A banned node's has a refusal, and the first draft called such a server a spare.

@@ -77,12 +77,13 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 		_, err := c.operator().Leases.Get(ctx, &pb.GetLeaseRequest{Shard: "n"})
 		return err
 	}
+	ours := wire.Build().Versions()
 	old, later := fmt.Sprint("version ", wire.Version), fmt.Sprint("version ", wire.Version+1)
 
 	// Until the switch, whatever the next build writes, this one can read: entries, a directory, a snapshot and a backup.
 	c.roll(nextBuild, s1, s2)
-	c.tenure("cluster", "status").succeeds(old+"; "+later+" is known to 2 of the 3", `versions \d+ to \d+: s1 s2`, wire.Build().Versions()+": s3")
-	c.tenure("cluster", "upgrade").fails("s3 knows only " + old)
+	c.tenure("cluster", "status").succeeds(old+"; "+later+" is known to 2 of the 3", `versions \d+ to \d+: s1 s2`, ours+": s3")
+	c.tenure("cluster", "upgrade").fails("s3 knows only " + ours)
 	c.roll(nextBuild, s3)
 	c.tenure("cluster", "upgrade", "--dry-run").succeeds("stays at " + old)
 	equal(t, pb.RefusalOf(needingNext()).GetReason(), pb.Reason_UNSUPPORTED)
@@ -129,7 +130,7 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 	s3.build = thisBuild
 	s3.wipe()
 	eventually(t, "the old spare to be noticed", func() bool {
-		return strings.Contains(c.tenure("cluster", "status").succeeds().stdout.String(), "the spare at its address knows "+old)
+		return strings.Contains(c.tenure("cluster", "status").succeeds().stdout.String(), "the spare at its address knows "+ours)
 	})
 	s3.kill()
 	s3.build = nextBuild
@@ -138,7 +139,7 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 	c.tenure("cluster", "transfer", s3.name).succeeds()
 	c.tenure("meta", "get", "n", "before").succeeds("^" + string(before) + "$")
 	c.tenure("meta", "get", "n", "after").succeeds("^" + string(after) + "$")
-	c.tenure("cluster", "add", c.spares(1)[0].address()).fails("knows " + old + ", and the cluster is at " + later)
+	c.tenure("cluster", "add", c.spares(1)[0].address()).fails("knows " + ours + ", and the cluster is at " + later)
 	start(t, exec.Command(nextBuild, "restore", earlier, "--old-servers-stopped", "--data-dir", filepath.Join(c.dir, "forward"))).succeeds()
 	for _, verify := range writers {
 		verify()

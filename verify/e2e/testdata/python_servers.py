@@ -31,6 +31,7 @@ async def every_server_is_replaced(w: World, ill: str) -> None:
     node = await w.leading()
     w.members, w.config = [11, 12, 13], 2
     await w.keeps(node, 1.1)
+    assert w.in_use() in w.members, "it stays with a server that has been removed"
     w.ills = dict.fromkeys(old, ill)
     for _ in range(8):
         await w.keeps(node, 1)

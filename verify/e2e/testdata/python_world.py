@@ -1,5 +1,5 @@
 """Runs the Python client against make-believe servers, on a clock that jumps. So a test can hold it to the shortest ttl, and never fail by chance."""
-import asyncio, json, selectors, socket
+import asyncio, json, random, selectors, socket
 from typing import Any, Callable, Coroutine
 from unittest import mock
 
@@ -104,6 +104,7 @@ def play(story: Callable[..., Coroutine[Any, Any, None]], *arguments: object) ->
     for target, fake in dict[str, object]({
         "time.clock_gettime": lambda _: world.clock.time,
         "time.monotonic": lambda: world.clock.time,
+        "random.SystemRandom": lambda: random.Random(1),
         "socket.getaddrinfo": world.look_up,
         "asyncio.SelectorEventLoop": lambda _: loop,
         "threading.Thread.start": lambda thread: thread.name == "tenure_log" or thread.run(),

@@ -17,7 +17,8 @@ The 100 shards now went to the furthest in 0.8 s, and the 1,000 were led in 0.9 
 | Add none if they computed in the last millisecond | built next. So short a look is often wrong: it came to 11 threads, and lapsed |
 
 So none is added while the readers have lately used over a fifth of a core. That case then had 4 threads and no lapse. macOS has no clock for another thread, so this limit does not act there.
+At first no reader outlived its work. But Python 3.12.1 starts no thread once the main one has returned, so one now stays.
 
 **Cost.** `position` must now be safe to call from several threads. 1,024 stuck readings hold up the rest.
 
-**Tests.** `slow_positions` and `positions_that_compute`, in `TestThePythonClientCopesWithItsProgram`.
+**Tests.** `slow_positions`, `positions_that_compute` and `no_more_threads`, in `TestThePythonClientCopesWithItsProgram`.

@@ -88,7 +88,7 @@ class Agent:
         await discovery.identify(self._cluster, cluster_id)
         self._spawn(discovery.follow(self._cluster))
         self._me["incarnation"] = await self._register(registration | {"heartbeat_interval": f"{self._interval:.3f}s"})
-        for work in self._heartbeats, self._positions.add_readers, self._bid, self._accept:
+        for work in self._heartbeats, self._positions.run_readers, self._bid, self._accept:
             self._spawn(work())
         for batch in batches(shards):
             await self._call("node/stand", candidacies=[{"shard": shard} for shard in batch], request_id=next(self._ids))

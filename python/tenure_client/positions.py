@@ -3,6 +3,7 @@ import asyncio
 import collections
 import contextlib
 import operator
+import queue
 from typing import Any, Callable
 
 from .clock import ThreadClock, now
@@ -23,6 +24,7 @@ class Positions:
         self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
         self._done: collections.deque[tuple[str, int, int | None]] = collections.deque()  # ...and add to this.
         self._readers: set[ThreadClock] = set()  # Each adds and removes its own.
+        self._paid_at = 0.0  # When they will be back within their share.
         self._wanted, self._ready = asyncio.Event(), asyncio.Event()
 
     def ask(self, shard: str, revision: int) -> None:
@@ -46,19 +48,33 @@ class Positions:
                 self.ask(shard, self._asked[shard])
         return bids
 
-    async def add_readers(self) -> None:
-        """More help only while the others are blocked. Those that compute take turns with the heartbeats, at the interpreter's lock."""
-        loop, paid_at = asyncio.get_running_loop(), 0.0  # When the readers will be back within their share.
-        while await self._wanted.wait():
-            while self._waiting:
-                if not self._readers or now() >= paid_at and len(self._readers) < MAX_READERS:
-                    with contextlib.suppress(RuntimeError):
-                        start_thread("position", lambda: self._work(loop))
-                began, before = now(), {clock: clock.read() for clock in self._readers.copy()}
-                await asyncio.sleep(ADD_READER_EVERY)
-                computed = sum(clock.read() - used for clock, used in before.items())
-                paid_at = min(max(paid_at, began) + computed / SHARE_OF_A_CORE, now() + MAX_DEBT)
-            self._wanted.clear()
+    async def run_readers(self) -> None:
+        """One thread stays for good, since a process may come to have no more. Python 3.12.1 starts none once the main thread has returned."""
+        def stay() -> None:
+            while calls.get():
+                self._work(loop)
+
+        loop, calls = asyncio.get_running_loop(), queue.SimpleQueue[bool]()
+        start_thread("resident", stay)
+        try:
+            while await self._wanted.wait():
+                while self._waiting:
+                    if calls.empty():
+                        calls.put(True)
+                    if await self._blocked() and self._waiting and len(self._readers) < MAX_READERS:
+                        with contextlib.suppress(RuntimeError):
+                            start_thread("position", lambda: self._work(loop))
+                self._wanted.clear()
+        finally:
+            calls.put(False)
+
+    async def _blocked(self) -> bool:
+        """Watches the readers for a moment. If they compute, more would only take turns with the heartbeats at the interpreter's lock."""
+        began, before = now(), {clock: clock.read() for clock in self._readers.copy()}
+        await asyncio.sleep(ADD_READER_EVERY)
+        computed = sum(clock.read() - used for clock, used in before.items())
+        self._paid_at = min(max(self._paid_at, began) + computed / SHARE_OF_A_CORE, now() + MAX_DEBT)
+        return now() >= self._paid_at
 
     def _work(self, loop: asyncio.AbstractEventLoop) -> None:
         self._readers.add(clock := ThreadClock())

@@ -113,6 +113,15 @@ def clock_steps_forward() -> None:
     assert time.monotonic() >= promised_at + margin, "the margin was cut short"
 
 
+def no_more_threads() -> None:
+    a = join("a", ["s"])
+    leads(a, "s")
+    b = join("b", ["s"], lambda shard: 2)
+    mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")).start()
+    a.close(timeout=30)
+    leads(b, "s")
+
+
 def no_margin() -> None:
     try:
         Node(servers, "a", ["s"], len)

@@ -107,7 +107,7 @@ def play(story: Callable[..., Coroutine[Any, Any, None]], *arguments: object) ->
         "random.SystemRandom": lambda: random.Random(1),
         "socket.getaddrinfo": world.look_up,
         "asyncio.SelectorEventLoop": lambda _: loop,
-        "threading.Thread.start": lambda thread: thread.name == "tenure_log" or thread.run(),
+        "threading.Thread.start": lambda thread: thread.name in ("tenure_log", "tenure_resident") or thread.run(),
         "tenure_client.clock.Flag.wait": lambda *_: True,
         "tenure_client.Node._run": lambda node, work: running.append((node, loop.create_task(work))),
         "tenure_client.connections.Connections._post": world.post,

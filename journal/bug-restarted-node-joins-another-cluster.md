@@ -19,7 +19,7 @@ The Python package has a like rule, and a way to name its cluster.
 
 **Tests.** `TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn` in `client`, and `TestAListThatLeadsToTwoClustersIsRefused` in `verify/e2e`.
 
-`TestAnotherClustersDirectoryIsLeftAlone` gives a command such a list too. By reading, it used to pass only if the stranger was not the first to answer, so it could fail the gate by chance.
+`TestAnotherClustersDirectoryIsLeftAlone` gives a command such a list too. By reading, it used to pass only if the stranger was not the first to answer, so it could have failed the gate by chance. Forty runs of it on e5991674 did not.
 
 **Cost.** A client with no id makes one more handshake with each given address as it starts. A silent address that is no member's delays it by 0.3 s, or by 1.2 s if most of its list is stale. A client with an id or a state file pays nothing.
 

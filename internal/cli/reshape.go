@@ -63,6 +63,9 @@ func (c *clusterRemove) Run(ctx context.Context, p *program, o *operator.Operato
 
 func (f *reshapeFlags) amend(ctx context.Context, p *program, o *operator.Operator, edit operator.Edit) error {
 	added := o.AwaitStarting(ctx, edit.Add)
+	if err := o.RefuseSquatters(ctx, edit, surveyPatience); err != nil {
+		return err
+	}
 	begun, err := o.Amend(ctx, edit, f.DryRun, f.IfConfig)
 	if err == nil {
 		err = edit.Unmade(begun.Change, added)

@@ -59,3 +59,17 @@ func TestASurveyPassesOverAnAddressThatHasGoneToAnotherCluster(t *testing.T) {
 	matches(t, fmt.Sprint(found[2].Err), "has gone to cluster")
 	launch(t, nil, "cluster", "accept-risk", "--servers", strings.Join(addresses(ours.servers), ",")).fails("different clusters")
 }
+
+func TestAnEditTakesInNoSpareThatNobodyNamed(t *testing.T) {
+	c := newCluster(t).founded()
+	squatter := c.servers[2]
+	voter := squatter.name
+	squatter.kill()
+	squatter.name, squatter.dir = "squatter", t.TempDir()
+	squatter.start()
+	eventually(t, "the refusal", func() bool {
+		dry := c.tenure("cluster", "add", c.spares(1)[0].address(), "--dry-run")
+		return dry.exitCode() != 0 && strings.Contains(dry.stderr.String(), "a spare named squatter")
+	})
+	c.tenure("cluster", "replace", voter, squatter.address()).succeeds("squatter")
+}

@@ -97,15 +97,35 @@ func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig u
 	}
 }
 
+func (e Edit) removes(voter *pb.Server) bool {
+	return slices.ContainsFunc(e.Remove, func(old string) bool {
+		address, _ := hostport.Parse(old)
+		return voter.Name == old || SamePlace(voter.Address, address)
+	})
+}
+
+// RefuseSquatters looks at the voters that an edit keeps. The leader is sent only addresses, and would take in any
+// spare that it found at one, though nobody had named it.
+func (o *Operator) RefuseSquatters(ctx context.Context, e Edit, within time.Duration) error {
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	kept := slices.DeleteFunc(slices.Clone(status.Servers), e.removes)
+	for _, f := range o.describe(ctx, Addresses(kept), within) {
+		known := func(s *pb.Server) bool { return s.Address == f.Address && s.Name == f.Server.GetName() }
+		if f.Err == nil && f.Stage == pb.Description_SPARE && !slices.ContainsFunc(kept, known) {
+			return fmt.Errorf("nothing was done: a spare named %s is at %s, which is a voter's address; remove or replace that voter too, or stop the spare", f.Server.GetName(), f.Address)
+		}
+	}
+	return nil
+}
+
 // Unmade explains an edit that has come to no change, though what it removes is still a voter. That is right only if a
 // replacement in the same place has been made already, and then a member is found there.
 func (e Edit) Unmade(change *pb.Change, added []Finding) error {
 	for _, voter := range change.GetTo() {
-		removes := func(old string) bool {
-			address, _ := hostport.Parse(old)
-			return voter.Name == old || SamePlace(voter.Address, address)
-		}
-		if change.InFlight() || !slices.ContainsFunc(e.Remove, removes) {
+		if change.InFlight() || !e.removes(voter) {
 			continue
 		}
 		for _, f := range added {

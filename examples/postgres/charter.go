@@ -3,12 +3,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -168,15 +170,13 @@ func (n *node) record(ctx context.Context, conn *client.Conn, c charter) error {
 		return err
 	}
 	nodes := pb.NewNodeServiceClient(conn)
-	list, err := nodes.List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1})
-	if err != nil {
-		return err
+	register := func(since uint64) (*pb.RegisterResponse, error) { // Without a date, a copy that came late would supersede hold.
+		return nodes.Register(ctx, &pb.RegisterRequest{Node: n.Name, Address: n.Address, RequestId: rand.Uint64(), IfNoneSince: &since})
 	}
-	var since uint64 // Or a copy of the request that came late would supersede hold.
-	for _, earlier := range list.Nodes {
-		since = earlier.Incarnation
+	self, err := register(0)
+	if refusal := pb.RefusalOf(err); refusal.GetReason() == pb.Reason_TOO_OLD { // The name has been used, or some name has been forgotten.
+		self, err = register(refusal.Revision)
 	}
-	self, err := nodes.Register(ctx, &pb.RegisterRequest{Node: n.Name, Address: n.Address, RequestId: rand.Uint64(), IfNoneSince: &since})
 	if err != nil {
 		return err
 	}
@@ -189,5 +189,27 @@ func (n *node) record(ctx context.Context, conn *client.Conn, c charter) error {
 	}
 	_, err = pb.NewMetaServiceClient(conn).Put(ctx, &pb.PutRequest{Shard: c.Shard, Token: lease.Token, Node: n.Name, Incarnation: self.Incarnation,
 		Key: charterKey, Value: text, IfRevision: proto.Uint64(0)})
+	return err
+}
+
+// restoreCharter is for the holder, and puts the charter back if Tenure has lost it, as by a retirement that was undone. No other node
+// can write it meanwhile, and one that starts would never be admitted.
+func (n *node) restoreCharter(ctx context.Context, token uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := n.meta.Get(ctx, &pb.GetMetaRequest{Shard: n.shard, Key: charterKey}); pb.RefusalOf(err).GetReason() != pb.Reason_NOT_FOUND {
+		return nil // Without an answer, it is soon asked again.
+	}
+	text, err := os.ReadFile(charterFile)
+	if err != nil {
+		return err
+	}
+	incarnation, err := n.incarnation(ctx)
+	if err != nil {
+		return err
+	}
+	slog.Warn("putting the charter back, since Tenure has lost it")
+	_, err = n.meta.Put(ctx, &pb.PutRequest{Shard: n.shard, Token: token, Node: n.Name, Incarnation: incarnation,
+		Key: charterKey, Value: bytes.TrimSpace(text), IfRevision: proto.Uint64(0)})
 	return err
 }

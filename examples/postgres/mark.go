@@ -40,9 +40,9 @@ func (n *node) newMarker(ctx context.Context, token uint64) (*marker, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	list, err := n.nodes.List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1}) // The incarnation is hold's.
-	if err != nil || len(list.Nodes) == 0 {
-		return nil, errors.Join(errors.New("this node's incarnation is not known"), err)
+	incarnation, err := n.incarnation(ctx)
+	if err != nil {
+		return nil, err
 	}
 	last, revision, err := n.lastMark(ctx)
 	if err != nil {
@@ -52,11 +52,20 @@ func (n *node) newMarker(ctx context.Context, token uint64) (*marker, error) {
 		return nil, errForked
 	}
 	m := &marker{meta: n.meta, history: h, end: h.last().Start}
-	m.put = &pb.PutRequest{Shard: n.shard, Token: token, Node: n.Name, Incarnation: list.Nodes[0].Incarnation, Key: markKey, IfRevision: &revision}
+	m.put = &pb.PutRequest{Shard: n.shard, Token: token, Node: n.Name, Incarnation: incarnation, Key: markKey, IfRevision: &revision}
 	if last.Reign == token {
 		m.end = last.End
 	}
 	return m, nil
+}
+
+// incarnation is hold's.
+func (n *node) incarnation(ctx context.Context) (uint64, error) {
+	list, err := n.nodes.List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1})
+	if err != nil || len(list.Nodes) == 0 {
+		return 0, errors.Join(errors.New("this node's incarnation is not known"), err)
+	}
+	return list.Nodes[0].Incarnation, nil
 }
 
 // raise returns when the mark covers every whole record of the reign that a standby has flushed. It leaves out a part of one,

@@ -200,6 +200,11 @@ func (n *node) tendUnder(ctx context.Context, holder primary) {
 	if holder.name != "" && holder.address != n.Address && !slices.Contains(n.Peers, holder.address) {
 		slog.Error("the holder is not a member, and is not followed. Stop it, and revoke its lease", "holder", holder.name, "address", holder.address)
 	}
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	if holder.address == n.Address {
+		keeping.Go(func() { every(ctx, answerTime, func() error { return n.restoreCharter(ctx, holder.token) }) })
+	}
 	every(ctx, tendEvery, func() error { return n.step(ctx, holder) })
 }
 

@@ -87,7 +87,9 @@ type call struct {
 	id     uint64
 	pid, _ uint32
 	number int32
-	_      [60]byte
+	_      [12]byte
+
+	arguments [6]uint64
 }
 
 // answerCalls returns only if the server must not go on.
@@ -96,6 +98,7 @@ func answerCalls(listener *os.File, postmaster int, lease deadline) error {
 	_ = unix.IoctlSetInt(int(listener.Fd()), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	pin := sync.OnceValue(func() error { return pinSettings(postmaster) })
 	var standby receivers
+	logical := decoders{}
 	for {
 		var c call
 		switch err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&c)); {
@@ -109,20 +112,24 @@ func answerCalls(listener *os.File, postmaster int, lease deadline) error {
 				return err
 			}
 		}
-		c.answer(listener, postmaster, lease, &standby)
+		c.answer(listener, postmaster, lease, &standby, logical)
 	}
 }
 
-func (c call) answer(listener *os.File, postmaster int, lease deadline, standby *receivers) {
+func (c call) answer(listener *os.File, postmaster int, lease deadline, standby *receivers, logical decoders) {
 	title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.pid)) // It may have been killed.
 	if c.number == unix.SYS_SENDTO {
-		if isNewSender(title) {
+		if logical.has(c.pid) {
+			go c.holdDecoded(listener, lease)
+		} else if isNewSender(title) {
 			go c.holdUntilOnlySender(listener, postmaster, lease)
 		} else if isNewReceiver(title) {
 			standby.answer(c, listener)
 		} else {
 			c.allowWithin(lease, listener)
 		}
+	} else if c.number == unix.SYS_OPENAT {
+		logical.answerListing(c, title, listener)
 	} else if commit, waiting := awaited(title); waiting {
 		go c.holdUntilAcknowledged(listener, commit)
 	} else {
@@ -157,18 +164,20 @@ func awaited(title []byte) (commit lsn, waiting bool) {
 	return lsn(high<<32 | low), true
 }
 
-// holdUntilAcknowledged reads the server's memory, since one that is shutting down takes no session.
 func (c call) holdUntilAcknowledged(listener *os.File, commit lsn) {
-	_ = until(context.Background(), func() (bool, error) { // It fails if the caller has had a signal.
+	if c.awaitAcknowledged(listener, commit) {
+		c.allow(listener)
+	}
+}
+
+// awaitAcknowledged reads the server's memory, since one that is shutting down takes no session.
+func (c call) awaitAcknowledged(listener *os.File, commit lsn) (stillAsks bool) {
+	return until(context.Background(), func() (bool, error) { // It fails if the caller has had a signal.
 		if c.isWithdrawn(listener) {
 			return false, syscall.EINTR
 		}
-		if !isAcknowledged(commit) {
-			return false, nil
-		}
-		c.allow(listener)
-		return true, nil
-	})
+		return isAcknowledged(commit), nil
+	}) == nil
 }
 
 func (c call) allow(listener *os.File) { c.respond(listener, 0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE) }

@@ -28,6 +28,8 @@ const (
 	promoteFile   = "data/promote"
 	charterFile   = "charter"
 	promiseFile   = "promise"
+	ledFile       = "led"
+	damagedFile   = "data/damaged"
 	roleFile      = "role.conf"
 	rewindingFile = "rewinding"
 	piecesFile    = "data/rewinding"
@@ -171,8 +173,12 @@ func (n *node) knownHistory() (history, error) {
 		return nil, fmt.Errorf("%w: a rewind did not finish", errUnknownData)
 	case !exists(dataDir):
 		return nil, fmt.Errorf("%w: there is none", errUnknownData)
+	case exists(damagedFile):
+		return nil, errDamaged
 	case errors.Is(err, errNoToken):
 		return nil, fmt.Errorf("%w: %w", errUnknownData, err)
+	case err == nil && wasReset(h):
+		return nil, fmt.Errorf("%w: something has written to it, and has reset its WAL", errUnknownData)
 	case err == nil && n.hasWrittenAlone(h):
 		return nil, fmt.Errorf("%w: it was left as a standby, and something has written to it", errUnknownData)
 	}
@@ -186,7 +192,7 @@ func (n *node) hasWrittenAlone(h history) bool {
 	switch {
 	case err != nil || last.Token == 0:
 		return false // It has never been a standby.
-	case last.To == n.Address && last.Token == h.last().Token:
+	case last.Token == h.last().Token && (last.To == n.Address || isOwnReign(h)):
 		return false // Whatever it adds to its own reign, no other node has anything else there.
 	case exists(labelFile):
 		return false // A new clone has the primary's control file.
@@ -195,17 +201,45 @@ func (n *node) hasWrittenAlone(h history) bool {
 	return err == nil && slices.Contains([]int32{shutDown, shuttingDown, inProduction}, c.State) // A standby is in none of these.
 }
 
-// A control is how pg_control has begun in every version of PostgreSQL.
+// isOwnReign reports whether this node was the primary of the last reign, at whatever address.
+func isOwnReign(h history) bool {
+	var led uint64
+	return load(ledFile, &led) == nil && led == h.last().Token
+}
+
+// wasReset reports whether pg_resetwal has been run since the last reign began. It leaves one segment, whose first record follows no other.
+func wasReset(h history) bool {
+	names := segments()
+	if len(names) == 0 || h.timeline() == 1 {
+		return false
+	}
+	f, err := os.Open(slices.Min(names))
+	if err != nil {
+		return false // It has just been recycled.
+	}
+	defer f.Close()
+	var page [firstPageHeader + recordHeader]byte
+	_, err = f.ReadAt(page[:], 0)
+	record := page[firstPageHeader:]
+	return err == nil && lsn(native.Uint64(page[8:])) > h.last().Start && native.Uint16(page[2:])&continues == 0 &&
+		native.Uint32(record) != 0 && native.Uint64(record[8:]) == 0
+}
+
+// A control is how PostgreSQL 15's pg_control begins.
 type control struct {
 	SystemIdentifier uint64
 	_, _             uint32
 	State, _         int32
 	_                int64
 	Checkpoint       lsn // Where the last one's record begins.
+	_                [64]byte
+	CheckpointTime   int64 // When that began, in seconds.
+	_                [24]byte
+	PagesEnd         lsn // minRecoveryPoint: a standby has written no page from a later record.
 }
 
 // These are some of its states.
-const shutDown, shutDownInRecovery, shuttingDown, inRecovery, inProduction = 1, 2, 3, 5, 6
+const shutDown, shutDownInRecovery, shuttingDown, inCrashRecovery, inRecovery, inProduction = 1, 2, 3, 4, 5, 6
 
 func readControl() (c control, err error) {
 	f, err := os.Open(controlFile)

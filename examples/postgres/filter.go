@@ -18,7 +18,7 @@ import (
 //     next waits. It is told that it has set a handler, and has none. So the signal kills it, whatever it is doing: see fuse.go.
 //
 // The filter also has each write to the log, and each read of one byte, wait for the server's parent: see cancels.go. So does each
-// send to a socket: see deadline.go.
+// send to a socket: see deadline.go. So does the opening of a folder: see decoding.go.
 //
 // This is no sandbox, so it does not ask of which architecture a call is.
 var filter = func() []unix.SockFilter {
@@ -57,6 +57,10 @@ var filter = func() []unix.SockFilter {
 		load(call), equals(unix.SYS_READ, 0, 5),
 		load(third), equals(1, 0, 3),
 		load(first), equals(uint32(unix.Stdin), 1, 0), // A shell reads that byte by byte.
+		answer(unix.SECCOMP_RET_USER_NOTIF),
+
+		load(call), equals(unix.SYS_OPENAT, 0, 3),
+		load(third), {Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: unix.O_DIRECTORY, Jf: 1},
 		answer(unix.SECCOMP_RET_USER_NOTIF),
 
 		answer(unix.SECCOMP_RET_ALLOW),

@@ -72,8 +72,13 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	if err := errors.Join(n.undoRewind(ctx), n.attest(ctx)); err != nil {
 		return err
 	}
-	if _, err := n.knownHistory(); errors.Is(err, errUnknownData) {
+	if _, err := n.knownHistory(); errors.Is(err, errDamaged) {
+		return n.abstainAndClone(ctx, p)
+	} else if errors.Is(err, errUnknownData) {
 		return n.clone(ctx, p, err)
+	}
+	if n.falseStarts.Load() >= maxFalseStarts && !n.running() {
+		return n.cloneOnce(ctx, p)
 	}
 	if exists(forkedFile) {
 		return n.clone(ctx, p, errDeadBranch)
@@ -91,6 +96,14 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	}
 	if at.InDoubt {
 		if err := n.confirm(ctx, p); err != nil {
+			return err
+		}
+	}
+	if at.InDoubt && len(ours) < len(theirs.history) {
+		// A stream would mend a hole, and recovery would then go on into records that the next reign lacks.
+		if hole, err := goesOnAfter(ours, at.End); hole || isDamage(err) {
+			return n.clone(ctx, p, errors.New("its WAL goes on after a bad record"))
+		} else if err != nil {
 			return err
 		}
 	}

@@ -254,6 +254,9 @@ func (n *node) beginReign(ctx context.Context, h history, r reign) error {
 	if err := n.closeGate(ctx, leading(r.Token)); err != nil {
 		return errors.Join(err, n.assume(sealed))
 	}
+	if err := save(ledFile, r.Token); err != nil {
+		return err
+	}
 	past, err := latestTimeline()
 	if err != nil {
 		return err

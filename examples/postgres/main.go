@@ -3,17 +3,19 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks, and the server's parent.
 //
-// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go, mark.go and fork.go, and the steps
-// that keep them in seal.go, mute.go, lead.go, standin.go, relay.go, senders.go, receiver.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
+// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go, mark.go, damage.go and fork.go, and the steps
+// that keep them in seal.go, mute.go, lead.go, standin.go, relay.go, senders.go, receiver.go, gate.go, waiters.go, cancels.go, decoding.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
 //	spare/         a clone that is being made, or the data from before the last clone or rewind
 //	charter        the shard, the database and the members that this node belongs to
 //	promise        the latest that this node has made
+//	led            the token under which it was last promoted
 //	role.conf      whom it follows, or under which token it leads
 //	rewinding      if present, pg_rewind may have left the data in pieces. So says data/rewinding, for a copy of that alone
 //	doubt          if present, the data may be an old copy
 //	forked         if present, the WAL is not the primary's, and the node is about to be cloned
+//	data/damaged   if present, the data is ahead of its WAL, and the node is waiting to be cloned
 //	servers.json   Tenure's id and servers, as hold has last known them
 //	watch.json     the same, for this program
 //	addresses.json where the members' names last led
@@ -27,6 +29,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -55,6 +58,8 @@ type node struct {
 	goal   goal
 
 	attached []byte // The server's memory.
+
+	falseStarts atomic.Int64 // See maxFalseStarts.
 }
 
 type commands struct {

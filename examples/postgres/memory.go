@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -53,6 +54,8 @@ const (
 	flushedAt  = 48 // WalRcvData.flushedUpto.
 	replayedAt = 32 // XLogRecoveryCtlData.lastReplayedEndRecPtr.
 	releasedAt = 56 // WalSndCtlData.lsn[SYNC_REP_WAIT_FLUSH].
+
+	ownFlushAt = 280 // XLogCtlData.LogwrtResult.Flush.
 )
 
 // attach returns nil if the segment has gone.
@@ -199,6 +202,16 @@ func acknowledged(contents []byte) (_ lsn, known bool) {
 	return lsn(uint64At(contents, receiver+flushedAt)), true
 }
 
+// flushedByPrimary is the end of the WAL on a primary's own disk. It is zero for any other server.
+func flushedByPrimary(contents []byte) lsn {
+	find := locate(contents)
+	if find == nil {
+		return 0
+	}
+	wal, _ := find("XLOG Ctl") // The figure is set when recovery ends.
+	return lsn(uint64At(contents, wal+ownFlushAt))
+}
+
 // isAcknowledged reports whether a primary would let a commit that ends there go.
 func isAcknowledged(commit lsn) bool {
 	named, _ := namedMemory()
@@ -241,6 +254,7 @@ func (n *node) note() error {
 	if figure, _ := acknowledged(contents); figure != w.Judged && !exists(rewindingFile) {
 		w.Acknowledged, w.Judged = max(w.Acknowledged, figure), 0
 	}
+	w.Flushed = cmp.Or(flushedByPrimary(contents), w.Flushed)
 	if !ended {
 		return writeOwn(n.witnessFile(), w)
 	}

@@ -36,6 +36,11 @@ func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 		}
 		return n.seal(ctx, p)
 	}
+	if c, err := readControl(); err != nil {
+		return nil, promise{}, err
+	} else if end < c.PagesEnd {
+		return nil, promise{}, n.condemn(errAheadOfWAL)
+	}
 	damaged, err := n.hasLostWAL(h, end)
 	if damaged || err == io.EOF { // No segment is short.
 		slog.Warn("in doubt until this node has caught up", "because", "its WAL is damaged, or ends before what it has acknowledged", "at", fmt.Sprintf("%X/%X", end>>32, uint32(end)))
@@ -93,12 +98,14 @@ func (n *node) drain(ctx context.Context) (end lsn, err error) {
 			heard = time.Now()
 		} else if time.Since(heard) > answerTime && ctx.Err() == nil {
 			heard = time.Now() // Reading the WAL is not cheap.
-			if _, err := n.replayed(); err != nil {
+			if _, err := n.replayed(); err != nil && !isDamage(err) {
 				slog.Warn("cannot seal yet. If postgres.log shows no progress and there is a primary, set data aside, and this node is cloned", "because", err)
 				return false, nil
 			}
 			slog.Warn("stopping the server, to seal without it", "because", why)
-			end, err = n.haltAndRead(ctx)
+			if end, err = n.haltAndRead(ctx); isDamage(err) {
+				err = n.condemn(err)
+			}
 			return true, err
 		}
 		if why != nil || !begun {

@@ -81,9 +81,11 @@ func applicationNames(contents []byte) map[uint32]string {
 // confirm by itself a commit that is not under the mark. So the server's parent does not tell a standby that it has logged in
 // until its other senders have ended. Of two that log in at once, the later sees the earlier.
 
+var senderTitle = []byte(": walsender ")
+
 // isNewSender is true of the title of a sender that waits for a command, and of few others.
 func isNewSender(title []byte) bool {
-	return bytes.Contains(title, []byte(": walsender ")) && bytes.HasSuffix(bytes.TrimRight(title, " \x00"), []byte(" idle"))
+	return bytes.Contains(title, senderTitle) && bytes.HasSuffix(bytes.TrimRight(title, " \x00"), []byte(" idle"))
 }
 
 func (c call) holdUntilOnlySender(listener *os.File, postmaster int, lease deadline) {

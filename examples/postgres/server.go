@@ -90,6 +90,9 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err := n.attest(ctx); err != nil {
 		return err
 	}
+	if err := n.examine(h); err != nil {
+		return err
+	}
 	// Even a follower starts sealed, so that it acknowledges nothing before the witness knows of its memory.
 	saved := savedRole()
 	if err := cmp.Or(r, sealed).save(); err != nil {
@@ -166,6 +169,9 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 		_, named := namedMemory()
 		return named && n.running(), nil
 	})
+	if began := time.Now(); err == nil {
+		context.AfterFunc(starting, func() { n.countLife(time.Since(began)) })
+	}
 	return errors.Join(err, n.note())
 }
 

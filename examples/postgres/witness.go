@@ -147,6 +147,8 @@ type testimony struct {
 	Acknowledged lsn    `json:"acknowledged"`
 	// Judged is the figure at the last seal, which the server has until it streams again. It may be within a torn record, which the next reign writes over.
 	Judged lsn `json:"judged"`
+	// Flushed is how much WAL the node had on its disk when it last led.
+	Flushed lsn `json:"flushed"`
 }
 
 func (n *node) testimony() testimony { return readOwn[testimony](n.witnessFile()) }

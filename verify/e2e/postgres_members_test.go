@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	pb "tenure/api/tenure/v1"
 )
 
 func (d *database) isRefused(n *postgres, reason string) {
@@ -99,4 +101,39 @@ func TestAcceptancePostgresLeavesANameToTheNodeThatHasIt(t *testing.T) {
 		n.prints(fmt.Sprintf("the name %s is in use", n.name))
 	}
 	first.whole()
+}
+
+func TestAcceptancePostgresComesBackFromAPowerCutAtNewAddresses(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	d.cutPower(append(d.others(primary), primary)...)
+	for i, n := range d.nodes {
+		check(t, os.Remove(d.path(n, "charter")))
+		n.address = fmt.Sprintf("%s%d:15432", d.subnet, 111+i)
+	}
+	d.env = append(d.env, "SHARD=moved")
+	d.startAll()
+	d.allAgree()
+}
+
+func TestAcceptancePostgresIsFoundedAfterANodeHasBeenForgotten(t *testing.T) {
+	c := newCluster(t).founded()
+	nodes := pb.NewNodeServiceClient(c.operator().Conn)
+	gone := must(nodes.Register(t.Context(), &pb.RegisterRequest{Node: "gone", RequestId: 1}))
+	must(nodes.Deregister(t.Context(), &pb.DeregisterRequest{Node: "gone", Incarnation: gone.Incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}))
+	eventually(t, "the node to be forgotten", func() bool { return c.tenure("node", "forget", "gone").exitCode() == 0 })
+	c.database().settled()
+}
+
+func TestAcceptancePostgresPutsBackACharterThatWasDeleted(t *testing.T) {
+	d, _ := idle(t, "TENURE_TTL=4s")
+	d.tenure("lease", "retire", "postgres", "--force").succeeds()
+	d.tenure("lease", "retire", "postgres", "--undo").succeeds()
+	eventually(t, "the charter to be back", func() bool { return d.tenure("meta", "get", "postgres", "charter").exitCode() == 0 })
+	primary := d.settled()
+	restarted := d.others(primary)[0]
+	d.crash(restarted)
+	d.start(restarted)
+	d.settled()
+	d.crash(primary)
+	d.noRowIsLost(d.commit(d.others(primary)...).rows())
 }

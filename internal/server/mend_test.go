@@ -118,7 +118,7 @@ func TestAFounderWithABadSectorInItsRestoredBackupStartsFromTheOthers(t *testing
 	for i := range 3 {
 		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
 		last = newMachine(fmt.Sprint("s", i+1), addresses[i])
-		disktest.Must(t, datadir.Seed(last.Disk, last.DataDir, func(s *store.Store) (string, error) {
+		disktest.Must(t, datadir.Seed(last.Disk, last.DataDir, 0, func(s *store.Store) (string, error) {
 			return "digest", s.Update(func(w state.Writer) error { state.Seed(w, 5, 1); return nil })
 		}))
 		if i == 2 {

@@ -51,10 +51,12 @@ type Summary struct {
 	TakenAt   time.Time `json:"taken_at"`
 	Keys      int       `json:"keys"`
 	Digest    string    `json:"digest"`
+
+	version uint32
 }
 
 func summarize(h *wire.BackupHeader) Summary {
-	return Summary{ClusterID: h.ClusterId, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC()}
+	return Summary{ClusterID: h.ClusterId, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC(), version: h.Version}
 }
 
 // Write writes a backup of a state, which must not change meanwhile. No write to w is much over 256 KB

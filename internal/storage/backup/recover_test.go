@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -24,5 +25,15 @@ func TestRecoveriesOfTwoHistoriesCanBeToldApart(t *testing.T) {
 	lost, kept := recovery(&wire.Batch{Proposer: 1}), recovery(&wire.Batch{Proposer: 3, Commands: []*wire.Command{accept}})
 	if len(lost.Marks) != 1 || slices.Equal(lost.Marks, kept.Marks) || lost.LossAcceptedAt != 0 || kept.LossAcceptedAt != 1000 {
 		t.Errorf("recovered %+v and %+v", lost, kept)
+	}
+}
+
+func TestARestoreLeavesTheDirectoryAtTheBackupsVersion(t *testing.T) {
+	_, file := recovered(t, survivor(t, 10))
+	d := disktest.On(vfs.NewMem())
+	_, err := Restore(d, bytes.NewReader(file), "new", takenAt)
+	must(t, err)
+	if names, _ := d.FS.List("new"); !slices.Contains(names, "tenure-format-8") {
+		t.Errorf("a backup of version 8 has left %v", names)
 	}
 }

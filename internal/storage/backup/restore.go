@@ -26,7 +26,7 @@ func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summar
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return Summary{}, err
 	}
-	err = datadir.Seed(d, dir, func(s *store.Store) (digest string, err error) {
+	err = datadir.Seed(d, dir, summary.version, func(s *store.Store) (digest string, err error) {
 		var bans []*pb.Ban
 		summary, err = read(file, func(all []*pb.Ban) { bans = all }, func(records []byte) error {
 			return s.Update(func(w state.Writer) error { return eachRecord(records, w.Set) })

@@ -236,7 +236,7 @@ func TestNothingElseThatBefallsADirectoryDeletesAnAside(t *testing.T) {
 	expectAsides(t, dir, "aside-3")
 	must(t, dir.Close())
 	must(t, d.FS.RemoveAll("dir/data"))
-	if err := Seed(d, "dir", func(*store.Store) (string, error) { return "digest", nil }); err == nil {
+	if err := Seed(d, "dir", 0, func(*store.Store) (string, error) { return "digest", nil }); err == nil {
 		t.Error("a backup was restored beside it")
 	}
 }

@@ -186,8 +186,8 @@ func TestInstallRefusesASnapshotThatIsOlderThanTheLogOrDamaged(t *testing.T) {
 func TestFoundBuildsOnTheSeedAndThenDropsIt(t *testing.T) {
 	d := disktest.On(vfs.NewMem())
 	fill := func(s *store.Store) (string, error) { return "abc", s.Update(writeState(1, 6, 1)) }
-	must(t, Seed(d, "dir", fill))
-	if err := Seed(d, "dir", fill); err == nil {
+	must(t, Seed(d, "dir", 0, fill))
+	if err := Seed(d, "dir", 0, fill); err == nil {
 		t.Error("a directory was seeded twice")
 	}
 	dir := open(t, d, "dir")

@@ -253,7 +253,7 @@ func TestADirectoryMadeByAKilledProcessSurvivesAPowerCut(t *testing.T) {
 // Pebble reads a table's figures, and compacts, as soon as it has opened the seed. The scrub will find what that meets.
 func TestABadSectorThatPebbleMeetsUnaskedStopsNoFounding(t *testing.T) {
 	mem := vfs.NewMem()
-	must(t, Seed(disktest.On(mem), "dir", func(s *store.Store) (string, error) {
+	must(t, Seed(disktest.On(mem), "dir", 0, func(s *store.Store) (string, error) {
 		return "digest", s.Update(func(w state.Writer) error { state.Seed(w, 5, 1); return nil })
 	}))
 	met := make(chan struct{})

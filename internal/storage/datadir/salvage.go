@@ -3,7 +3,9 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,8 +91,10 @@ func (d *Dir) copyStore(from, to string) error {
 	if err != nil {
 		return err
 	}
-	if err := d.disk.MakeDir(to); err != nil {
-		return err
+	for _, dir := range []string{d.ScratchDir(), to} {
+		if err := d.makeDirForOwner(dir); err != nil {
+			return err
+		}
 	}
 	for _, name := range names {
 		duplicate := vfs.Copy
@@ -100,6 +104,18 @@ func (d *Dir) copyStore(from, to string) error {
 		if err := duplicate(fs, fs.PathJoin(from, name), fs.PathJoin(to, name)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// makeDirForOwner lets the server delete what root leaves behind, if a recovery is killed. Only root can give a directory away, or needs to.
+func (d *Dir) makeDirForOwner(path string) error {
+	root, err := d.disk.FS.Stat(d.root)
+	if err := errors.Join(err, d.disk.MakeDir(path)); err != nil {
+		return err
+	}
+	if owner, known := root.Sys().(*syscall.Stat_t); known {
+		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid))
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/store"
 )
@@ -45,9 +44,9 @@ func (d *Dir) dropSeed() error {
 	return d.remove(d.path(seedDir))
 }
 
-// Seed makes an empty directory into that of a spare which holds a restored backup. The function
+// Seed makes an empty directory into that of a spare which holds a restored backup of a version. The function
 // fills a store, and returns the backup's digest. If it fails, or the machine does, there is no seed.
-func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err error)) error {
+func Seed(d disk.Disk, path string, version uint32, fill func(*store.Store) (digest string, err error)) error {
 	dir, err := claim(d, path)
 	if err != nil {
 		return err
@@ -64,7 +63,7 @@ func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err 
 			return fmt.Errorf("%s has been used before: restore into an empty directory", path)
 		}
 	}
-	if err := dir.upgrade(wire.Version); err != nil { // The backup may be of any version that we read.
+	if err := dir.upgrade(max(Format, int(version))); err != nil {
 		return err
 	}
 	if err := dir.emptyScratch(); err != nil {

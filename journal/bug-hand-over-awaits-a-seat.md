@@ -12,6 +12,6 @@ progress in a joint configuration, so the leader steps down once it has applied 
 
 To seat in every joint configuration would be simpler, but would cost each such reboot an election. It was built only to test the new path more often, and kept every promise in 300 seeds.
 
-**What is left.** A rebooted voter that is itself cut off from another new voter cannot have its disk confirmed. The reshape then waits for that link, and the server logs whom it waits for.
+**What was left.** A rebooted voter that was itself cut off from another new voter could not have its disk confirmed. That was [one-link-keeps-a-seat](bug-one-link-keeps-a-seat.md).
 
 **The test** is the script `leaver_seats_whom_its_successor_needs`. The model of restarts lets a leader that is leaving give seats, too.

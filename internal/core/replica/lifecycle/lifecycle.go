@@ -241,7 +241,12 @@ func (l *Life) Verify() {
 	by := func(c *pb.Configuration) bool {
 		return membership.Verified(c, l.env.ID, confirmed, settles) || membership.MeetEveryMajority(c, l.hasSpoken)
 	}
-	if by(l.peers.Known()) || risked && (l.witnessed || by(l.peers.Applied())) {
+	// A new run counts for nothing until it is seated, so a leader that can do that is enough. The rest may have no link to it.
+	leads := func(p *peers.Peer) bool {
+		return confirmed(p.ID) && l.peers.Live(p.ID) && p.Gossip.GetLeaderTerm() != 0
+	}
+	sponsored := !l.seated() && waited >= timing.RestartGrace && slices.ContainsFunc(l.peers.All(), leads)
+	if by(l.peers.Known()) || sponsored || risked && (l.witnessed || by(l.peers.Applied())) {
 		l.takePart()
 	}
 }

@@ -125,12 +125,30 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 	}
 	switch {
 	case recorded == seen.Address, s.sight(ctx, recorded).Found.GetServer().GetId() == found.Id:
-		return nil
+		if member != nil {
+			return nil
+		}
+		return s.vetHTTP(ctx, found.ReachedAt(seen.Address))
 	case member != nil:
 		return pb.Refuse(pb.Reason_INVALID, "%s answers at %s, but is a member at %s; to change its address, start it on an empty directory under another name",
 			found.Name, seen.Address, recorded)
 	}
 	return pb.Refuse(pb.Reason_INVALID, "%s answers at %s, but not at %s, where it would send nodes; correct its --advertise", found.Name, seen.Address, recorded)
+}
+
+// vetHTTP refuses a newcomer that does not listen where JSON callers would be sent while it led.
+func (s *server) vetHTTP(ctx context.Context, newcomer *pb.Server) error {
+	if err := s.lookUpNewcomer(ctx, newcomer.HttpAddress, nil); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, sightingTimeout)
+	defer cancel()
+	conn, err := s.dial(ctx, newcomer.HttpAddress)
+	if err != nil {
+		return membership.RefuseHTTPAddress(newcomer, err)
+	}
+	_ = conn.Close()
+	return nil
 }
 
 // sight asks whatever is at an address to describe itself.

@@ -11,6 +11,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
@@ -68,6 +70,20 @@ func (o *Operator) checkAdvertised(ctx context.Context, founders []Finding) erro
 		if f := founders[i]; there.GetServer().GetId() != f.Server.Id {
 			return fmt.Errorf("%s answers at %s, but not at %s, where it would send nodes; correct its --advertise", f.Server.Name, f.Address, there.Address)
 		}
+		if err := checkHTTP(ctx, there.Server.ReachedAt(founders[i].Address)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkHTTP goes only by a refused connection, since the operator's machine need not be allowed to reach that port.
+func checkHTTP(ctx context.Context, founder *pb.Server) error {
+	conn, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, "tcp", founder.HttpAddress)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return membership.RefuseHTTPAddress(founder, err)
+	} else if err == nil {
+		_ = conn.Close()
 	}
 	return nil
 }

@@ -151,6 +151,27 @@ func (s State) Heal(w Watch) *wire.Step {
 	return s.bringIn(wire.Step_BEGIN, voters, dead, dead.Zone, w.Spares)
 }
 
+// MakeWayForHealing returns the step that cancels a repair which has got nowhere for a minute, if a healing could then begin, or nil.
+func (s State) MakeWayForHealing(now mono.Instant, w Watch, health func(id uint64) Health) *wire.Step {
+	c := s.Change()
+	getsOn := func(standIn *pb.Server) bool {
+		if h := health(standIn.Id); h.KeepingUp() {
+			return !h.MayVote(now.Add(-holdUpTime))
+		}
+		return w.Idle(standIn.Id) < holdUpTime
+	}
+	if !c.Repair || len(c.Spares) > 0 || c.Phase != pb.Change_CATCHING_UP || slices.ContainsFunc(without(c.To, c.From), getsOn) {
+		return nil
+	}
+	cancel := s.Step(wire.Step_CANCEL)
+	after, _ := s.Apply(cancel)
+	after.Resting = false // The leader counts the rest, and can log its end only between changes.
+	if after.Heal(w) == nil {
+		return nil
+	}
+	return cancel
+}
+
 // RethinkHealing returns the step that gives up the spare that is catching up, or nil. Each other spare is tried once.
 func (s State) RethinkHealing(now mono.Instant, w Watch, health func(id uint64) Health) *wire.Step {
 	c := s.Change()

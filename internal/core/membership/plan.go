@@ -184,3 +184,9 @@ func RefuseFounder(d *pb.Description) *pb.Refusal {
 	return pb.Refuse(pb.Reason_INVALID, "server %s has set aside the data of an earlier cluster, which a new one would start without; "+
 		"`tenure cluster status` says how to bring that cluster back", d.Server.GetName())
 }
+
+// RefuseHTTPAddress refuses a newcomer or a founder that could not be reached there.
+func RefuseHTTPAddress(s *pb.Server, cause error) *pb.Refusal {
+	return pb.Refuse(pb.Reason_INVALID, "%s does not answer at %s, where it would send callers that use JSON (%v); open that port, or correct its --http-advertise",
+		s.Name, s.HttpAddress, cause)
+}

@@ -25,6 +25,10 @@ func TestARepairLeavesAloneASpareThatKeepsAnotherClustersData(t *testing.T) {
 			Server: &pb.Server{Id: 99, Name: "s3", Address: "s3", RaftAddress: "s3"}, Build: wire.Build(), Stage: pb.Description_SPARE, Asides: []*pb.Aside{{ClusterId: cluster}},
 		}
 		s.Leader().Do(func(r *replica.Replica, now mono.Instant) { r.Stranger(now, s.Server("s3").ID(), spare) })
+		s.Run(100 * time.Millisecond)
+		s.Leader().Do(func(r *replica.Replica, now mono.Instant) {
+			r.Sighted(now, membership.Sighting{Address: "s3", Found: spare})
+		})
 		if s.Run(time.Second); (s.Change() != nil) != repaired {
 			t.Errorf("beside a spare with data of the cluster %q, the change is %v", cluster, s.Change())
 		}

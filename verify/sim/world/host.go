@@ -207,7 +207,7 @@ func (h *host) carryOut(fx replica.Effects) {
 		h.order(fx.Snapshot)
 	}
 	for _, address := range fx.Sights {
-		h.lookAt(address)
+		h.lookAt(address, 0)
 	}
 	if fx.Halt != nil {
 		h.outgrown(fx.Halt)

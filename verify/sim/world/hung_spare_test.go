@@ -32,3 +32,15 @@ func TestTheLastSpareIsKeptThoughItsDiskHangs(t *testing.T) {
 		t.Errorf("the healing has ended")
 	}
 }
+
+func TestARepairThatGetsNowhereGivesWayToASpare(t *testing.T) {
+	s := newHealingStory(t)
+	lost := s.followers()[0]
+	lost.PowerOff()
+	lost.Wipe()
+	lost.Start()
+	s.await("its repair", 5*time.Second, func() bool { return s.Change() != nil })
+	lost.Stall(Log | State)
+	s.await("a healing", 90*time.Second, func() bool { return len(s.Change().GetSpares()) > 0 })
+	s.await("a vote for the spare", 10*time.Second, func() bool { return s.Change() == nil && s.Config().Server(s.Server("s4").ID()) != nil })
+}

@@ -70,7 +70,12 @@ func (h *host) outgrown(err error) {
 	}
 }
 
-func (h *host) lookAt(address string) {
+// lookAt waits for a server that is between two slices, as a real look does for up to a second.
+func (h *host) lookAt(address string, waited time.Duration) {
+	if other := h.w.serverAt(address); other != nil && other.Up() && other.sliced && waited < time.Second {
+		h.w.After(time.Millisecond, func() { h.lookAt(address, waited+time.Millisecond) })
+		return
+	}
 	seen := h.sight(address)
 	takes := 6 * h.w.Draw(h.w.Latency)
 	if seen.Found == nil && h.w.Chance(0.5) {

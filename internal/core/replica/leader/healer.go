@@ -24,7 +24,7 @@ const lookEvery = time.Second
 type healer struct {
 	*Post
 	heardAt map[uint64]time.Duration // When some server last heard from each member.
-	looks   map[string]*look         // By named address.
+	looks   map[string]*look         // By address.
 	headway map[uint64]headway       // Of each learner.
 }
 
@@ -64,8 +64,19 @@ func (h *healer) tick() {
 		}
 	}
 	h.followLearners()
-	maps.DeleteFunc(h.looks, func(address string, _ *look) bool { return !members.Named(address) })
-	for _, address := range members.Spares.GetAddresses() {
+	h.lookAtSpares()
+}
+
+// lookAtSpares looks at those that are named, and those that have taken the places of members.
+func (h *healer) lookAtSpares() {
+	addresses := slices.Clone(h.State.Members.Spares.GetAddresses())
+	for _, s := range h.State.Members.Config().Servers {
+		if h.Peers.SpareInPlaceOf(s.Id) != nil {
+			addresses = append(addresses, s.Address)
+		}
+	}
+	maps.DeleteFunc(h.looks, func(address string, _ *look) bool { return !slices.Contains(addresses, address) })
+	for _, address := range addresses {
 		if h.looks[address] == nil {
 			h.looks[address] = &look{dueAt: h.Env.Now}
 		}
@@ -140,16 +151,41 @@ func (h *healer) seenAt(address string) *membership.Sighting {
 	return nil
 }
 
+// againstStandIn says why the spare in a member's place cannot be taken yet, or returns "". Its greeting shows only that its Raft
+// port answers, and it must pass the checks that an operator's newcomer would.
+func (h *healer) againstStandIn(id uint64) string {
+	spare := h.Peers.SpareInPlaceOf(id)
+	if spare == nil {
+		return ""
+	}
+	address := h.Peers.Server(id).GetAddress()
+	if seen := h.seenAt(address); seen != nil && seen.Found.GetServer().GetId() == spare.Id {
+		return seen.Trouble
+	}
+	return "that has yet to answer at " + address
+}
+
 // next is State.Next, with healing. A voter that can be repaired in its own place uses up no spare.
-func (h *healer) next(health func(id uint64) membership.Health) (step *wire.Step, handOver bool) {
+func (h *healer) next(unvetted func(id uint64) membership.Health) (step *wire.Step, handOver bool) {
 	members := h.State.Members
+	health := func(id uint64) membership.Health {
+		of := unvetted(id)
+		if h.againstStandIn(id) != "" {
+			of.Spare = nil
+		}
+		return of
+	}
 	if step := members.NextEpoch(h.State.Leases.LossAcceptedAt()); step != nil {
 		return step, false
 	}
 	step, handOver = members.Next(h.Env.Now, h.Env.ID, health)
 	switch w, whole := h.watch(); {
 	case members.Change() != nil && (whole || len(members.Change().Spares) == 0):
-		return cmp.Or(members.RethinkHealing(h.Env.Now, w, health), step), handOver
+		step = cmp.Or(members.RethinkHealing(h.Env.Now, w, health), step)
+		if step == nil && whole && h.restLeft() == 0 && !h.Peers.Thawing() {
+			step = members.MakeWayForHealing(h.Env.Now, w, health)
+		}
+		return step, handOver
 	case members.Change().GetPhase() == pb.Change_CATCHING_UP: // Its spare may just have been named no longer.
 		return nil, false
 	case step != nil || !whole || members.Spares == nil || h.Peers.Thawing():

@@ -52,7 +52,11 @@ func (d *desk) status() *pb.StatusResponse {
 		status.Granting.Saturated = durationpb.New(progress.Saturated)
 	}
 	for _, s := range config.Servers {
-		status.Progress = append(status.Progress, d.followers.progress(s))
+		p := d.followers.progress(s)
+		if trouble := d.reshape.healer.againstStandIn(s.Id); trouble != "" {
+			p.Reason += ", but " + trouble
+		}
+		status.Progress = append(status.Progress, p)
 	}
 	return status
 }

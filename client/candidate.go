@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -117,43 +116,4 @@ func (c *change) finished(op *Op) {
 func (c change) repeatedBy(parts []*pb.StandRequest) bool {
 	underWay := len(c.waiters) > 0 && !c.waiters[len(c.waiters)-1].op.Done()
 	return underWay && slices.EqualFunc(c.parts, parts, func(a, b *pb.StandRequest) bool { return proto.Equal(a, b) })
-}
-
-func (n *Node) answerCanvass(now Instant, shards []string) {
-	if !n.cfg.Tuning.Inline || len(shards) == 0 {
-		for _, shard := range shards {
-			n.bid(shard)
-		}
-		return
-	}
-	for _, shard := range shards {
-		position, err := n.cfg.Position(n.life, shard)
-		n.bidAt(shard, position, err)
-	}
-	n.flush(now)
-}
-
-// bidAt gives the core what Position has returned.
-func (n *Node) bidAt(shard string, position uint64, err error) {
-	if errors.Is(err, ErrNoPosition) {
-		n.core.Offer(shard)
-	} else {
-		n.core.Bid(shard, position, err == nil)
-	}
-}
-
-// positionTimeout bounds how long a replica that hangs can keep its shard's other candidates waiting.
-const positionTimeout = time.Second
-
-// bid answers a canvass exactly once, even if Position ignores its context.
-func (n *Node) bid(shard string) {
-	go func() {
-		ctx, cancel := context.WithTimeout(n.life, positionTimeout)
-		defer cancel()
-		inTime := context.AfterFunc(ctx, func() { n.step(func(Instant) { n.core.Bid(shard, 0, false) }) })
-		position, err := n.cfg.Position(ctx, shard)
-		if inTime() {
-			n.step(func(Instant) { n.bidAt(shard, position, err) })
-		}
-	}()
 }

@@ -48,14 +48,20 @@ type Config struct {
 	// it would kill the only one that is trying to demote. See journal/safe-defaults.md.
 	OnOverrun func(*Lease)
 	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
-	// is chosen. It is called for many shards at once, each on its own goroutine. An error, or no
-	// result before ctx ends, declines the shard this time. Nil is like returning [ErrNoPosition], which ranks as zero.
+	// is chosen. It is called for many shards at once, each on its own goroutine. An error says that the replica
+	// is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is waited for, and is made again if
+	// ctx ends, after 10 s. Nil is like returning [ErrNoPosition], which ranks as zero.
 	// If a shard has a [Candidacy.MaxLag], it is also called about once a second while this node holds that shard.
-	// Rebalancing calls it for a shard that is led, on every candidate, before it moves that.
+	// Rebalancing calls it for a shard that is led, on every candidate, before it moves that. It is called once more before
+	// [Node.Close] releases a shard, or the program does so as [Planned] without having been asked to yield.
 	//
 	// It gains the choice of the furthest replica, which was not measured. It is off because only the program knows a position. Turn it on if
 	// replicas can lag. See journal/placement.md.
 	Position func(ctx context.Context, shard string) (uint64, error)
+	// Leading reports whether the replica has been promoted, and leads the shard now. It is called after each call of Position, and must return
+	// at once. Set it if a promotion takes time or can fail: `tenure node drain` and `tenure lease move` then succeed only once it is true.
+	// Without it, the node counts as leading when it is granted the lease.
+	Leading func(shard string) bool
 
 	Tuning Tuning
 }
@@ -147,6 +153,8 @@ func (c *Config) check() error {
 	case c.Margin == 0:
 		return errors.New("set Config.Margin to the longest that the node takes to stop leading a shard, " +
 			"or to client.NoMargin if it checks Lease.Held before each act")
+	case c.Leading != nil && c.Position == nil:
+		return errors.New("Config.Leading needs Config.Position, which may return client.ErrNoPosition")
 	case c.Margin == NoMargin && c.OnOverrun != nil:
 		return errors.New("Config.OnOverrun needs a Margin to overrun")
 	case c.Margin != NoMargin && c.Margin < minMargin:

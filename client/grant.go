@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"tenure/internal/core/holder"
@@ -25,6 +26,8 @@ type grant struct {
 	// retired is nil until the token is to be released, after which no more Leases are made of it.
 	// It is closed when the core lets the token go.
 	retired chan struct{}
+	// lastPosition is read once, however many are waiting to release the token.
+	lastPosition sync.Once
 }
 
 // retire ends the grant's Lease, leaving its holder the margin, and returns the Leases that the

@@ -160,7 +160,7 @@ func (l *Lease) Yield() <-chan struct{} {
 // ends, or the cluster refuses the release or gives no answer, the node goes on trying, and the error matches [ErrOutcomeUnknown].
 // However often it is called, it returns nil only once the token is dead.
 //
-// Unless the node was asked to yield, the cluster takes a candidate's release for a failure to lead, and slows down a shard that has one
+// Unless the node was asked to yield, or is closing, the cluster takes a candidate's release for a failure to lead, and slows down a shard that has one
 // after another. A program that gives shards up for other reasons says so with [Lease.ReleaseAs].
 func (l *Lease) Release(ctx context.Context) error {
 	return l.ReleaseAs(ctx, pb.ReleaseRequest_WHY_UNSPECIFIED)
@@ -182,6 +182,11 @@ const (
 func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 	n := l.node
 	var stopping []*Lease
+	closed := errors.Is(l.Err(), ErrClosed)
+	if closed {
+		why = cmp.Or(why, Planned)
+	}
+	tellsLast := why == Planned && n.cfg.Position != nil && (closed || !l.askedToYield()) // Otherwise it is canvassed in a moment.
 	l.released.Store(true)
 	n.mu.Lock()
 	l.void(ErrReleased)
@@ -189,13 +194,16 @@ func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 		stopping = g.retire(ErrReleased)
 	}
 	n.mu.Unlock()
-	if len(stopping) == 0 {
+	if len(stopping) == 0 && !tellsLast {
 		return n.release(ctx, l.token, why)
 	}
 
 	released := make(chan error, 1)
 	go func() {
 		_ = n.awaitStopped(context.Background(), stopping) // Only its context can make it fail.
+		if tellsLast {
+			n.tellLastPositions(ctx, l.token)
+		}
 		released <- n.release(context.Background(), l.token, why)
 	}()
 	select {
@@ -335,4 +343,10 @@ func (l *Lease) askToYield() {
 		close(l.yield)
 	}
 	l.yielding = true
+}
+
+func (l *Lease) askedToYield() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.yielding
 }

@@ -71,12 +71,18 @@ func (n *Node) closeYielded(events []LeaseEvent) {
 		}
 	}
 	if len(stopped) > 0 {
-		go n.step(func(now Instant) {
-			for _, token := range stopped {
-				n.core.ReleaseAs(now, token, Planned)
-			}
-		})
+		go n.releaseTogether(n.leaving, stopped)
 	}
+}
+
+// releaseTogether takes leases whose holders have stopped.
+func (n *Node) releaseTogether(ctx context.Context, tokens []holder.Token) {
+	n.tellLastPositions(ctx, tokens...)
+	n.step(func(now Instant) {
+		for _, token := range tokens {
+			n.core.ReleaseAs(now, token, Planned)
+		}
+	})
 }
 
 // releaseOnceStopped ends a closing node's lease, and releases it when its holder has stopped and its OnLease has returned.
@@ -87,6 +93,7 @@ func (n *Node) releaseOnceStopped(ctx context.Context, token holder.Token, g *gr
 			return
 		}
 		if n.awaitStopped(ctx, stopping) == nil {
+			n.tellLastPositions(ctx, token)
 			_ = n.release(ctx, token, Planned) // It goes on by itself.
 		}
 	}()

@@ -224,6 +224,9 @@ func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []
 	if err := n.awaitStopped(ctx, stopping); err != nil {
 		return fmt.Errorf("wait for the leases' holders to stop: %w", err)
 	}
+	var tokens []holder.Token
+	n.step(func(Instant) { tokens = slices.Collect(maps.Keys(n.grants)) })
+	n.tellLastPositions(ctx, tokens...)
 	n.step(n.core.Close)
 	close(stopped)
 	if err := await(ctx, n.Done()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -241,13 +242,15 @@ func TestCandidatesAreChosenMovedAndSucceeded(t *testing.T) {
 	}
 	first := candidate("first", func() (uint64, error) { return 0, nil })
 	receive(t, promoted)
-	candidate("behind", func() (uint64, error) { return 5, nil })
+	var caughtUp atomic.Uint64
+	candidate("behind", func() (uint64, error) { return 5 + caughtUp.Load(), nil })
 	candidate("ahead", func() (uint64, error) { return 9, nil })
 	candidate("broken", func() (uint64, error) { return 99, errors.New("no disk") })
 	candidate("hung", func() (uint64, error) { <-t.Context().Done(); return 99, nil })
 
 	check(t, first.Close(ctx))
 	succeeds("first", "ahead")
+	caughtUp.Store(4)
 	_, err := c.Leases.Move(ctx, &pb.MoveRequest{Shard: "s", Node: "behind"})
 	check(t, err)
 	succeeds("ahead", "behind")

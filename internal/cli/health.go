@@ -69,7 +69,11 @@ func problemsIn(s *pb.StatusResponse) (problems []string) {
 		problems = append(problems, "a reshape is in flight: "+describeChange(s.Change))
 	}
 	if s.Unled > 0 {
-		problems = append(problems, "it has "+count(s.Unled, "unled shard"))
+		problem := "it has " + count(s.Unled, "unled shard")
+		if len(s.SomeUnled) > 0 {
+			problem += " (" + s.SomeUnled[0].Shard + ": " + s.SomeUnled[0].Why + ")"
+		}
+		problems = append(problems, problem)
 	}
 	return problems
 }

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/timing"
 )
 
 // pollEvery is how often a command that waits for shards to move looks at them.
@@ -207,22 +208,37 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		return err
 	}
 	var longestTTL time.Duration
+	var arrived bool    // The node has been granted the shard...
+	var granted uint64  // ...under this token.
 	var outgoing uint64 // A token under the node's own name that has been revoked, or is an earlier process's.
+	progress := narrator{program: p}
 	for began := time.Now(); ; {
-		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
+		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard, Explain: !c.NoWait, AskHolder: arrived})
 		longestTTL = max(longestTTL, lease.GetTtl().AsDuration())
 		if lease.GetHolder() == c.Node && (lease.Successor == c.Node || lease.Revoked) {
 			outgoing = lease.Token
 		}
+		asked := arrived
+		arrived = lease.GetHolder() == c.Node && lease.Token != outgoing
+		overdue := time.Since(began) > longestTTL+p.Timeout+timing.ReplicaWait // A holder that has died is gone by now.
 		switch {
 		case err != nil:
 			return err
-		case c.NoWait, lease.Holder == c.Node && lease.Token != outgoing:
+		case c.NoWait, arrived && asked && !lease.Promoting:
 			return p.print(lease, leaseTable(lease))
-		case lease.Holder != "" && lease.Successor != c.Node:
-			return fmt.Errorf("%s is held by %s, and is no longer moving to %s; see whether that is live in `tenure node list`", c.Shard, lease.Holder, c.Node)
-		case time.Since(began) > longestTTL+p.Timeout: // A holder that has died is gone by now.
-			return fmt.Errorf("%s has not reached %s yet. The move stands, but a holder that goes on renewing keeps the shard; `tenure lease revoke %[1]s` takes it away", c.Shard, c.Node)
+		case arrived && !asked:
+			granted = lease.Token
+			continue
+		case asked && lease.Token != granted:
+			return fmt.Errorf("%s was granted %s, and has given it up without leading; see its log, and `tenure lease get %[2]s`", c.Node, c.Shard)
+		case arrived:
+			progress.update("waiting for "+c.Node+" to be promoted", "")
+		case lease.Successor != c.Node && (lease.Holder != "" || overdue):
+			return fmt.Errorf("%s is held by %s, and is no longer moving to %s: that is behind or is not live, or the holder has failed; see `tenure lease get %[1]s`",
+				c.Shard, cmp.Or(lease.Holder, "nobody"), c.Node)
+		case overdue:
+			return fmt.Errorf("%s has not reached %s yet. The move stands, but a holder that goes on renewing keeps the shard; "+
+				"`tenure lease revoke %[1]s` takes it away, and loses any writes that %[2]s lacks", c.Shard, c.Node)
 		}
 		if err := operator.Pause(ctx, pollEvery); err != nil {
 			return fmt.Errorf("the move goes on without this command: %w", err)

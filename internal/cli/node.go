@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/timing"
 )
 
 type nodeCommands struct {
@@ -78,8 +79,8 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain %[1]s --undo` lets it again", c.Node))
 }
 
-// await returns when the node holds only shards that have nowhere to go. To be released is not enough for the rest: one that all the others
-// decline comes back, just as somebody switches the node off. Only Drain can count those. It is logged, so the routine check is a read.
+// await returns when the node holds only shards that have nowhere to go. To be released or granted is not enough for the rest: one that the others
+// decline or fail to lead comes back, just as somebody switches the node off. Only Drain can count those. It is logged, so the routine check is a read.
 //
 // It is dated before the first, so that it cannot override an undo. And that date is this command's own: on slow disks a server keeps an
 // answer for an equal request, and an earlier command's could say that the node holds nothing.
@@ -91,8 +92,12 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 		case left.Leases > 0:
 			movedAt = time.Now()
 			progress.update("draining "+c.Node, ": "+count(left.Leases, "shard")+" left")
-		case time.Since(movedAt) > p.Timeout:
-			return nil, fmt.Errorf("%s holds no shard, but no other node has taken %s that it left or stands for; the drain goes on without this command", c.Node, count(left.Vacant, "vacant shard"))
+		case left.Promoting > 0:
+			movedAt = time.Now()
+			progress.update("waiting for other nodes to be promoted", " for "+count(left.Promoting, "shard"))
+		case time.Since(movedAt) > p.Timeout+timing.ReplicaWait:
+			return nil, fmt.Errorf("%s holds no shard, but no other node has taken %s that it left or stands for; "+
+				"see `tenure lease list --unled`; the drain goes on without this command", c.Node, count(left.Vacant, "vacant shard"))
 		default:
 			progress.update("waiting for other nodes to take", " "+count(left.Vacant, "vacant shard"))
 		}
@@ -108,7 +113,7 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 		}
 		emptied := left.Leases > 0 && page.Nodes[0].Leases == 0
 		left.Leases = page.Nodes[0].Leases
-		if emptied || time.Since(askedAt) > time.Second {
+		if since := time.Since(askedAt); emptied || since > time.Second || left.Leases == 0 && since > zonePoll {
 			vacant := left.Vacant
 			if left, err = o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, IfNoneSince: &began}); err != nil {
 				return nil, err

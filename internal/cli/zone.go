@@ -12,6 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/timing"
 )
 
 const (
@@ -38,7 +39,8 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 		return p.print(left, fmt.Sprintf("%s is draining: it holds %s", zone, count(left.Leases, "shard")))
 	}
 	progress := narrator{program: p}
-	for movedAt, countedAt := time.Now(), time.Now(); left.Leases > 0 || left.Vacant > 0; {
+	var countedAt, promotingAt time.Time
+	for movedAt := time.Now(); ; {
 		progress.update("draining "+zone, ": "+count(left.Leases, "shard")+" left")
 		if err := operator.Pause(ctx, zonePoll); err != nil {
 			return fmt.Errorf("the drain goes on without this command: %w", err)
@@ -53,15 +55,19 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 			movedAt = time.Now()
 		}
 		// Only a node's own drain gives exact counts. That is a call for each, so it is made only while nothing is moving, and ever more rarely.
-		if time.Since(countedAt) < max(time.Second, countedAt.Sub(movedAt)) || time.Since(movedAt) < time.Second {
+		emptied := left.Leases == 0
+		if time.Since(countedAt) < countedAt.Sub(movedAt)/2 || time.Since(movedAt) < time.Second && (!emptied || left.Vacant > 0) {
 			continue
 		}
-		emptied := left.Leases == 0
 		keepers, err := c.account(ctx, o, began, left)
 		switch countedAt = time.Now(); {
 		case err != nil:
 			return err
-		case emptied && left.Vacant > 0 && time.Since(movedAt) > p.Timeout:
+		case left.Leases == 0 && left.Vacant == 0:
+			return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
+		case left.Promoting > 0:
+			promotingAt = time.Now()
+		case emptied && min(time.Since(movedAt), time.Since(promotingAt)) > p.Timeout+timing.ReplicaWait:
 			return fmt.Errorf("%s holds no shard, but no other node has taken some that it left or stands for; the drain goes on without this command", zone)
 		case left.Leases > 0 && left.Leases == left.Stranded:
 			return fmt.Errorf("%s keeps %s that no live candidate outside it can take, on %s, such as %s\n"+
@@ -69,7 +75,6 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 				zone, count(left.Stranded, "stranded shard"), count(len(keepers), "node"), strings.Join(keepers[:min(len(keepers), nodesNamed)], " "))
 		}
 	}
-	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
 }
 
 // account sums what each node's drain says, and returns the nodes that have stranded shards. The calls are dated before the zone's, so they change nothing.
@@ -96,6 +101,7 @@ func (c *nodeDrain) account(ctx context.Context, o *operator.Operator, began uin
 			defer mu.Unlock()
 			sum.Leases += left.GetLeases()
 			sum.Stranded += left.GetStranded()
+			sum.Promoting += left.GetPromoting()
 			sum.Vacant += left.GetVacant()
 			if left.GetStranded() > 0 {
 				keepers = append(keepers, node.Name)

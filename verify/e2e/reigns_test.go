@@ -304,8 +304,7 @@ func TestHoldWinsNoLeaseWhileItsHooksFail(t *testing.T) {
 		t.Error("a won the lease first")
 	}
 
-	// A move asks nobody's opinion.
-	p.tenure("lease", "move", "orders", "a", "--no-wait").succeeds()
+	p.force("a")
 	a.prints("not leading")
 	p.comes("c.leads")
 }
@@ -318,4 +317,10 @@ func TestHoldLeadsNothingWhileAnEarlierOneCouldDemoteIt(t *testing.T) {
 	p.node("a").prints("an earlier tenure hold is still running")
 	earlier.thaw()
 	p.comes("a.leads")
+}
+
+// force has the shard granted to a node without asking its opinion, which takes a move of a lease that is revoked.
+func (p *pair) force(node string) {
+	p.tenure("lease", "revoke", "orders", "--no-wait").succeeds()
+	p.tenure("lease", "move", "orders", node, "--no-wait").succeeds()
 }

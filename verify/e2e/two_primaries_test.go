@@ -602,7 +602,7 @@ func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
 	equal(t, server.Wait().Sys().(syscall.WaitStatus).Signal(), syscall.SIGTERM)
 }
 
-// A move has no canvass, so the node cannot decline.
+// A forced move has no canvass, so the node cannot decline.
 func TestHoldDoesNotPromoteADatabaseThatTheKernelWouldNotKill(t *testing.T) {
 	t.Parallel()
 	for hook, why := range map[string]string{"echo 0": "is not the id of a process", "true": "names 0", "false": "exit status 1", "echo 1": "the first of its container"} {
@@ -611,7 +611,7 @@ func TestHoldDoesNotPromoteADatabaseThatTheKernelWouldNotKill(t *testing.T) {
 			p.node("b").prints("msg=leading")
 			a := p.node("a", "--pids", hook, "--promote", "touch promoted")
 			a.prints("standing")
-			p.tenure("lease", "move", "orders", "a", "--no-wait").succeeds()
+			p.force("a")
 			a.prints("not leading.*the pids hook: .*" + why)
 			if p.has("promoted") {
 				t.Error("it was promoted")

@@ -266,6 +266,7 @@ func (r *run) requireHolders() {
 func (r *run) ifAwaitingReturn(shard string, then func()) {
 	if leader := r.Leader(); leader != nil {
 		leader.Call(pb.CallOf(&pb.GetLeaseRequest{Shard: shard}), func(a *pb.Answer) {
+			r.Logf("", "%s is unled: %s", shard, a.GetLease().GetWhyUnled())
 			if strings.Contains(a.GetLease().GetWhyUnled(), "coming back") {
 				then()
 			}

@@ -106,7 +106,7 @@ type Lease struct {
 	Retired bool `protobuf:"varint,172,opt,name=retired,proto3" json:"retired,omitempty"`
 	// When asked to explain: it has no holder or candidate, and the leader remembers none. The name may be mistyped.
 	Unknown bool `protobuf:"varint,173,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	// When asked to explain: its holder has yet to say that it leads. See BidRequest.
+	// With ask_holder: its holder has yet to say that it leads. See BidRequest.
 	Promoting bool `protobuf:"varint,174,opt,name=promoting,proto3" json:"promoting,omitempty"`
 	// It is paused and unled, and its last holder may be about to take it back. To resume now would be to fail over.
 	HolderExpected bool `protobuf:"varint,175,opt,name=holder_expected,json=holderExpected,proto3" json:"holder_expected,omitempty"`
@@ -864,7 +864,9 @@ type GetLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Give the shard's candidates even if it is led.
-	Explain       bool `protobuf:"varint,2,opt,name=explain,proto3" json:"explain,omitempty"`
+	Explain bool `protobuf:"varint,2,opt,name=explain,proto3" json:"explain,omitempty"`
+	// With explain: have the holder asked whether it leads, unless that is known. Ask again until the answer is not promoting.
+	AskHolder     bool `protobuf:"varint,3,opt,name=ask_holder,json=askHolder,proto3" json:"ask_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +911,13 @@ func (x *GetLeaseRequest) GetShard() string {
 func (x *GetLeaseRequest) GetExplain() bool {
 	if x != nil {
 		return x.Explain
+	}
+	return false
+}
+
+func (x *GetLeaseRequest) GetAskHolder() bool {
+	if x != nil {
+		return x.AskHolder
 	}
 	return false
 }
@@ -1859,10 +1868,12 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x06tokens\x18\x04 \x03(\x04R\x06tokens\x12/\n" +
 	"\x03why\x18\x05 \x01(\x0e2\x1d.tenure.v1.ReleaseRequest.WhyR\x03why\"+\n" +
 	"\x13ReleaseManyResponse\x12\x14\n" +
-	"\x05stale\x18\x01 \x03(\x04R\x05stale\"A\n" +
+	"\x05stale\x18\x01 \x03(\x04R\x05stale\"`\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
-	"\aexplain\x18\x02 \x01(\bR\aexplain\":\n" +
+	"\aexplain\x18\x02 \x01(\bR\aexplain\x12\x1d\n" +
+	"\n" +
+	"ask_holder\x18\x03 \x01(\bR\taskHolder\":\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x0f\n" +

@@ -942,8 +942,8 @@ func (x *Notice) GetRevision() uint64 {
 // A BidRequest answers a canvass. Candidates are compared only by positions that were read once the shard was
 // vacant, because one read earlier could miss the last holder's last writes.
 //
-// A holder that is about to stop for good should also bid unasked, after its last write and before its release, with the token
-// as canvassed_at. A replica that is behind that position is then given a few seconds to catch up, and the node as long to come back.
+// A holder that is stopping cannot be canvassed afterwards, so it should give its last position unasked, before it releases.
+// A replica that is behind that is then given 5 s to catch up, and the node as long to come back.
 type BidRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1471,7 +1471,9 @@ type BidRequest_Bid struct {
 	CanvassedAt uint64 `protobuf:"varint,4,opt,name=canvassed_at,json=canvassedAt,proto3" json:"canvassed_at,omitempty"`
 	// Optional: the replica does not lead at present. A node whose promotions take time, or can fail, says so in every bid until
 	// one has succeeded. A drain or a move then waits for that, and canvasses the new holder to find out.
-	Following     bool `protobuf:"varint,5,opt,name=following,proto3" json:"following,omitempty"`
+	Following bool `protobuf:"varint,5,opt,name=following,proto3" json:"following,omitempty"`
+	// Optional: the holder has taken its last write, and is about to release. Then canvassed_at is the lease's token.
+	Last          bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,6 +1539,13 @@ func (x *BidRequest_Bid) GetCanvassedAt() uint64 {
 func (x *BidRequest_Bid) GetFollowing() bool {
 	if x != nil {
 		return x.Following
+	}
+	return false
+}
+
+func (x *BidRequest_Bid) GetLast() bool {
+	if x != nil {
+		return x.Last
 	}
 	return false
 }
@@ -1719,18 +1728,19 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
 	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x86\x02\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9a\x02\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\x92\x01\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xa6\x01\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\x12!\n" +
 	"\fcanvassed_at\x18\x04 \x01(\x04R\vcanvassedAt\x12\x1c\n" +
-	"\tfollowing\x18\x05 \x01(\bR\tfollowing\"\r\n" +
+	"\tfollowing\x18\x05 \x01(\bR\tfollowing\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +

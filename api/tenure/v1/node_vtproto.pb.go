@@ -918,6 +918,16 @@ func (m *BidRequest_Bid) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Last {
+		i--
+		if m.Last {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Following {
 		i--
 		if m.Following {
@@ -1808,6 +1818,9 @@ func (m *BidRequest_Bid) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CanvassedAt))
 	}
 	if m.Following {
+		n += 2
+	}
+	if m.Last {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4201,6 +4214,26 @@ func (m *BidRequest_Bid) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Following = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Last = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -117,7 +117,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	keepers := map[string]*keeper{}
 	for _, c := range o.Candidacies {
-		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, HasSiblings: len(o.Candidacies) > 1, host: o.Host, demotions: newDemotions()})
+		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, HasSiblings: len(o.Candidacies) > 1, host: o.Host, demotions: newDemotions()}, c.MaxLag != nil)
 	}
 	var starting, watching sync.WaitGroup
 	for _, k := range keepers {
@@ -140,11 +140,12 @@ func Run(ctx context.Context, o Options) error {
 	o.Node.Tuning.CallTimeout = max(o.Node.TTL, longestCommit)
 	o.Node.OnLease = func(lease *client.Lease) { keepers[lease.Shard()].lead(ctx, lease) }
 	o.Node.Position = func(canvass context.Context, shard string) (uint64, error) {
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && !keepers[shard].parting.Swap(false) {
 			return 0, errLeaving
 		}
 		return keepers[shard].position(canvass)
 	}
+	o.Node.Leading = func(shard string) bool { return keepers[shard].serving.Load() }
 	node, err := join(ctx, o)
 	if err == nil {
 		for _, k := range keepers {

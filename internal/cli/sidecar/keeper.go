@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
 
@@ -18,7 +19,13 @@ type keeper struct {
 	node *client.Node // Set before it stands.
 	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
 	busy, serving atomic.Bool
-	// unmeasured counts the times in a row that it has been asked while serving, as it is for a max_lag, and has given none.
+	// parting means that the database has led and been demoted because we are ending, and that its last position has yet to be read.
+	parting atomic.Bool
+	// bounded means that we ask for a max_lag. Another candidate may do so too.
+	bounded bool
+	// ledUnder is the last token under which the database has led. It is used with the turn.
+	ledUnder uint64
+	// unmeasured counts the failures in a row to give a position while serving. Each second that the hook takes is one too.
 	unmeasured atomic.Int32
 
 	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.
@@ -35,7 +42,9 @@ type keeper struct {
 	rearguard *watchdog
 }
 
-func newKeeper(db database) *keeper { return &keeper{db: db, turn: make(chan struct{}, 1)} }
+func newKeeper(db database, bounded bool) *keeper {
+	return &keeper{db: db, bounded: bounded, turn: make(chan struct{}, 1)}
+}
 
 func (k *keeper) takeTurn()     { k.turn <- struct{}{} }
 func (k *keeper) endTurn()      { <-k.turn }
@@ -135,19 +144,55 @@ func (k *keeper) position(ctx context.Context) (uint64, error) {
 		k.db.log().Warn("declining", "because", err)
 		return 0, err
 	}
-	position, err := k.db.position(ctx)
+	position, err := k.measure(ctx)
 	switch {
 	case err == nil && k.db.Position == "":
+		k.unmeasured.Store(0)
 		return 0, client.ErrNoPosition
 	case err == nil:
 		k.unmeasured.Store(0)
 	case k.serving.Load():
 		k.unmeasured.Add(1)
-		k.db.log().Warn("--max-lag is measured from an older position", "because", err)
+		if k.bounded {
+			k.db.log().Warn("--max-lag is measured from an older position", "because", err)
+		}
 	default:
 		k.db.log().Warn("declining", "because", err)
 	}
 	return position, err
+}
+
+// measure runs the position hook, and counts the seconds that this takes while the database serves.
+func (k *keeper) measure(ctx context.Context) (uint64, error) {
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	running, done := context.WithCancel(ctx)
+	defer done()
+	counting.Go(func() {
+		for pause(running, time.Second) == nil && k.serving.Load() {
+			k.unmeasured.Add(1)
+		}
+	})
+	return k.db.position(ctx)
+}
+
+// breaksBound reports whether the database keeps failing to give its position while a max_lag applies. Rebalancing and drains ask
+// for that too, and are no reason to depose it.
+func (k *keeper) breaksBound(ctx context.Context) bool {
+	if k.unmeasured.Load() < checkTries {
+		return false
+	}
+	if k.bounded {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	answer, err := k.node.Do(ctx, pb.CallOf(&pb.GetLeaseRequest{Shard: k.db.Shard, Explain: true}))
+	if err != nil {
+		return false
+	}
+	k.unmeasured.Store(0)
+	return answer.GetLease().MaxLag != nil
 }
 
 // Why a lease is given up while it is still held.
@@ -181,6 +226,7 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 		if !k.inDoubt() {
 			k.withdraw(lease.Context(), lease)
 		}
+		k.parting.Store(errors.Is(why, errLeaving) && k.ledUnder == lease.Token())
 		k.endTurn()
 	}
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
@@ -274,13 +320,14 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		withdrawing.Go(func() { k.withdrawWhenSettled(settling, lease, promoter) })
 		monitored, killMonitor := db.startMonitor(lease)
 		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
+		k.ledUnder = lease.Token()
 		k.unmeasured.Store(0)
 		k.serving.Store(true)
 		why = k.serve(ctx, monitored, db, lease, dog, stirred)
 		k.serving.Store(false)
 		enough()
 		withdrawing.Wait()
-	} else {
+	} else if k.ledUnder != lease.Token() { // Otherwise the lease has resumed after a lapse.
 		why = failedPromotion{why}
 	}
 	db.log().Info("stepping down", "because", why)
@@ -340,7 +387,7 @@ func (k *keeper) serve(ctx, monitored context.Context, db database, lease *clien
 		if _, latest := db.demotions.look(); latest != stirred {
 			return errStray
 		}
-		if k.unmeasured.Load() >= checkTries {
+		if k.breaksBound(leading) {
 			return errUnbounded
 		}
 		err := cmp.Or(dog.findPids(leading), db.check(leading))

@@ -174,12 +174,20 @@ func TestTheAutomaticModeRetriesWhatHasFailed(t *testing.T) {
 	}
 }
 
-func TestTheOtherReplicasSetTheMarkIfTheHolderGivesNoPosition(t *testing.T) {
+func TestNothingMovesWhoseHolderGivesNoPosition(t *testing.T) {
 	f := lopsided(t, 3)
 	f.nodes["a"].declines = true
-	f.nodes["c"].lag = time.Second
+	f.nodes["b"].lag = time.Minute
+	f.nodes["c"].lag = time.Minute
 	f.rebalance()
-	f.expect(1, 2, 1, 0)
+	f.expect(0, 3, 0, 0)
+}
+
+func TestARetiredShardStaysWithItsHolder(t *testing.T) {
+	f := newFleet(t, "a", "b")
+	f.apply(pb.CallOf(&pb.RetireRequest{Shards: f.add(4, "a", "b"), KeepMetadata: true}))
+	f.rebalance()
+	f.expect(0, 4, 0)
 }
 
 func TestNothingMovesWithoutAMark(t *testing.T) {

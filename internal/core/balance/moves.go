@@ -180,11 +180,7 @@ func (p *plan) putOff(next planned, stuck bool) {
 // stands reports whether a move still makes sense.
 func (mv *mover) stands(now mono.Instant, p planned) bool {
 	s := mv.office.Shard(p.shard)
-	return s.Holder == p.from && movable(s) && !mv.office.Paused(s) && mv.eligible(now, s.Candidate(p.to)) && mv.promotion(p) >= 0
-}
-
-func (mv *mover) eligible(now mono.Instant, c *lease.Candidate) bool {
-	return c != nil && !c.Unfit && available(now, mv.office, mv.office.Node(c.Node))
+	return s.Holder == p.from && movable(mv.office, s) && mv.chooser.Eligible(now, s, s.Candidate(p.to)) && mv.promotion(p) >= 0
 }
 
 // promotion is how far the target outranks the holder.
@@ -224,7 +220,7 @@ func (mv *mover) start(now mono.Instant, p planned) {
 	s := mv.office.Shard(p.shard)
 	m := &move{planned: p, name: s.Name, token: s.Token, since: mv.office.Revision(), until: now.Add(answerWithin)}
 	for i, c := range s.Candidates {
-		if mv.eligible(now, &s.Candidates[i]) {
+		if mv.chooser.Eligible(now, s, &s.Candidates[i]) {
 			m.owing = append(m.owing, c.Node)
 		}
 	}
@@ -261,7 +257,7 @@ func (m *move) awaits(n lease.NodeID, answer *pb.BidRequest_Bid) bool {
 	return m.phase == checking && slices.Contains(m.owing, n) && !outdated
 }
 
-// take does without the position of another node that declines, as many a database does while it is the primary.
+// take does without the position of a third node that declines. It cannot do without the holder's, since standbys may all lag alike.
 func (m *move) take(now mono.Instant, n lease.NodeID, answer *pb.BidRequest_Bid) {
 	m.owing = slices.DeleteFunc(m.owing, func(o lease.NodeID) bool { return o == n })
 	switch {
@@ -272,7 +268,8 @@ func (m *move) take(now mono.Instant, n lease.NodeID, answer *pb.BidRequest_Bid)
 		m.marked = m.marked || answer.CanvassedAt == 0 // A replica that keeps no position cannot lag.
 		m.asked++
 	case !answer.Decline:
-		m.mark, m.marked = max(m.mark, answer.Position), true
+		m.mark = max(m.mark, answer.Position)
+		m.marked = m.marked || n == m.from
 	}
 	switch {
 	case m.phase == failed, len(m.owing) > 0:

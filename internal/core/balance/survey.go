@@ -103,7 +103,7 @@ func (s *survey) meet(now mono.Instant) bool {
 
 // available reports whether a node may be given shards.
 func available(now mono.Instant, office *lease.Office, n *lease.Node) bool {
-	return !n.Drained && office.Live(now, n)
+	return !n.Drained && office.Glance(now, n.ID).Live
 }
 
 func preferred(n *lease.Node, zone string) bool { return zone != "" && n.Zone == zone }
@@ -136,10 +136,13 @@ func (s *survey) readShard(now mono.Instant, id lease.ShardID) {
 	case s.office.Paused(sh):
 		balance.Paused++
 		return
-	case !movable(sh):
+	case !movable(s.office, sh):
 		return
 	}
-	options := s.optionsOf(sh)
+	options := s.optionsOf(now, sh)
+	if len(options) == 0 {
+		return
+	}
 	outranked := !slices.Contains(options, sh.Holder)
 	if outranked {
 		balance.Outranked++
@@ -154,19 +157,19 @@ func (s *survey) readShard(now mono.Instant, id lease.ShardID) {
 	}
 }
 
-// movable reports whether a shard is ours to move: no operator is moving or revoking it, and its holder could take it back.
-func movable(s *lease.Shard) bool {
+// movable reports whether a shard is ours to move: no operator is moving it, its lease is in use, and its holder could take it back.
+func movable(office *lease.Office, s *lease.Shard) bool {
 	holder := s.Candidate(s.Holder)
-	return holder != nil && !holder.Unfit && s.Successor == 0 && !s.Revoked()
+	return holder != nil && !holder.Unfit && s.Successor == 0 && office.InUse(s)
 }
 
-// optionsOf returns those of a shard's fit and available candidates that rank highest.
-func (s *survey) optionsOf(sh *lease.Shard) []lease.NodeID {
+// optionsOf returns those of a shard's eligible candidates that rank highest.
+func (s *survey) optionsOf(now mono.Instant, sh *lease.Shard) []lease.NodeID {
 	highest := int64(math.MinInt64)
 	s.options = s.options[:0]
 	for i := range sh.Candidates {
 		c := &sh.Candidates[i]
-		if c.Unfit || !s.wasAvailable(c.Node) {
+		if !s.wasAvailable(c.Node) || !s.mover.chooser.Eligible(now, sh, c) {
 			continue
 		}
 		switch r := rank(c, s.tallies[c.Node].preferred); {

@@ -196,11 +196,21 @@ func (n *Node) Stand(now mono.Instant, candidacies []*pb.Candidacy, withdraw []s
 	return op
 }
 
-// Bid answers Effects.Canvass with the node's position in a shard, or declines if !ok.
-func (n *Node) Bid(shard string, position uint64, ok bool) { n.candidacy.Bid(shard, position, ok) }
+// A Reading is what the application has found out about a replica.
+type Reading = candidacy.Reading
 
-// Offer answers Effects.Canvass for a node that can lead the shard, and keeps no position in it.
-func (n *Node) Offer(shard string) { n.candidacy.Offer(shard) }
+// Answer answers Effects.Canvass for one shard.
+func (n *Node) Answer(shard string, r Reading) { n.candidacy.Answer(shard, r) }
+
+// LeaveUnanswered takes the place of Answer if the application has found out nothing in time.
+func (n *Node) LeaveUnanswered(shard string) { n.candidacy.LeaveUnanswered(shard) }
+
+// TellLast gives the position at which the application has stopped acting on a token that it is about to release.
+func (n *Node) TellLast(token Token, r Reading) {
+	if l, ok := n.leases.Find(token); ok {
+		n.candidacy.TellLast(l.Shard, uint64(token), r)
+	}
+}
 
 // Submit starts a call whose answer means nothing to the Node: a read, a write, or anything else
 // that the caller wants sent as it is. A write is given its request id.
@@ -283,8 +293,12 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 			return
 		}
 	}
+	holds := func(shard string) bool {
+		_, held := n.leases.Held(now, shard)
+		return held
+	}
 	for _, notice := range d.Notices {
-		n.out.Canvass = append(n.out.Canvass, n.candidacy.Canvassed(notice.Canvass, notice.Revision)...)
+		n.out.Canvass = append(n.out.Canvass, n.candidacy.Canvassed(notice.Canvass, notice.Revision, holds)...)
 		n.candidacy.Invited(notice.Invite, notice.Revision)
 		for _, token := range notice.Yield {
 			n.leases.Yield(now, Token(token))

@@ -107,7 +107,7 @@ func (s *story) callNode() {
 	case "kept": // As if the answer to its registration had said so.
 		s.node.calls.Kept(int(s.number("count")))
 	case "bid":
-		s.node.Bid(s.word(0), s.number("position"), s.d.HasArg("position"))
+		s.node.Answer(s.word(0), Reading{Position: s.number("position"), Failed: !s.d.HasArg("position")})
 	case "close":
 		s.node.Close(s.now)
 	case "drop":

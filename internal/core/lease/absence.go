@@ -34,6 +34,8 @@ func (s *Shard) endingOf(r *pb.ReleaseRequest) Ending {
 		return NeverLed
 	case r.Why == pb.ReleaseRequest_PLANNED, s.Successor != 0:
 		return HandedOver
+	case s.entry(s.Holder) >= len(s.Candidates): // The holder has withdrawn from everything, as one does that stops in good order.
+		return HandedOver
 	}
 	return Released
 }

@@ -165,6 +165,7 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 		return pb.Refuse(pb.Reason_INVALID, "node %s is drained, or says that it is unfit to lead shard %s", r.Node, r.Shard)
 	default:
 		t.editShard(id).Successor = n.ID
+		s.handedOver = false
 	}
 	t.editShard(id).movedAt = t.date()
 	return nil

@@ -127,7 +127,7 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 	if !s.plain() {
 		*r = wire.Shard{
 			Successor: t.name(s.Successor), Revoked: s.revoked, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
-			OnlyKept: s.unused() && s.kept > 0, PinnedTo: t.pinnedName(id), Retired: s.Retired,
+			OnlyKept: s.unused() && s.kept > 0, PinnedTo: t.pinnedName(id), Retired: s.Retired, HandedOver: s.handedOver && s.Successor != 0,
 		}
 	}
 	var common ShardRecord

@@ -24,7 +24,7 @@ import (
 func (n *Node) dead() bool { return !n.expected() && len(n.Held) == 0 }
 
 // claims counts what keeps shards in the table for a node, apart from its leases.
-func (n *Node) claims() int { return len(n.slots()) + len(n.left) + len(n.knows) + len(n.pinned) }
+func (n *Node) claims() int { return len(n.slots()) + len(n.left) + len(n.pinned) }
 
 // A Forgetting is the end of all that is stored of a node.
 type Forgetting struct {
@@ -47,7 +47,9 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 		}
 		t.endIncarnation(now, n)
 		t.dropKept(n)
-		t.bequeath(n)
+		if t.rules < wire.RulesOf9 {
+			t.bequeath(n)
+		}
 		t.unpinAll(n)
 		if m.Forget {
 			t.forget(n, record)
@@ -58,6 +60,7 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 
 func (t *Table) forget(n *Node, record *wire.Forgotten) {
 	t.dropKept(n)
+	t.discharge(n)
 	// Its pages go by its name, which it is about to lose, and which may return before the changes are taken.
 	t.changes.Pages = append(t.changes.Pages, t.takePages()...)
 	t.changes.Forgotten = append(t.changes.Forgotten, Forgetting{t.Revision(), n.Name})

@@ -1,6 +1,9 @@
 package lease
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A log of format 5 is still read, and other servers may have applied its entries already, and answered for them. So
 // its commands must do just what they did then: one grant more would take a revision, and change every later token.
@@ -25,6 +28,12 @@ const rulesOfUnconfirmed = 5
 // Before these, a node's record did not say how many kept candidacies each registration was told of. Its copies are told of none.
 const rulesOfOneAnswer = 6
 
+// Before wire.RulesOf9
+//
+//   - a known position went with the node that gave it, and with a retirement;
+//   - every move accepted the loss, and outlived a holder that released because it had failed;
+//   - a paused shard was pinned even to a holder that had never led.
+
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
 func (t *Table) GoBy(rules uint32) { t.rules = rules }
 
@@ -39,9 +48,10 @@ func (t *Table) date() uint64 {
 	return t.Revision()
 }
 
-// Heir is the node that a move entitles to the shard without a canvass, or zero. A move with no date may have outlived its holder.
+// Heir is the node that may have a vacant shard at any position, or zero. An operator has named it while the shard was vacant, or has
+// revoked the lease, and so has accepted the loss. A move with no date may have outlived its holder.
 func (s *Shard) Heir() NodeID {
-	if s.movedAt == 0 {
+	if s.movedAt == 0 || s.handedOver {
 		return 0
 	}
 	return s.Successor
@@ -49,4 +59,17 @@ func (s *Shard) Heir() NodeID {
 
 func (t *Table) hasUndrained(s *Shard) bool {
 	return slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return !c.Unfit && !t.Node(c.Node).Drained })
+}
+
+// bequeath takes the known positions from a node that is being evicted. One that a candidate still needs passes to that.
+func (t *Table) bequeath(n *Node) {
+	for _, id := range slices.Sorted(maps.Keys(n.knows)) {
+		var k lastKnown
+		if s := t.editShard(id); len(s.Candidates) > 0 {
+			k = t.bounds.known[id]
+			// By name, since the candidates are in another order on a server that has restarted.
+			k.node = slices.MinFunc(s.Candidates, t.ByName).Node
+		}
+		t.setKnown(id, k)
+	}
 }

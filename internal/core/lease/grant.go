@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
 // This file has the only ways by which a shard gets a holder or loses one.
@@ -73,16 +74,19 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 // grant gives a vacant shard to a node, under the present revision.
 func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest) Token {
 	t.unmarkLeft(id)
-	t.pin(id, nil)
+	if !t.Paused(t.Shard(id)) || t.rules < wire.RulesOf9 { // Otherwise the pin is needed again if the promotion fails.
+		t.pin(id, nil)
+	}
 	t.hold(id, n, Token(t.revision))
 	s := t.editShard(id)
 	s.incarnation = n.newest()
 	s.ttl = r.Ttl.AsDuration()
 	s.address = n.Address
 	s.request = r.RequestId
-	t.overrule(id, s.Successor == n.ID)
+	t.overrule(id, s.Successor == n.ID && !s.handedOver)
 	s.Successor = 0
 	s.extend(now)
+	n.GrantedAt = now
 	t.enrol(n, s)
 	t.noteGrant(s)
 	t.reschedule(n)
@@ -135,9 +139,12 @@ func (t *Table) release(now mono.Instant, r *pb.ReleaseRequest) *pb.Refusal {
 func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	s := t.editShard(id)
 	n := t.nodes[s.Holder]
-	if how == Lost && !s.revoked && !t.former() {
-		s.Successor = 0 // The holder has died, and so has finished nothing for that node. Another may be further ahead.
+	died := how == Lost && !s.revoked && !t.former()
+	failed := (how == ReplicaDown || how == NeverLed) && t.rules >= wire.RulesOf9
+	if died || failed {
+		s.Successor = 0 // The holder has finished nothing for that node. Another may be further ahead.
 	}
+	handedOver := s.Successor != 0 && !s.revoked && t.rules >= wire.RulesOf9
 	switch {
 	case s.late:
 		how = TooLate
@@ -145,7 +152,7 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 		how = Ousted
 	}
 	t.touched[s.touched-1].Ended = s.Token
-	continuous := s.grantedTo(n)
+	continuous := s.grantedTo(n) && s.Candidate(n.ID) != nil // Otherwise no end of a candidacy would clear it.
 	if s.grantedTo(n) && s.request > n.SpentAcquire {
 		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
 		t.editNode(n).SpentAcquire = s.request
@@ -153,9 +160,8 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	failover := t.noteEnd(n, s, how)
 	t.drop(id)
 	s.failover = failover
-	if t.Paused(s) && !s.Retired {
-		t.pin(id, n)
-	}
+	s.handedOver = handedOver
+	t.pinVacated(id, n, how)
 	s.LastHolder = n.ID
 	s.Ending = how
 	s.Continuous = continuous
@@ -194,7 +200,7 @@ func (t *Table) drop(id ShardID) {
 	n.Held = n.Held[:len(n.Held)-1]
 	t.glances[n.ID].Held--
 	t.tokens.remove(s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
+	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known, pinned: s.pinned, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
 }
 
 // enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.

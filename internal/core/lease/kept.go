@@ -7,7 +7,7 @@ import (
 // When an incarnation is superseded, deregistered or withdraws from everything, its candidacies end, but the table keeps them, since the next will
 // most likely stand for the same. That one can then name them by a digest, and neither step rewrites a page or a shard's record.
 //
-// A kept candidacy counts for nothing. It lies past the length of its node's Stands and of its shard's Candidates, in their spare
+// A kept candidacy wins nothing. It lies past the length of its node's Stands and of its shard's Candidates, in their spare
 // capacity, where no reader of those can meet it:
 //
 //	Stands      [ standing ... | kept ... ]    in the order of the stored pages
@@ -18,10 +18,14 @@ import (
 // entries returns the shard's candidates, and then those that are kept.
 func (s *Shard) entries() []Candidate { return s.Candidates[:len(s.Candidates)+int(s.kept)] }
 
+// Kept returns the candidacies of nodes that have stopped or restarted, and may be about to stand again.
+func (s *Shard) Kept() []Candidate { return s.entries()[len(s.Candidates):] }
+
 // slots returns the node's Stands, and then the shards of its kept candidacies.
 func (n *Node) slots() []ShardID { return n.Stands[:len(n.Stands)+n.keptStands] }
 
-func (n *Node) keptSlots() []ShardID { return n.slots()[len(n.Stands):] }
+// KeptStands returns the shards of the node's kept candidacies.
+func (n *Node) KeptStands() []ShardID { return n.slots()[len(n.Stands):] }
 
 // entry returns the place among the shard's entries of the node's, or -1.
 func (s *Shard) entry(n NodeID) int {
@@ -61,7 +65,7 @@ func (t *Table) standAllDown(n *Node) {
 
 // confirm has the node stand for its next few kept candidacies, if those are the ones that it means.
 func (t *Table) confirm(n *Node, digest *pb.CandidacyDigest, within pb.Prefixes) *pb.Refusal {
-	next := n.keptSlots()
+	next := n.KeptStands()
 	next = next[:min(len(next), int(digest.Count))]
 	if len(n.Stands)+len(next) > t.limits.share || !t.matches(n, next, digest, within) {
 		return pb.Refuse(pb.Reason_CONFLICT, "those are not the next candidacies that are kept for node %s; name them", n.Name)
@@ -93,7 +97,7 @@ func (t *Table) matches(n *Node, shards []ShardID, digest *pb.CandidacyDigest, w
 }
 
 func (t *Table) dropKept(n *Node) {
-	t.prefetch(n.keptSlots())
+	t.prefetch(n.KeptStands())
 	for n.keptStands > 0 {
 		t.dropLast(n)
 	}

@@ -11,8 +11,8 @@ import (
 // A candidate may ask that its shard goes to no replica more than a max_lag behind the last known position. That position is
 // logged, since it is needed just when the holder has gone, and perhaps the leader too. Other shards pay nothing for this.
 //
-// It outlasts the shard's candidacies, or stopping every node and starting the one that lags would get round it. So that it
-// cannot fill the table for good, it counts as the property of the node that gave it, and goes if that is evicted to make room.
+// It belongs to the shard. It outlasts every candidacy and node, a retirement and a restore, or any of those and then a start of the
+// replica that lags would get round it. Only so that one node cannot fill the table does it count towards some node's share.
 
 // maxReaching bounds the positions that are on their way through the log. One beyond it is dropped, and asked for again.
 const maxReaching = 4 * pb.MaxShards
@@ -30,14 +30,19 @@ type candidacy struct {
 // A lastKnown is a wire.Known.
 type lastKnown struct {
 	position, maxLag uint64
-	node             NodeID
-	overruled        bool
+	node             NodeID // To whose share it counts, if any.
+	set, overruled   bool
 }
 
 // A Bound says how far behind a shard's next holder may be.
 type Bound struct {
 	Set              bool
 	MaxLag, Position uint64
+}
+
+// Allows reports whether a replica at a position is near enough.
+func (b Bound) Allows(position uint64) bool {
+	return !b.Set || position >= b.Position || b.Position-position <= b.MaxLag
 }
 
 // Bounded reports whether a candidate asks for a max_lag, or the shard has a known position.
@@ -67,13 +72,26 @@ func (t *Table) askedLag(id ShardID) (least *uint64) {
 	return least
 }
 
+// lagToLog returns the bound to log with a position that the node has given, or nil if the shard is to have none. Only a holder that
+// stands for it ends a bound. That nobody asks for one may otherwise mean no more than that those who do are stopping or restarting.
+func (t *Table) lagToLog(id ShardID, n *Node) *uint64 {
+	s := t.Shard(id)
+	if asked := t.askedLag(id); asked != nil || !s.known {
+		return asked
+	}
+	if s.heldBy(n) && s.Candidate(n.ID) != nil && !slices.ContainsFunc(s.entries(), func(c Candidate) bool { return c.bounded }) {
+		return nil
+	}
+	return new(t.bounds.known[id].maxLag)
+}
+
 // Reached proposes to log the positions that a node has given for shards that it holds, or that are vacant. It leaves out
 // those that would change nothing, so an idle shard costs the log nothing.
 func (o *Office) Reached(n *Node, bids []*pb.BidRequest_Bid) {
 	var news []*wire.Reached_Shard
 	for _, b := range bids {
 		id := o.ShardNamed(b.Shard)
-		r := &wire.Reached_Shard{Name: b.Shard, Token: uint64(o.Shard(id).Token), Position: b.Position, MaxLag: o.askedLag(id)}
+		r := &wire.Reached_Shard{Name: b.Shard, Token: uint64(o.Shard(id).Token), Position: b.Position, MaxLag: o.lagToLog(id, n)}
 		if o.knownAfter(id, n, r) != o.bounds.known[id] {
 			news = append(news, r)
 		}
@@ -94,16 +112,21 @@ func (t *Table) reached(m *wire.Reached) {
 	}
 }
 
-// knownAfter is the rule that only an operator's move lowers a known position. Otherwise each of a run of failovers could lose
-// another max_lag, and a holder whose disk has been emptied would vouch for any replica.
+// knownAfter is the rule that only an operator who accepts the loss lowers a known position. Otherwise each of a run of failovers
+// could lose another max_lag, and a holder whose disk has been emptied would vouch for any replica.
 func (t *Table) knownAfter(id ShardID, n *Node, r *wire.Reached_Shard) lastKnown {
-	switch was := t.bounds.known[id]; {
+	was, payer := t.bounds.known[id], n.ID
+	overShare := was.node != n.ID && len(n.knows) >= t.limits.share
+	if overShare {
+		payer = was.node
+	}
+	switch {
 	case r.MaxLag == nil && r.Token != 0:
 		return lastKnown{}
-	case r.MaxLag == nil, was.node != n.ID && len(n.knows) >= t.limits.share:
+	case r.MaxLag == nil, overShare && (!was.set || t.rules < wire.RulesOf9):
 		return was
-	case was.node == 0, was.overruled && r.Token != 0, r.Position > was.position:
-		return lastKnown{position: r.Position, maxLag: *r.MaxLag, node: n.ID}
+	case !was.set, was.overruled && r.Token != 0, r.Position > was.position:
+		return lastKnown{position: r.Position, maxLag: *r.MaxLag, node: payer, set: true}
 	default:
 		was.maxLag = *r.MaxLag
 		return was
@@ -112,38 +135,37 @@ func (t *Table) knownAfter(id ShardID, n *Node, r *wire.Reached_Shard) lastKnown
 
 // setKnown drops the shard's known position if it is given the zero one.
 func (t *Table) setKnown(id ShardID, k lastKnown) {
-	if t.Shard(id).known {
-		delete(t.nodes[t.bounds.known[id].node].knows, id)
-		delete(t.bounds.known, id)
+	if n := t.nodes[t.bounds.known[id].node]; n != nil {
+		delete(n.knows, id)
 	}
-	t.Shard(id).known = k.node != 0
+	delete(t.bounds.known, id)
+	t.Shard(id).known = k.set
+	if k.set {
+		t.bounds.known[id] = k
+	}
 	if n := t.nodes[k.node]; n != nil {
 		if n.knows == nil {
 			n.knows = map[ShardID]bool{}
 		}
 		n.knows[id] = true
-		t.bounds.known[id] = k
 	}
 }
 
-// overrule takes a grant, and whether it is to the node that an operator has named.
-func (t *Table) overrule(id ShardID, moved bool) {
+// overrule takes a grant, and whether an operator has accepted what it may lose.
+func (t *Table) overrule(id ShardID, accepted bool) {
 	if t.Shard(id).known {
 		k := t.bounds.known[id]
-		k.overruled = moved
+		k.overruled = accepted
 		t.bounds.known[id] = k
 	}
 }
 
-// bequeath takes the known positions from a node that is being evicted. One that a candidate still needs passes to that.
-func (t *Table) bequeath(n *Node) {
+// discharge takes a node that is being forgotten. The positions that counted towards its share stay, and count towards nobody's.
+func (t *Table) discharge(n *Node) {
 	for _, id := range slices.Sorted(maps.Keys(n.knows)) {
-		var k lastKnown
-		if s := t.editShard(id); len(s.Candidates) > 0 {
-			k = t.bounds.known[id]
-			// By name, since the candidates are in another order on a server that has restarted.
-			k.node = slices.MinFunc(s.Candidates, t.ByName).Node
-		}
+		k := t.bounds.known[id]
+		k.node = 0
+		t.editShard(id)
 		t.setKnown(id, k)
 	}
 }

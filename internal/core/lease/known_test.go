@@ -6,7 +6,7 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-func TestAKnownPositionOutlastsItsCandidatesAndYetMakesRoom(t *testing.T) {
+func TestAKnownPositionOutlastsItsCandidatesEvenInAFullTable(t *testing.T) {
 	c := newCrowd(t, limits{nodes: 2, shards: 1, candidacies: 9, share: 9})
 	want := func(when string, bound Bound) {
 		t.Helper()
@@ -32,6 +32,6 @@ func TestAKnownPositionOutlastsItsCandidatesAndYetMakesRoom(t *testing.T) {
 	want("once the node that gave it is forgotten", Bound{true, 7, 100})
 
 	c.want(0, &pb.DeregisterRequest{Node: "b", Incarnation: b})
-	c.want(0, c.standing("c", "other"))
-	want("once its room was needed", Bound{})
+	c.want(pb.Reason_INVALID, c.standing("c", "other"))
+	want("once its room was wanted", Bound{true, 7, 100})
 }

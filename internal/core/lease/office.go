@@ -35,6 +35,7 @@ type Office struct {
 	dying     map[process]int // By incarnation, since a proof of death may come when its successor is leading.
 	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
 	draining  map[drainee]int // Drains, which hold up grants.
+	moving    map[string]int  // Moves, likewise.
 	reaching  int             // Positions.
 	barring   map[string]int
 	lifting   bool
@@ -69,6 +70,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office.revoking = map[string]tokenSet{}
 	t.office.warning = map[string]int{}
 	t.office.draining = map[drainee]int{}
+	t.office.moving = map[string]int{}
 	t.office.barring = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
@@ -134,6 +136,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.dying, process{call.GetDeregister().Node, call.GetDeregister().Incarnation}, by)
 	case call.GetDrain() != nil && !call.GetDrain().Undo:
 		add(o.draining, drainee{call.GetDrain().Node, call.GetDrain().Zone}, by)
+	case call.GetMove() != nil:
+		add(o.moving, call.GetMove().Shard, by)
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetBar() != nil:
@@ -177,6 +181,9 @@ func (o *Office) Live(now mono.Instant, n *Node) bool {
 func (o *Office) Draining(n *Node) bool {
 	return n.Drained || o.draining[drainee{node: n.Name}] > 0 || o.draining[drainee{zone: n.Zone}] > 0
 }
+
+// Moving reports whether a move of the shard is ahead of what is proposed now. A grant behind it would undo it.
+func (o *Office) Moving(s *Shard) bool { return len(o.moving) > 0 && o.moving[s.Name] > 0 }
 
 // expected reports whether, for all that the log says, the node is alive.
 func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }

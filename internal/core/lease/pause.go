@@ -17,7 +17,7 @@ import (
 // and leases end just as they would otherwise.
 //
 // The last holder of a shard that falls vacant during a pause is replicated, and keeps the shard in the table, since a node that restarts
-// stands for nothing for a moment. That lasts until the shard is granted or retired, or the node is evicted. Other shards pay nothing for it.
+// stands for nothing for a moment. That lasts until another has led the shard, or the node is evicted. Other shards pay nothing for it.
 // A pause is in force until the log ends it, and every server counts its time down (pauser.go).
 
 // maxPauses bounds the search for a shard's pause, and the record, which is stored whole.
@@ -59,6 +59,8 @@ func (t *Table) PinnedTo(s *Shard) NodeID {
 		return 0
 	case s.Token != 0:
 		return s.Holder
+	case !s.pinned && s.Ending == NeverLed:
+		return 0
 	}
 	return t.LastHolder(s)
 }
@@ -95,6 +97,16 @@ func (t *Table) refusePaused(n *Node, s *Shard) *pb.Refusal {
 // RefusalForPause is for a node that the shard is PinnedElsewhere.
 func (t *Table) RefusalForPause(s *Shard) *pb.Refusal {
 	return pb.Refuse(pb.Reason_RESERVED, "shard %s is paused, and is kept for node %s", s.Name, t.name(t.PinnedTo(s)))
+}
+
+// pinVacated takes a shard whose lease has just ended. A holder that never led is not the one for which a pause keeps it.
+func (t *Table) pinVacated(id ShardID, holder *Node, how Ending) {
+	switch s := t.Shard(id); {
+	case !t.Paused(s), s.Retired && t.rules < wire.RulesOf9:
+		t.pin(id, nil)
+	case how != NeverLed, t.rules < wire.RulesOf9:
+		t.pin(id, holder)
+	}
 }
 
 // pin takes nil for a shard that is pinned to nobody.

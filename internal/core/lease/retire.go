@@ -77,6 +77,7 @@ func (t *Table) retire(r *pb.RetireRequest) *pb.Refusal {
 	for len(t.retired.at) > maxRetired {
 		if oldest := queue.Shift(&t.retired.order); t.retired.at[oldest.Shard] == oldest.Revision {
 			t.setRetired(oldest.Shard, 0)
+			t.dropKnownOfRetired(t.ShardNamed(oldest.Shard))
 		}
 	}
 	return nil
@@ -124,13 +125,24 @@ func (t *Table) setRetired(name string, revision uint64) {
 	}
 }
 
-// dropClaims forgets whom a retired shard was meant for, and how far it had got. Should its name return, that is of another life.
+// dropClaims forgets whom a retired shard was meant for. How far it had got is kept, and so is its pin, since the retirement may be undone.
 func (t *Table) dropClaims(id ShardID) {
-	if id != 0 {
-		t.editShard(id).Successor = 0
-		t.unmarkLeft(id)
+	if id == 0 {
+		return
+	}
+	t.editShard(id).Successor = 0
+	t.unmarkLeft(id)
+	if t.rules < wire.RulesOf9 {
 		t.setKnown(id, lastKnown{})
 		t.pin(id, nil)
+	}
+}
+
+// dropKnownOfRetired takes a shard that was retired so long ago that even its name is being forgotten.
+func (t *Table) dropKnownOfRetired(id ShardID) {
+	if t.Shard(id).known && t.rules >= wire.RulesOf9 {
+		t.editShard(id)
+		t.setKnown(id, lastKnown{})
 	}
 }
 

@@ -70,7 +70,7 @@ type Node struct {
 	request  uint64   // No lease that it holds was granted or renewed under a later id. It may differ between servers.
 	revoked  tokenSet // Those of Held that are.
 	left     map[ShardID]bool
-	knows    map[ShardID]bool // The shards whose known position it gave.
+	knows    map[ShardID]bool // The shards whose known position counts towards its share.
 	pinned   map[ShardID]bool // The shards that a pause has pinned to it.
 	dirty    bool
 
@@ -84,6 +84,7 @@ type Node struct {
 	Absence     Absence      // Its last.
 	missedSince mono.Instant // When it was last heard, if the log has given it up.
 	Restart     Restart      // Its last.
+	GrantedAt   mono.Instant // When it was last granted a lease.
 	company     int          // The most candidates that any of its shards has had.
 }
 
@@ -112,6 +113,7 @@ type Shard struct {
 	deserted    bool  // A candidate has withdrawn while the holder was drained.
 	known       bool  // It has a known position.
 	pinned      bool  // To its last holder.
+	handedOver  bool  // It was released for its Successor. It means nothing without one.
 	late        bool  // It was revoked for its holder's lateness. Not replicated.
 	kept        uint8 // Candidacies. See kept.go.
 
@@ -198,11 +200,12 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	s := t.Shard(id)
 	s.Successor = t.nodeIDs[record.Successor]
 	s.movedAt = record.MovedAt
+	s.handedOver = record.HandedOver
 	if k := record.Known; k != nil {
-		if t.NodeNamed(k.Node) == nil {
+		if k.Node != "" && t.NodeNamed(k.Node) == nil {
 			return false
 		}
-		t.setKnown(id, lastKnown{k.Position, k.MaxLag, t.nodeIDs[k.Node], k.Overruled})
+		t.setKnown(id, lastKnown{k.Position, k.MaxLag, t.nodeIDs[k.Node], true, k.Overruled})
 	}
 	s.Retired = record.Retired
 	if record.PinnedTo != "" {
@@ -331,6 +334,9 @@ func (s *Shard) Vacant() bool { return s.Token == 0 && len(s.Candidates) > 0 && 
 
 // Revoked reports whether the shard's lease is being waited out.
 func (s *Shard) Revoked() bool { return s.revoked }
+
+// InUse reports whether the shard has a lease that its holder's present process may act on.
+func (t *Table) InUse(s *Shard) bool { return s.Token != 0 && s.heldBy(t.nodes[s.Holder]) }
 
 // heldBy reports whether the node's current incarnation may use the lease.
 func (s *Shard) heldBy(n *Node) bool { return s.grantedTo(n) && !s.revoked }

@@ -28,13 +28,15 @@ type vacancy struct {
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned  bool
-	rested   bool         // Some canvass has led to no invitation.
 	obstacle obstacle     // Why its last canvass led to no invitation.
 	begunAt  mono.Instant // The present canvass. A decline may be as old as that.
 
-	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines, of which a canvass of two needs two.
+	room [3]bid // For the usual number of bids.
 
-	lastBids *[]bid // Those of the last canvass that led to no invitation. They are kept only to be shown.
+	ended     lease.Token                   // That of the last lease, if it ended in this term.
+	awaited   lease.NodeID                  // Whom the obstacle is about.
+	decliners map[lease.NodeID]mono.Instant // Since when each has declined.
+	lastBids  *[]bid                        // Those of the last canvass that led to no invitation. They are kept only to be shown.
 	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -45,17 +47,20 @@ type bid struct {
 	position   uint64
 	node       lease.NodeID
 	stage      stage
+	bidden     bool // It has made an offer. An heir is invited without one.
+	refreshing bool // It has answered, and has been asked again while another is waited for.
 	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
-	missedOnce bool // The canvass has been repeated because it did not answer.
+	missedOnce bool // It has been invited again because it did not answer.
 	question
 }
 
 type stage uint8
 
 const (
-	out stage = iota
+	out stage = iota // It has no say at present.
 	asked
 	offered
+	declined
 	invited
 	unheard    // It was asked and did not answer.
 	passedOver // It was invited and did not answer. If it does after all, it is still the best.
@@ -154,7 +159,9 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 	c.prefetchCandidates(c.lastToBid(found, n.ID))
 	for i, v := range found {
 		answer := bids[i]
-		if c.takeProbeAnswer(ids[i], n.ID, answer) {
+		c.takeSounding(now, ids[i], n.ID, answer)
+		isLast := c.takeReport(ids[i], v, n.ID, answer)
+		if c.takeProbeAnswer(ids[i], n.ID, answer) || isLast {
 			reached = append(reached, answer)
 		}
 		b := v.bid(n.ID)
@@ -163,9 +170,15 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 		}
 		c.answered(now, b)
 		v.ignored = false
+		b.refreshing = false
 		if answer.Decline {
-			c.enter(now, v, b, out)
+			v.noteDecline(now, n.ID)
+			c.enter(now, v, b, declined)
 		} else {
+			delete(v.decliners, n.ID)
+			c.trouble(v.shard).noteOffer(n.ID)
+			c.node(n.ID).leadsAtOnce = !answer.Following
+			b.bidden = true
 			b.position = answer.Position
 			b.positioned = answer.CanvassedAt != 0
 			c.node(n.ID).positioned = b.positioned
@@ -187,53 +200,21 @@ func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
 	outdated := answer.CanvassedAt < v.since
 	// A node that has positions must date them, so this one has none, and would say the same now. Clients of e249da6 bid so.
 	timeless := answer.CanvassedAt == 0 && answer.Position == 0 && !answer.Decline
-	return (b.stage == asked || answer.Decline) && (!outdated || timeless)
-}
-
-// Permits takes a node's request for a vacant shard, and reports whether it may have it: it was invited, or
-// nobody could be. A candidate that lives and never answers must not keep the shard from everybody, itself included.
-func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
-	v := c.vacancies.at(shard)
-	s := c.office.Shard(shard)
-	if c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s) {
-		return false
-	}
-	if b := v.bid(node); b.mayAccept() {
-		c.answered(now, b)
-		b.accepted = true
-		return true
-	}
-	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
-		return true // It is never canvassed, so it has to ask.
-	}
-	if c.office.Bound(shard).Position > 0 {
-		return false // Only a bid shows that a node is near enough.
-	}
-	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.
-	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit && !c.office.Node(node).Unconfirmed
-	return v != nil && v.ignored || !c.hasOther(now, s) && !returns
-}
-
-// PermitsEach is Permits for the shards of an accept.
-func (c *Chooser) PermitsEach(now mono.Instant, shards []lease.ShardID, node lease.NodeID) []bool {
-	verdicts := make([]bool, len(shards))
-	c.vacanciesOf(shards)
-	for i, id := range shards {
-		verdicts[i] = !c.office.PinnedElsewhere(c.office.Shard(id), node) && c.Permits(now, id, node)
-	}
-	return verdicts
-}
-
-// Invites reports whether an invitation that the node was sent for the shard still stands.
-func (c *Chooser) Invites(shard lease.ShardID, node lease.NodeID) bool {
-	return c.vacancies.at(shard).bid(node).mayAccept()
+	open := b.stage == asked || b.stage == unheard || b.refreshing && !b.mayAccept()
+	return b.stage != out && (open || answer.Decline) && (!outdated || timeless)
 }
 
 // canvass asks the candidates who have not been asked, and invites the best once all have answered.
 func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
 	for i := range v.bids {
-		if b := &v.bids[i]; b.running() && !c.eligible(now, s, s.Candidate(b.node)) {
+		switch b := &v.bids[i]; {
+		case !c.hasSay(now, s, s.Candidate(b.node)):
+			c.enter(now, v, b, out)
+		case !b.mayAccept(), c.stillBest(now, v, s, b):
+		case b.bidden:
+			c.enter(now, v, b, offered)
+		default:
 			c.enter(now, v, b, out)
 		}
 	}
@@ -243,20 +224,21 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	if len(v.bids) == 0 {
 		v.begunAt = now
 	}
-	// An operator's choice needs no canvass: the holder has finished its work for that very node, or the operator has
-	// revoked it. A lease that ends in any other way takes its move with it.
-	if b := c.bidOf(now, v, s, s.Candidate(s.Heir()), invited); b != nil && b.running() {
+	if b := c.bidOf(now, v, c.heir(now, v, s), invited); b != nil {
 		c.enter(now, v, b, invited)
 		return
 	}
-	if len(v.bids) == 0 && c.tooSoonToAsk(now, s) {
+	if len(v.bids) == 0 && c.tooSoonToAsk(now, v, s) {
 		v.obstacle = returning
 		v.waitIn(&c.resting, now.Add(retryAfter))
 		return
 	}
 	for i := range s.Candidates {
-		c.bidOf(now, v, s, &s.Candidates[i], asked)
+		if c.Eligible(now, s, &s.Candidates[i]) {
+			c.bidOf(now, v, s.Candidates[i].Node, asked)
+		}
 	}
+	c.askTheRest(now, v, s)
 	switch {
 	case v.has(asked):
 	case len(v.bids) > 0:
@@ -266,85 +248,59 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	}
 }
 
-// bidOf returns a candidate's bid. One that has none, and is eligible, is given one at the first stage.
-func (c *Chooser) bidOf(now mono.Instant, v *vacancy, s *lease.Shard, candidate *lease.Candidate, first stage) *bid {
-	if candidate == nil {
+// bidOf returns a node's bid, or nil for no node and under an embargo. One that has had no say so far begins at the first stage.
+func (c *Chooser) bidOf(now mono.Instant, v *vacancy, node lease.NodeID, first stage) *bid {
+	if node == 0 || c.office.Embargoed() {
 		return nil
 	}
-	b := v.bid(candidate.Node)
-	if b == nil && !c.office.Embargoed() && c.eligible(now, s, candidate) {
-		v.bids = append(v.bids, bid{node: candidate.Node})
+	b := v.bid(node)
+	if b == nil {
+		v.bids = append(v.bids, bid{node: node})
 		b = &v.bids[len(v.bids)-1]
+	}
+	if b.stage == out {
+		*b = bid{node: node, question: b.question}
 		c.enter(now, v, b, first)
 	}
 	return b
 }
 
-// conclude ends a canvass in which nobody is left to answer, with an invitation or with a wait for the next.
+// conclude takes a canvass in which nobody is left to answer. It ends with an invitation, with more questions, or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	t := c.trouble(v.shard)
 	offers := c.offersFor(now, v, s, t)
 	t.giveATurn(now, offers)
 	best := choose(offers, c.office.Bound(v.shard))
-	mayBeBehind := best != nil && v.bid(best.node).positioned
-	switch {
-	case len(offers) == 0:
-		v.obstacle = noOffers
-		v.ignored = !v.has(out)
+	v.obstacle, v.awaited = c.obstacleTo(now, v, offers, best)
+	if best == nil || v.obstacle == noObstacle && c.office.Glance(now, best.node).Drained {
 		v.spurned = true
-	case best == nil:
-		v.obstacle = lagging
-		v.spurned = true
-	case mayBeBehind && c.awaitsRecovery(v.begunAt, s, t, offers):
-		v.obstacle = recovering
-	case mayBeBehind && c.awaitsReturn(now, s, offers):
-		v.obstacle = returning
-	case mayBeBehind && c.mayHaveLostAnswer(now, v, best):
-		c.askAgain(now, v) // At once, since the canvass has taken long.
-		return
-	case mayBeBehind && v.firstAsking() && c.mayHaveStumbled(now, v, s, t, best):
-	case now < t.by(best.node).pausedUntil():
-		v.obstacle = pausing
-	default:
-		v.obstacle = noObstacle
+	}
+	if v.obstacle == noObstacle {
 		c.enter(now, v, v.bid(best.node), invited)
 		return
 	}
-	v.rested, v.lastBids = true, new(slices.Clone(v.bids))
+	v.ignored = !slices.ContainsFunc(v.bids, func(b bid) bool {
+		return b.stage != unheard && b.stage != passedOver || c.node(b.node).positioned
+	})
+	if c.askAgain(now, v, best) {
+		c.canvass(now, v)
+		return
+	}
+	v.lastBids = new(slices.Clone(v.bids))
 	c.dismiss(v)
 	v.waitIn(&c.resting, now.Add(retryAfter))
 }
 
-// mayHaveLostAnswer reports whether a live candidate that may be better than the best has failed to answer, for the first time in
-// this canvass. A node has one bid or accept open at a time, so one that a relay has lost silences it for longer than it is waited for.
-func (c *Chooser) mayHaveLostAnswer(now mono.Instant, v *vacancy, best *offer) bool {
-	return slices.ContainsFunc(v.bids, func(b bid) bool {
-		better := b.position > best.position || b.position == best.position && best.failures > 0
-		return !b.missedOnce && (b.stage == unheard || b.stage == passedOver && better) && c.office.Live(now, c.office.Node(b.node))
-	})
-}
-
-// askAgain repeats a canvass. Each candidate can be the cause of that only once, so the canvass ends.
-func (c *Chooser) askAgain(now mono.Instant, v *vacancy) {
-	v.begunAt = now
-	for i := range v.bids {
-		b := &v.bids[i]
-		b.missedOnce = b.missedOnce || b.stage == unheard || b.stage == passedOver
-		c.enter(now, v, b, asked)
+// askTheRest asks the candidates that are not eligible, once it is known that replicas of the shard can lag.
+func (c *Chooser) askTheRest(now mono.Instant, v *vacancy, s *lease.Shard) {
+	if len(v.bids) == 0 || !c.canLag(s) {
+		return
 	}
-	c.canvass(now, v)
-}
-
-// firstAsking reports whether the candidates have been asked only once since the shard fell vacant.
-func (v *vacancy) firstAsking() bool {
-	return !v.rested && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.missedOnce })
-}
-
-// mayHaveStumbled reports whether a standby that is not known to be ill has declined, as it does if one look at its position fails or is slow.
-func (c *Chooser) mayHaveStumbled(now mono.Instant, v *vacancy, s *lease.Shard, t *trouble, best *offer) bool {
-	return !best.tookLastWrites(s) && slices.ContainsFunc(v.bids, func(b bid) bool {
-		return b.stage == out && !b.positioned && b.node != s.LastHolder && t.by(b.node).count == 0 && c.eligible(now, s, s.Candidate(b.node))
-	})
+	for i := range s.Candidates {
+		if c.hasSay(now, s, &s.Candidates[i]) {
+			c.bidOf(now, v, s.Candidates[i].Node, asked)
+		}
+	}
 }
 
 // offersFor returns what the rule of choice needs to know of each bid that stands. That is good until the next call.
@@ -359,9 +315,11 @@ func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *tro
 		o := offer{
 			node: b.node, position: b.position, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
 			priority: s.Candidate(b.node).Priority, load: int(n.Held + c.node(b.node).invited),
-			favour: c.favour(v.shard, b.node),
+			favour: c.favour(v.shard, b.node), excluded: c.office.PinnedElsewhere(s, b.node),
 		}
 		switch {
+		case b.node == s.Successor && !n.Drained:
+			o.standing = named
 		case failed.spent():
 			o.standing = spent
 		case n.Drained:
@@ -372,46 +330,6 @@ func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *tro
 		c.scratch.offers = append(c.scratch.offers, o)
 	}
 	return c.scratch.offers
-}
-
-func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
-	if candidate == nil || candidate.Unfit || s.Retired || c.office.PinnedElsewhere(s, candidate.Node) {
-		return false
-	}
-	n := c.office.Glance(now, candidate.Node)
-	return n.Live && (!n.Drained || c.lastResort(now, s))
-}
-
-// lastResort reports whether a shard may go to a drained node that stands for it or has left it: it is vacant, and no other can take it or has been willing to.
-// Its holder may have yielded to a node that then died, declined or was drained, and a drain must not leave it unled.
-func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
-	if s.Token != 0 {
-		return false
-	}
-	if v := c.vacancies.at(c.office.ShardNamed(s.Name)); v != nil && v.spurned {
-		return true
-	}
-	return c.takers(now, s) == 0
-}
-
-// takers counts the candidates that are live, fit and not drained.
-func (c *Chooser) takers(now mono.Instant, s *lease.Shard) (count int) {
-	for _, candidate := range s.Candidates {
-		if n := c.office.Glance(now, candidate.Node); !candidate.Unfit && !n.Drained && n.Live && !c.office.PinnedElsewhere(s, candidate.Node) {
-			count++
-		}
-	}
-	return count
-}
-
-// hasOther reports whether any node but the holder could be given the shard.
-func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
-	for i := range s.Candidates {
-		if s.Candidates[i].Node != s.Holder && c.eligible(now, s, &s.Candidates[i]) {
-			return true
-		}
-	}
-	return false
 }
 
 // recheck stops a canvass from waiting for a node that has fallen silent, or has been drained.

@@ -12,6 +12,7 @@ import (
 type offer struct {
 	node     lease.NodeID
 	standing standing
+	excluded bool // A pause keeps the shard for another.
 	position uint64
 	failures int  // Its recent ones, with this shard.
 	heldLast bool // It has just given the shard up, or had it revoked.
@@ -20,27 +21,26 @@ type offer struct {
 	load     int
 }
 
-// A standing is a reason to pass over a candidate whatever its position. The lower is the better.
-type standing uint8
+// A standing is a reason to prefer a candidate or to pass it over. The lower is the better. Only having had its tries counts for more than its position.
+type standing int8
 
 const (
-	sound   standing = iota
-	ousted           // An operator has revoked its lease.
-	drained          // An operator has drained it.
-	overdue          // It has had its tries, but it is the one that has waited longest for another.
-	spent            // It has had its tries.
+	named standing = iota - 1 // The shard was released for a move to it.
+	sound
+	ousted  // An operator has revoked its lease.
+	drained // An operator has drained it.
+	overdue // It has had its tries, but it is the one that has waited longest for another.
+	spent   // It has had its tries.
 )
 
 // choose returns the best of the offers that the bound allows, or nil if there is none.
 func choose(offers []offer, bound lease.Bound) (best *offer) {
-	known := bound.Position
 	for i := range offers {
-		known = max(known, offers[i].position)
+		bound.Position = max(bound.Position, offers[i].position)
 	}
 	for i := range offers {
 		o := &offers[i]
-		tooFarBehind := bound.Set && known-o.position > bound.MaxLag
-		if !tooFarBehind && (best == nil || o.beats(best)) {
+		if !o.excluded && bound.Allows(o.position) && (best == nil || o.beats(best)) {
 			best = o
 		}
 	}
@@ -49,8 +49,9 @@ func choose(offers []offer, bound lease.Bound) (best *offer) {
 
 func (a *offer) beats(b *offer) bool {
 	return cmp.Or(
-		cmp.Compare(b.standing, a.standing),
+		cmp.Compare(max(b.standing, drained), max(a.standing, drained)),
 		cmp.Compare(a.position, b.position),
+		cmp.Compare(b.standing, a.standing),
 		cmp.Compare(b.setbacks(), a.setbacks()),
 		cmp.Compare(a.priority, b.priority),
 		cmp.Compare(b.load, a.load),

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,8 +20,12 @@ func TestTheRuleOfChoice(t *testing.T) {
 		"position before failures":        {offer{position: 2, failures: 4, heldLast: true}, offer{position: 1, priority: 9}, lease.Bound{}},
 		"failures before priority":        {offer{failures: 1}, offer{failures: 2, priority: 9}, lease.Bound{}},
 		"the last holder after its equal": {offer{}, offer{heldLast: true, priority: 9}, lease.Bound{}},
-		"an operator has revoked it":      {offer{}, offer{position: 9, standing: ousted}, lease.Bound{}},
-		"an operator has drained it":      {offer{}, offer{position: 9, standing: drained}, lease.Bound{}},
+		"an operator has revoked it":      {offer{}, offer{priority: 9, standing: ousted}, lease.Bound{}},
+		"position before a revocation":    {offer{position: 1, standing: ousted}, offer{}, lease.Bound{}},
+		"an operator has drained it":      {offer{}, offer{priority: 9, standing: drained}, lease.Bound{}},
+		"position before a drain":         {offer{position: 1, standing: drained}, offer{}, lease.Bound{}},
+		"an operator has named it":        {offer{standing: named, failures: 9}, offer{priority: 9}, lease.Bound{}},
+		"position before a planned move":  {offer{position: 1}, offer{standing: named}, lease.Bound{}},
 		"it has had its tries":            {offer{standing: drained}, offer{position: 9, standing: spent}, lease.Bound{}},
 		"just within max_lag":             {offer{position: 4}, offer{position: 9, standing: spent}, within(5, 0)},
 		"max_lag before tries":            {offer{position: 9, standing: spent}, offer{position: 3}, within(5, 0)},
@@ -81,13 +84,13 @@ func (f *fleet) expire() {
 	f.commit(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: f.explain().Holder, Tokens: []uint64{f.explain().Token}}}})
 }
 
-func TestAHolderThatSaysWhyItReleasedIsNotWaitedFor(t *testing.T) {
+func TestOnlyAHolderThatSaysItIsDownIsNotWaitedFor(t *testing.T) {
 	for why := range pb.ReleaseRequest_Why(len(pb.ReleaseRequest_Why_name)) {
 		f := held(t)
 		f.releaseAs(why)
 		f.decline("n1", "a")
 		f.bid("a", 0, 5, 4)
-		if f.permits("a", "n2") == (why == pb.ReleaseRequest_WHY_UNSPECIFIED || why == pb.ReleaseRequest_NEVER_LED) {
+		if f.permits("a", "n2") != (why == pb.ReleaseRequest_REPLICA_DOWN) {
 			t.Errorf("after %v: %v", why, f.explain())
 		}
 	}
@@ -156,18 +159,6 @@ func TestADrainedHolderGetsBackAShardThatTheOthersKeepFailing(t *testing.T) {
 	f.told = nil
 	f.run(minRespite - tick)
 	f.expect()
-}
-
-func TestALiveCandidateThatMayBeAheadIsCanvassedTwice(t *testing.T) {
-	f := canvassed(t)
-	f.bid("a", 5, 4)
-	f.run((timesTold + 1) * repeatEvery)
-	if slices.Contains(f.told, "n1 invite a") {
-		t.Error("one lost bid has n3 passed over")
-	}
-	if f.fill(5, 4) != "n1" {
-		t.Errorf("n3 is waited for without end: %v", f.explain())
-	}
 }
 
 func TestACandidateThatComesBackCannotTakeTheShardByAsking(t *testing.T) {
@@ -354,56 +345,12 @@ func TestAfterAllCandidatesHaveStoppedTheFirstToStartDoesNotWin(t *testing.T) {
 	}
 }
 
-func TestARollingRestartWaitsForNobody(t *testing.T) {
-	f := held(t)
-	f.run(tick)
-	f.restart("n3")
-	f.restart("n2")
-	f.run(tick)
-	f.withdraw("n1")
-	f.releaseAs(pb.ReleaseRequest_PLANNED)
-	if f.fill(9, 8, 1) != "n2" || f.now.Sub(0) > 2*tick {
-		t.Errorf("after %v: %v", f.now.Sub(0), f.explain())
-	}
-}
-
-func TestAStandbyThatDeclinesIsAskedOnceMore(t *testing.T) {
-	for declines, want := range map[int]string{1: "n2", 2: "n3"} {
-		f := held(t)
-		f.proveDead("n1")
-		for range declines {
-			f.run(retryAfter + gatherTime + 2*tick)
-			f.decline("n2", "a")
-			f.bid("a", 9, 8, 1)
-		}
-		if f.fill(9, 8, 1) != want {
-			t.Errorf("after %d declines: %v", declines, f.explain())
-		}
-	}
-}
-
 func TestAPromotionThatHangsIsTriedTwice(t *testing.T) {
 	f := held(t)
 	for _, want := range []string{"n1", "n2"} {
 		f.run(time.Minute)
 		if f.releaseAs(pb.ReleaseRequest_NEVER_LED); f.fill(9, 8, 1) != want {
 			t.Fatalf("want %s: %v", want, f.explain())
-		}
-	}
-}
-
-func TestTheFurthestIsPassedOverIfItNeverAccepts(t *testing.T) {
-	for _, changesSessions := range []bool{false, true} {
-		f := canvassed(t)
-		for !slices.Contains(f.told, "n2 invite a") {
-			if f.now.Sub(0) > 4*time.Second || len(f.told) > 2*2*timesTold+3 { // It is invited in two canvasses.
-				t.Fatalf("after %v the notices are %v", f.now.Sub(0), f.told)
-			}
-			f.bid("a", 9, 8, 7)
-			if changesSessions {
-				f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
-			}
-			f.run(tick)
 		}
 	}
 }

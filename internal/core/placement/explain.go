@@ -12,22 +12,11 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// An obstacle is why a vacancy's last canvass ended with no invitation.
-type obstacle uint8
-
-const (
-	noObstacle obstacle = iota
-	noOffers
-	returning
-	recovering
-	pausing
-	lagging
-)
-
 // Explain describes a shard. If it counts as unled, or in any case if asked, it adds the candidates and what keeps it from being led.
 func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	id := c.office.ShardNamed(r.Shard)
 	s, l, why := c.office.Shard(id), c.office.Lease(r.Shard), c.whyUnled(now, id)
+	l.Promoting = r.AskHolder && s.Token != 0 && c.askReign(now, id) != led
 	if !r.Explain && (why == "" || len(s.Candidates) == 0) {
 		return l
 	}
@@ -35,6 +24,7 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	if l.Retired && l.Token == 0 {
 		l.WhyUnled = "it has been retired"
 	}
+	l.HolderExpected = c.expectsHolder(now, id)
 	l.Unknown = !c.office.Known(r.Shard)
 	l.Failover = c.office.OpenFailover(r.Shard)
 	l.LastHolder = c.lastHolder(s, l.Failover)
@@ -64,17 +54,18 @@ func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
 
 // HeldAreLed reports whether only vacant shards count as unled.
 func (c *Chooser) HeldAreLed(now mono.Instant) bool {
-	return len(c.troubles.restless) == 0 && c.office.Unusable(now) == 0
+	return len(c.troubles.restless) == 0 && c.office.Unusable(now) == 0 && len(c.office.Pauses(now)) == 0
 }
 
 // Unled describes a shard that counts as unled and has the prefix, and returns nil for any other.
 func (c *Chooser) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
 	s := c.office.Shard(id)
-	if s.Token == 0 && !s.Vacant() || s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {
+	if s.Token == 0 && !s.Vacant() && !c.expectsHolder(now, id) || s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {
 		return nil
 	}
 	l := c.office.Lease(s.Name)
 	l.WhyUnled = c.whyUnled(now, id)
+	l.HolderExpected = c.expectsHolder(now, id)
 	l.Failover = c.office.OpenFailover(s.Name)
 	l.LastHolder = c.lastHolder(s, l.Failover)
 	return l
@@ -115,6 +106,8 @@ func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
 		return "its lease has been revoked, and is being waited out"
 	case c.office.Late(now, holder):
 		return holder.Name + " gets its answers too late to lead"
+	case c.office.Paused(s) && !c.office.InUse(s):
+		return "the process that held it has ended, and its lease is being waited out"
 	case c.troubles.restless[id]:
 		return c.trouble(id).String()
 	}
@@ -140,9 +133,18 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		bound := c.office.Bound(id)
 		return fmt.Sprintf("every candidate that answers is more than max_lag (%d) behind position %d; "+
 			"bring back one that is nearer, or accept the loss with `tenure lease move`", bound.MaxLag, bound.Position)
+	case v.obstacle == outrun:
+		return fmt.Sprintf("it is paused, and its last holder is behind %s; let that catch up, or run `tenure lease resume`", c.office.Node(v.awaited).Name)
+	case v.obstacle == silent:
+		return fmt.Sprintf("it waits for %s, which is live and may be the furthest ahead, but does not answer; "+
+			"mend or stop that node, or accept the loss with `tenure lease move`", c.office.Node(v.awaited).Name)
+	case v.obstacle == restarting:
+		return fmt.Sprintf("it waits a few seconds for %s, which is coming back from a restart and may be the furthest ahead", c.office.Node(v.awaited).Name)
+	case v.obstacle == catchingUp:
+		return fmt.Sprintf("it was given up by plan, and waits a few seconds for %s to catch up", c.office.Node(v.awaited).Name)
 	case v.obstacle == returning:
 		return "its candidates are coming back from an absence, and it waits a few seconds for one that may be further ahead"
-	case v.obstacle == noOffers && v.ignored:
+	case v.obstacle == noOffers && len(v.decliners) == 0:
 		return "its candidates are live, but do not answer when they are offered it"
 	case t != nil && t.total >= restlessAfter:
 		return t.String()
@@ -150,8 +152,8 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return "its best candidate has just failed again, and is tried after a pause"
 	case v.obstacle == noOffers:
 		return "the candidates that answer decline it"
-	case v.obstacle == recovering:
-		return "its last holder has just failed, and is given a moment to recover, since it may be the furthest ahead"
+	case v.obstacle == declining:
+		return fmt.Sprintf("it waits a few seconds for %s, which declines it and may be the furthest ahead", c.office.Node(v.awaited).Name)
 	case v.has(invited):
 		return "a candidate has been invited, and has yet to accept"
 	}

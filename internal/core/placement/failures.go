@@ -63,6 +63,7 @@ type failures struct {
 	node           lease.NodeID
 	count, strikes int
 	first, last    mono.Instant
+	down           bool // The last was a release, and the candidate has made no offer since.
 	mayPass        bool // The last was a release that did not say that the replica is down.
 }
 
@@ -102,11 +103,25 @@ func (f failures) pausedUntil() mono.Instant {
 	return f.last.Add(min(minPause<<min(f.count-2, 8), maxPause))
 }
 
-// awaitsRecovery reports whether a candidate that has just failed, and has made no offer, may be about to make one.
-func (c *Chooser) awaitsRecovery(now mono.Instant, s *lease.Shard, t *trouble, offers []offer) bool {
-	return slices.ContainsFunc(t.all(), func(f failures) bool {
-		return f.mayPass && !f.spent() && now.Sub(f.last) < recoveryTime && !offeredBy(offers, f.node) && c.eligible(now, s, s.Candidate(f.node))
-	})
+// excuses reports whether a candidate that makes no offer is not waited for: it has had its tries, an operator has just revoked
+// its lease, or it has given the shard up because it failed, and has had its time to recover.
+func (t *trouble) excuses(now mono.Instant, s *lease.Shard, n lease.NodeID) bool {
+	f, heldLast := t.by(n), n == s.LastHolder
+	switch since := now.Sub(f.last); {
+	case f.spent(), heldLast && s.Ending == lease.Ousted:
+		return true
+	case !f.down, !heldLast && since >= turnEvery:
+		return false
+	default:
+		return !f.mayPass || since >= recoveryTime
+	}
+}
+
+// noteOffer takes a candidate that has shown that its replica is up.
+func (t *trouble) noteOffer(n lease.NodeID) {
+	if i := slices.IndexFunc(t.all(), func(f failures) bool { return f.node == n }); i >= 0 {
+		t.failures[i].down = false
+	}
 }
 
 // giveATurn marks as overdue the spent offer that has gone untried for longest, if that is long enough. Its fault may have passed.
@@ -157,11 +172,8 @@ func (c *Chooser) failed(now mono.Instant, id lease.ShardID, token lease.Token) 
 	case s.Ending == lease.Lost, s.Candidate(s.LastHolder) == nil: // Whoever releases for a dead node withdraws it too, and it may be restarted.
 		// If every candidate is silent, the fault is not the holder's.
 		return c.node(s.LastHolder).losses.repeated(now, token, c.office.Revision()) && c.hasOther(now, s)
-	case s.Ending == lease.Released && c.handovers.heirs[id].token == token && token != 0:
-		return false
-	case s.Ending == lease.Released:
-		askedToYield := c.office.Node(s.LastHolder).Drained && now >= c.respites[id].until && c.takers(now, s) > 0
-		return !askedToYield
+	case s.Ending == lease.Released: // It may have shared a call with one that nobody had asked for.
+		return !c.askedFor(now, id, s.LastHolder, token)
 	default:
 		return true
 	}
@@ -218,6 +230,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 	}
 	f.last = s.VacatedAt()
 	f.mayPass = s.Ending == lease.Released || t.neverLed
+	f.down = f.mayPass || s.Ending == lease.ReplicaDown
 	t.failures = append(t.without(f.node), f)
 }
 

@@ -59,6 +59,7 @@ type shedder struct {
 	left    int    // The leases that this pass has yet to look at. It is in the line just if there are any.
 	// What this pass and the last have asked for. To ask again opens no handover, or a holder that will not yield would slow the rest.
 	asked, askedBefore map[lease.Token]bool
+	yielded            map[string]bool // What its drain has asked for, until another is known to lead that.
 }
 
 // Leave takes a node's word that it is about to stop, and reports whether it has been asked for all that others can take.
@@ -128,12 +129,24 @@ func (c *Chooser) shedSome(now mono.Instant, s *shedder) (looked int) {
 		case s.askedBefore[token]:
 			s.asked[token] = true
 			c.askToYield(now, c.office.Shard(id))
+		case s.leaving != n.Incarnation && !c.soundOut(now, id):
 		default:
 			s.asked[token] = true
+			s.noteYield(n, c.office.Shard(id))
 			c.openHandover(now, id)
 		}
 	}
 	return looked
+}
+
+func (s *shedder) noteYield(n *lease.Node, shard *lease.Shard) {
+	if !n.Drained {
+		return
+	}
+	if s.yielded == nil {
+		s.yielded = map[string]bool{}
+	}
+	s.yielded[shard.Name] = true
 }
 
 func (c *Chooser) openHandover(now mono.Instant, id lease.ShardID) {
@@ -195,7 +208,7 @@ func (c *Chooser) HasFailed(id lease.ShardID, n lease.NodeID) bool {
 // Disinherit ends what HandOver began. A request to yield cannot be taken back.
 func (c *Chooser) Disinherit(id lease.ShardID) { delete(c.handovers.heirs, id) }
 
-// AskPosition canvasses one node about a shard that is led. The answer is of no use to the Chooser, and is for its caller to look for.
+// AskPosition canvasses one node once. The answer is for the caller to look for.
 func (c *Chooser) AskPosition(now mono.Instant, id lease.NodeID, shard string) {
 	n := c.node(id)
 	n.probe = append(n.probe, shard)

@@ -131,7 +131,7 @@ func TestALeavingNodeIsAskedOnceForWhatOthersCanTake(t *testing.T) {
 
 func TestAnInvitationPassesOnAsSoonAsItsNodeIsDrained(t *testing.T) {
 	f := canvassed(t)
-	f.bid("a", 9, 8, 7)
+	f.bid("a", 9, 9, 7)
 	f.expect("n1 invite a")
 	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
 	f.chooser.Drain(f.now, f.office.NodeNamed("n1"))

@@ -15,7 +15,6 @@ const lostCallTime = 1500 * time.Millisecond
 type bidder struct {
 	position uint64
 	loses    []int // Which of its calls are lost, counted from one.
-	mute     bool
 }
 
 // play returns the first of n1, n2 and n3 whose accept arrives and is permitted.
@@ -26,7 +25,7 @@ func (f *fleet) play(bidders [3]bidder) string {
 		for i, b := range bidders {
 			n := f.office.Nodes()[i]
 			invited, canvassed := slices.Contains(f.told, n.Name+" invite a"), slices.Contains(f.told, n.Name+" canvass a")
-			if busy[i] -= tick; busy[i] > 0 || b.mute || !invited && !canvassed {
+			if busy[i] -= tick; busy[i] > 0 || !invited && !canvassed {
 				continue
 			}
 			f.told = slices.DeleteFunc(f.told, func(notice string) bool { return notice[:len(n.Name)] == n.Name })
@@ -44,13 +43,15 @@ func (f *fleet) play(bidders [3]bidder) string {
 	return "nobody"
 }
 
-func TestTheFurthestIsNotPassedOverForOneLostCall(t *testing.T) {
+func TestTheFurthestIsNotPassedOverForLostCalls(t *testing.T) {
 	for name, bidders := range map[string][3]bidder{
-		"its bid":                            {{position: 9, loses: []int{1}}, {position: 8}, {position: 7}},
-		"its accept":                         {{position: 9, loses: []int{2}}, {position: 8}, {position: 7}},
-		"its bid, after another's":           {{position: 9, loses: []int{2}}, {position: 8}, {position: 7, loses: []int{1}}},
-		"its accept, after another's bid":    {{position: 9, loses: []int{3}}, {position: 8}, {position: 7, loses: []int{1}}},
-		"its bid, beside a node that's mute": {{position: 9, loses: []int{2}}, {position: 8}, {mute: true}},
+		"its bid":                         {{position: 9, loses: []int{1}}, {position: 8}, {position: 7}},
+		"its accept":                      {{position: 9, loses: []int{2}}, {position: 8}, {position: 7}},
+		"its bid, after another's":        {{position: 9, loses: []int{2}}, {position: 8}, {position: 7, loses: []int{1}}},
+		"its accept, after another's bid": {{position: 9, loses: []int{3}}, {position: 8}, {position: 7, loses: []int{1}}},
+		"five bids":                       {{position: 9, loses: []int{1, 2, 3, 4, 5}}, {position: 8}, {position: 7}},
+		"five accepts":                    {{position: 9, loses: []int{2, 3, 4, 5, 6}}, {position: 8}, {position: 7}},
+		"two of each":                     {{position: 9, loses: []int{1, 2, 4, 5}}, {position: 8}, {position: 7}},
 	} {
 		f := newFleet(t)
 		f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")

@@ -12,7 +12,7 @@ const (
 	// A notice names at most this many shards. Its accept is then a few milliseconds' work, and a node that
 	// stands for a great many takes turns with the rest.
 	maxNamed = 1024
-	// A live node is passed over when it has left this many notices of a shard unanswered.
+	// When a live node has left this many notices of a shard unanswered, the canvass sees whether it can do without it.
 	timesTold = 3
 
 	nodesInBlock = 32
@@ -25,8 +25,9 @@ type node struct {
 	invited int32 // Of those, the invitations, which count as load.
 	bidding int32 // Its bids that are not out.
 
-	missed     bool // Some vacancy sleeps for want of it.
-	positioned bool // Its last bid had a position.
+	missed      bool // Some vacancy sleeps for want of it.
+	positioned  bool // Its last bid had a position.
+	leadsAtOnce bool // It does not tell of its promotions, so a grant is all that can be known.
 
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
 	queued bool

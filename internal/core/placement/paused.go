@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -29,3 +31,17 @@ func (c *Chooser) resume(now mono.Instant) {
 
 // asleep reports whether only an event will have the vacancy looked at.
 func (c *Chooser) asleep(v *vacancy) bool { return v.in == nil || v.in == &c.paused.vacancies }
+
+// expectsHolder reports whether a paused shard is unled, and its last holder may be about to take it back: that has only just gone,
+// or is live and has only just restarted.
+func (c *Chooser) expectsHolder(now mono.Instant, id lease.ShardID) bool {
+	s, v := c.office.Shard(id), c.vacancies.at(id)
+	if c.office.PinnedTo(s) == 0 || s.Retired || c.office.InUse(s) || v != nil && (v.obstacle == outrun || v.obstacle == lagging) {
+		return false
+	}
+	n := c.office.Node(c.office.PinnedTo(s))
+	if !c.office.Live(now, n) {
+		return now.Sub(n.LastHeard()) < maxReturnWait
+	}
+	return s.Token != 0 || now.Sub(max(s.VacatedAt(), n.Restart.At)) < timing.HolderWait
+}

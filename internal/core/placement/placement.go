@@ -5,8 +5,9 @@
 // the best (canvass.go). The invitation carries no token: the node answers with an accept or an acquire, or
 // the invitation passes on.
 //
-// The best is the furthest ahead, within any max_lag (choice.go, probes.go). The choice is put off for a few seconds if a
-// candidate that may be further is coming back (returning.go), and a candidate that keeps failing is passed over (failures.go).
+// The best is the furthest ahead, within any max_lag (choice.go, probes.go). The choice is put off while a candidate that may
+// be further has not answered (waiting.go) or is coming back (returning.go), and one that keeps failing is passed over (failures.go).
+// Who may have a shard at all is asked again when the node accepts (eligible.go).
 //
 // A message costs far more than a shard's place in one, so it is nodes that queue, and not shards. In its turn
 // a node is told all that has gathered for it (notices.go), and turns are given out as fast as earlier
@@ -67,9 +68,11 @@ type Chooser struct {
 
 	handovers handovers
 
-	respites map[lease.ShardID]respite
-	troubles troubles
-	probes   probes
+	respites  map[lease.ShardID]respite
+	reports   map[lease.ShardID]report
+	soundings map[lease.ShardID]sounding
+	troubles  troubles
+	probes    probes
 }
 
 // A wait is a shard's place in a queue.
@@ -83,6 +86,7 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 	return &Chooser{
 		office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
+		reports: map[lease.ShardID]report{}, soundings: map[lease.ShardID]sounding{},
 		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
 		probes:   probes{unanswered: map[lease.ShardID]bool{}},
 	}
@@ -123,21 +127,34 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		delete(c.respites, id) // Its id may be given to another shard.
 	}
 	if !vacant(s) {
+		c.forgetEarlierLeases(id, s.Token)
 		c.noteMove(now, id)
 		return
 	}
 	v := c.vacancies.at(id)
 	if v == nil {
-		v = &vacancy{name: s.Name, shard: id, since: c.office.Revision()}
+		v = &vacancy{name: s.Name, shard: id, since: c.office.Revision(), ended: ended}
 		v.bids = v.room[:0]
 		v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
 		c.vacancies.add(v)
+		if last, given := c.lastPosition(v); given { // It was not logged if it came just behind the release.
+			c.office.Reached(c.office.Node(s.LastHolder), []*pb.BidRequest_Bid{{Shard: s.Name, Position: last}})
+		}
 	}
 	v.ignored = false // It may have a new candidate.
 	if vacated || len(v.bids) > 0 {
 		c.canvass(now, v)
 	} else {
 		c.gather(now, v)
+	}
+}
+
+func (c *Chooser) forgetEarlierLeases(id lease.ShardID, token lease.Token) {
+	if c.reports[id].token != token {
+		delete(c.reports, id)
+	}
+	if c.soundings[id].token != token {
+		delete(c.soundings, id)
 	}
 }
 

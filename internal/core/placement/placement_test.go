@@ -233,7 +233,7 @@ func TestOpenInvitationsCountAsLoad(t *testing.T) {
 
 func TestAnInvitationPassesOn(t *testing.T) {
 	f := canvassed(t)
-	f.bid("a", 9, 8, 8)
+	f.bid("a", 8, 8, 8)
 	f.expect("n1 invite a")
 	f.decline("n1", "a")
 	f.expect("n2 invite a")
@@ -247,15 +247,13 @@ func TestAnInvitationPassesOn(t *testing.T) {
 		t.Error("an accept that comes late should still win, unless its node has declined")
 	}
 	f.decline("n3", "a")
-	f.run(repeatEvery)
-	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a") // With nobody left, it starts again.
+	f.expect("n1 canvass a", "n2 invite a", "n3 canvass a") // With nobody left, all are asked again.
 }
 
-func TestTheDeadTheUnfitAndTheDrainedAreNotWaitedFor(t *testing.T) {
+func TestTheDeadAndTheUnfitAreNotWaitedFor(t *testing.T) {
 	for name, disqualify := range map[string]func(*fleet){
-		"dead":    func(f *fleet) { f.silent = []string{"n3"}; f.run(2 * time.Second) },
-		"unfit":   func(f *fleet) { f.stand(&pb.Candidacy{Shard: "a", Unfit: true}, "n3") },
-		"drained": func(f *fleet) { f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: "n3"}}}) },
+		"dead":  func(f *fleet) { f.silent = []string{"n3"}; f.run(2 * time.Second) },
+		"unfit": func(f *fleet) { f.stand(&pb.Candidacy{Shard: "a", Unfit: true}, "n3") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := held(t)
@@ -333,13 +331,15 @@ func TestManyChangesOfSessionCostOneWalk(t *testing.T) {
 	}
 }
 
-func TestAMoveNeedsNoCanvass(t *testing.T) {
+func TestAMoveOutlivesAnElectionAndBeatsEveryEqual(t *testing.T) {
 	f := held(t)
 	f.apply(&pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: "a", Node: "n3"}}})
 	f.expect("n1 yield 1")
 	f.elect()
 	f.expect("n1 yield 1")
 	f.release("a")
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+	f.bid("a", 9, 9, 9)
 	f.expect("n3 invite a")
 }
 
@@ -397,12 +397,15 @@ func TestAMoveThatOutlivedItsHolderUnderFormat5SkipsNoCanvass(t *testing.T) {
 // drainedInVain has the drained n1 yield "a", and get it back since the others decline.
 func (f *fleet) drainedInVain() {
 	f.t.Helper()
+	f.seemWilling("n2")
 	f.expect("n1 yield 1")
 	f.release("a")
-	f.expect("n2 canvass a", "n3 canvass a")
-	f.decline("n2", "a")
-	f.decline("n3", "a")
-	f.run(retryAfter + gatherTime + 2*tick)
+	if !f.chooser.node(f.office.NodeNamed("n1").ID).positioned { // Otherwise it is asked at once, since it may be ahead.
+		f.expect("n2 canvass a", "n3 canvass a")
+		f.decline("n2", "a")
+		f.decline("n3", "a")
+		f.run(retryAfter + gatherTime + 2*tick)
+	}
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
 	f.bid("a", 9)
 	f.decline("n2", "a")
@@ -431,7 +434,17 @@ func TestAShardThatTheOthersDeclineGoesBackToItsDrainedHolderForEverLonger(t *te
 	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n4"}))
 	f.stand(&pb.Candidacy{Shard: "a"}, "n4")
 	f.run(repeatEvery + tick)
+	f.seemWilling("n4")
 	f.expect("n1 yield 1")
+}
+
+// seemWilling has a node make an offer, if the others are being sounded out.
+func (f *fleet) seemWilling(node string) {
+	if slices.Contains(f.told, node+" canvass a") {
+		f.told = nil
+		f.send(node, &pb.BidRequest_Bid{Position: 9})
+		f.run(tick)
+	}
 }
 
 func TestADrainedCandidateIsTheLastResortIfTheOthersAreDead(t *testing.T) {
@@ -464,7 +477,7 @@ func TestADrainLeavesNoAcquiredShardUnled(t *testing.T) {
 	if f.decline("n2", "a"); !f.permits("a", "n1") {
 		t.Errorf("the shard is kept for a candidate that declines")
 	}
-	if f.elect(); f.chooser.Unsettled(f.office.NodeNamed("n1")) == 0 {
+	if f.elect(); f.unsettled("n1") == 0 {
 		t.Errorf("a new leader takes the drain to be over")
 	}
 	f.expect("n2 canvass a")
@@ -590,4 +603,9 @@ func TestCandidatesThatIgnoreTheirNoticesReserveNothing(t *testing.T) {
 	if f.permits("a", "n3") {
 		t.Error("a stranger may have the shard although a candidate has now bid")
 	}
+}
+
+func (f *fleet) unsettled(node string) int {
+	unled, _ := f.chooser.Unsettled(f.now, f.office.NodeNamed(node))
+	return unled
 }

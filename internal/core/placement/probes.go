@@ -48,10 +48,13 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 	}
 }
 
-// probe gives up if the holder's turn is so slow in coming that probes are piling up.
 func (c *Chooser) probe(now mono.Instant, id lease.ShardID) {
 	c.probes.unanswered[id] = true
-	s := c.office.Shard(id)
+	c.askHolder(now, c.office.Shard(id))
+}
+
+// askHolder gives up if the holder's turn is so slow in coming that questions are piling up.
+func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
 	if n := c.node(s.Holder); len(n.probe) < len(c.office.Node(n.id).Held) {
 		n.probe = append(n.probe, s.Name)
 		c.awaitTurn(now, n)
@@ -60,12 +63,7 @@ func (c *Chooser) probe(now mono.Instant, id lease.ShardID) {
 
 // takeProbeAnswer reports whether a bid is the first answer to a probe of its node's present lease.
 func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
-	if !c.probes.unanswered[id] {
-		return false
-	}
-	s := c.office.Shard(id)
-	outdated := answer.CanvassedAt != 0 && answer.CanvassedAt < uint64(s.Token)
-	if s.Holder != n || answer.Decline || outdated {
+	if !c.probes.unanswered[id] || answer.Decline || !c.fromHolder(c.office.Shard(id), n, answer) {
 		return false
 	}
 	c.probes.unanswered[id] = false

@@ -27,9 +27,6 @@ const (
 
 // awaitsReturn reports whether a candidate that may be further than any of the offers is likely to be back in a moment.
 func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer) bool {
-	if c.office.PinnedTo(s) != 0 {
-		return false // No other may have it.
-	}
 	allBackBy, allWereAway, gap, company := mono.Instant(0), true, returnGap, 0
 	for i := range offers {
 		o := &offers[i]
@@ -38,7 +35,7 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		}
 		n := c.office.Glance(now, o.node)
 		allBackBy = max(allBackBy, n.Absence.Ended)
-		if restartedSinceVacancy(now, s, n.Restart) {
+		if restartedWithHolder(now, s, n.Restart) {
 			allBackBy = max(allBackBy, n.Restart.At)
 			company = max(company, n.Restart.Company)
 		} else {
@@ -59,8 +56,6 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		}
 		n := c.office.Node(candidate.Node)
 		switch heard := n.LastHeard(); {
-		case n.Drained:
-			return false
 		case allWereAway && (heard <= allBackBy || n.Unconfirmed):
 			return true
 		case justOver(now, n.Absence) && now.Sub(n.Absence.Ended) < recoveryTime:
@@ -73,10 +68,13 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 
 // tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
 // back, canvasses in vain would be most of the leader's work.
-func (c *Chooser) tooSoonToAsk(now mono.Instant, s *lease.Shard) bool {
+func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) bool {
+	if _, given := c.lastPosition(v); given {
+		return false
+	}
 	offers := c.scratch.offers[:0]
 	for i, candidate := range s.Candidates {
-		if !c.eligible(now, s, &s.Candidates[i]) {
+		if !c.hasSay(now, s, &s.Candidates[i]) {
 			continue
 		}
 		if !c.node(candidate.Node).positioned || c.wasThere(now, s, candidate.Node) {
@@ -91,19 +89,18 @@ func (c *Chooser) tooSoonToAsk(now mono.Instant, s *lease.Shard) bool {
 // wasThere reports whether neither a candidate nor the cluster has just come back. Nobody is waited for beside such a one.
 func (c *Chooser) wasThere(now mono.Instant, s *lease.Shard, id lease.NodeID) bool {
 	n := c.office.Glance(now, id)
-	return !justOver(now, n.Absence) && !restartedSinceVacancy(now, s, n.Restart) && !justOver(now, c.office.Outage())
+	return !justOver(now, n.Absence) && !restartedWithHolder(now, s, n.Restart) && !justOver(now, c.office.Outage())
 }
-
-// tookLastWrites is true of the very process that held the shard last. No other is ahead of that.
-func (o *offer) tookLastWrites(s *lease.Shard) bool { return o.node == s.LastHolder && s.Continuous }
 
 func justOver(now mono.Instant, a lease.Absence) bool {
 	return a.Length > 0 && now.Sub(a.Ended) < min(2*a.Length, maxReturnWait)
 }
 
-// restartedSinceVacancy is true however quick the restart was. It is false in a rolling restart, where the others are back before the holder goes.
-func restartedSinceVacancy(now mono.Instant, s *lease.Shard, r lease.Restart) bool {
-	return r.Company > 0 && s.VacatedAt() <= r.At && now.Sub(r.At) < maxReturnWait
+// restartedWithHolder is true however quick the restart was. A holder that stops in good order has to demote first, so a standby
+// that was restarted at the same moment may well be back before the release.
+func restartedWithHolder(now mono.Instant, s *lease.Shard, r lease.Restart) bool {
+	stopped := s.Ending == lease.HandedOver && s.Candidate(s.LastHolder) == nil
+	return r.Company > 0 && (stopped || s.VacatedAt() <= r.At) && now.Sub(r.At) < maxReturnWait
 }
 
 func offeredBy(offers []offer, n lease.NodeID) bool {

@@ -279,6 +279,9 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 	n := s.office.Nodes()[0]
 	s.office.Propose(command(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name}}}))
 	s.office.Apply(s.now, s.office.TakeProposals()[0])
+	for _, id := range n.Held { // The others have been sounded out.
+		s.chooser.soundings[id] = sounding{token: s.office.Shard(id).Token, willing: true}
+	}
 	want := len(n.Held) - s.chooser.Drain(s.now, n)
 	for asked := 0; asked < want; {
 		before := asked

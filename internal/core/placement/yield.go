@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"tenure/internal/core/lease"
@@ -17,7 +18,7 @@ func (c *Chooser) noteMove(now mono.Instant, id lease.ShardID) {
 	if s.Token == 0 || s.Successor == 0 {
 		return
 	}
-	if c.eligible(now, s, s.Candidate(s.Successor)) {
+	if c.Eligible(now, s, s.Candidate(s.Successor)) {
 		c.askToYield(now, s)
 	}
 	if !c.moving[id] {
@@ -37,32 +38,75 @@ func (c *Chooser) repeatMoves(now mono.Instant) {
 // the respites, so that its next drain offers every shard. A repeated drain does not: callers repeat it to learn the counts.
 func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	if !n.Drained {
+		c.shedder(n.ID).yielded = nil
 		for _, id := range n.Held {
 			delete(c.respites, id)
+			delete(c.soundings, id)
 		}
 		return 0
 	}
 	c.askToDrain(now, n)
 	for _, id := range n.Held {
-		if !c.mayPassOn(now, id) {
+		if _, unwanted := c.unwanted(now, id, c.office.Shard(id).Token); unwanted || !c.mayPassOn(now, id) {
 			stranded++
 		}
 	}
 	return stranded
 }
 
-// Unsettled counts the vacant shards of which a drained node is the last resort. It may be silent: it is the last resort again with its next heartbeat.
-func (c *Chooser) Unsettled(n *lease.Node) (vacant int) {
+// Unsettled counts the shards for which a drained node may yet be needed: it has yielded them or stands for them, and no other is known
+// to lead them. It also counts those of them that are being promoted. The node may be silent: it is the last resort again with its next heartbeat.
+func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (unled, promotions int) {
 	if !n.Drained {
-		return 0
+		return 0, 0
 	}
-	vacant = n.Left()
+	count := func(id lease.ShardID) (settled bool) {
+		s := c.office.Shard(id)
+		if s.Holder == n.ID || s.Retired || s.LeftBy == n.ID || c.office.PinnedElsewhere(s, n.ID) {
+			return false
+		}
+		state, restless := c.askReign(now, id), c.troubles.restless[id]
+		if state == led && (!restless || c.reports[id].reign == led) {
+			return true
+		}
+		unled++
+		if state == promoting && !restless {
+			promotions++
+		}
+		return false
+	}
+	yielded := c.shedder(n.ID).yielded
 	for _, id := range n.Stands {
-		if s := c.office.Shard(id); s.Token == 0 && !s.Candidate(n.ID).Unfit {
-			vacant++
+		if s := c.office.Shard(id); !yielded[s.Name] && (!s.Candidate(n.ID).Unfit || s.LastHolder == n.ID) {
+			count(id)
 		}
 	}
-	return vacant
+	for _, id := range n.KeptStands() { // A new leader does not know what was yielded.
+		if s := c.office.Shard(id); !yielded[s.Name] && s.Vacant() && s.LastHolder == n.ID {
+			count(id)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(yielded)) {
+		if c.office.Retired(name) || count(c.office.ShardNamed(name)) {
+			delete(yielded, name)
+		}
+	}
+	return unled + n.Left(), promotions
+}
+
+// AskedFor reports whether the holder has been asked to yield a shard for a drain or for rebalancing. A release that gives no reason is then a planned one.
+func (c *Chooser) AskedFor(now mono.Instant, shard string) bool {
+	id := c.office.ShardNamed(shard)
+	s := c.office.Shard(id)
+	return s.Token != 0 && c.askedFor(now, id, s.Holder, s.Token)
+}
+
+func (c *Chooser) askedFor(now mono.Instant, id lease.ShardID, holder lease.NodeID, token lease.Token) bool {
+	if token != 0 && c.handovers.heirs[id].token == token {
+		return true
+	}
+	unwanted, _ := c.unwanted(now, id, token)
+	return c.office.Node(holder).Drained && !unwanted && !c.inRespite(now, id) && c.takers(now, c.office.Shard(id)) > 0
 }
 
 func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
@@ -76,13 +120,21 @@ func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
 
 // LetBack is Drain for a whole zone that has been let back. It costs a step for each respite, of which there are few.
 func (c *Chooser) LetBack() {
-	maps.DeleteFunc(c.respites, func(id lease.ShardID, _ respite) bool {
-		s := c.office.Shard(id)
-		return s.Token != 0 && !c.office.Node(s.Holder).Drained
-	})
+	for id, s := range c.handovers.shedders {
+		if !c.office.Node(id).Drained {
+			s.yielded = nil
+		}
+	}
+	maps.DeleteFunc(c.soundings, func(id lease.ShardID, _ sounding) bool { return c.letBack(id) })
+	maps.DeleteFunc(c.respites, func(id lease.ShardID, _ respite) bool { return c.letBack(id) })
 }
 
-// Only a vacancy shows whether the other candidates will take a shard, and each costs a failover. So a drained node that got
+func (c *Chooser) letBack(id lease.ShardID) bool {
+	s := c.office.Shard(id)
+	return s.Token != 0 && !c.office.Node(s.Holder).Drained
+}
+
+// Only a vacancy shows for certain whether the other candidates will take a shard, and each costs a failover. So a drained node that got
 // a shard because they would not is left with it for a time, which doubles between these, or until there is one more of them.
 const minRespite, maxRespite = 10 * time.Second, time.Hour
 
@@ -95,6 +147,9 @@ type respite struct {
 // noteFilled takes a vacancy whose shard has just been granted.
 func (c *Chooser) noteFilled(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
+	if v.ignored {
+		c.node(s.Holder).leadsAtOnce = true // It would not answer.
+	}
 	if !v.spurned || !c.office.Node(s.Holder).Drained {
 		delete(c.respites, v.shard)
 		return
@@ -103,13 +158,14 @@ func (c *Chooser) noteFilled(now mono.Instant, v *vacancy) {
 	c.respites[v.shard] = respite{length, now.Add(length), c.takers(now, s)}
 }
 
+func (c *Chooser) inRespite(now mono.Instant, id lease.ShardID) bool {
+	r, found := c.respites[id]
+	return found && now < r.until && c.takers(now, c.office.Shard(id)) <= r.takers
+}
+
 // mayPassOn reports whether a drained holder should yield a shard.
 func (c *Chooser) mayPassOn(now mono.Instant, id lease.ShardID) bool {
-	s := c.office.Shard(id)
-	if r, found := c.respites[id]; found && now < r.until && c.takers(now, s) <= r.takers {
-		return false
-	}
-	return c.hasOther(now, s)
+	return !c.inRespite(now, id) && c.hasOther(now, c.office.Shard(id))
 }
 
 // askToYield gives up if the holder's turn is so slow in coming that requests are piling up.

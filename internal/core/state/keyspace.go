@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -20,23 +21,35 @@ func loadKeyspace(r Reader, head *wire.Head) (*keyspace.Replica, error) {
 // KeyspaceUnraised reports whether the cluster was restored, and the keyspace that can be read is still at its backup's revision.
 func (m *Memory) KeyspaceUnraised() bool { return m.Leases.Reissuing() || m.Keyspace.Raising() }
 
-// Outlives reports whether a record is of the part of the state that outlives a cluster: the metadata, and the keyspace.
+// Outlives reports whether a record is of the part of the state that outlives a cluster: the metadata, the keyspace, and how far each shard had got.
 func Outlives(key []byte) bool {
-	return IsMetadata(key) || keyspace.Outlives(key)
+	return IsMetadata(key) || keyspace.Outlives(key) || bytes.HasPrefix(key, []byte(shardPrefix))
 }
 
 // IsCallers reports whether such a record counts as a key in a backup.
 func IsCallers(key []byte) bool { return IsMetadata(key) || keyspace.IsKey(key) }
 
-// ScanOutliving visits every record that Outlives, in order, until visit returns false.
+// ScanOutliving visits every record that Outlives, in order, until visit returns false. Of a shard's record that is only the known position.
 func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
-	more := true
-	err := scanKeys(r, keyspace.Prefix, "", func(key, record []byte) bool {
-		more = visit(key, record)
-		return more
-	})
-	if err != nil || !more {
+	for _, prefix := range []string{keyspace.Prefix, metaPrefix} {
+		more := true
+		err := scanKeys(r, prefix, "", func(key, record []byte) bool {
+			more = visit(key, record)
+			return more
+		})
+		if err != nil || !more {
+			return err
+		}
+	}
+	config, err := Config(r)
+	if err != nil || wire.RulesAt(config.VersionInForce()) < wire.RulesOf9 { // An earlier build would refuse the backup.
 		return err
 	}
-	return scanKeys(r, metaPrefix, "", visit)
+	return scan(r, shardPrefix, "", func(s *wire.Shard) bool {
+		if s.Known == nil {
+			return true
+		}
+		outliving := &wire.Shard{Name: s.Name, Retired: s.Retired, Known: &wire.Known{Position: s.Known.Position, MaxLag: s.Known.MaxLag}}
+		return visit([]byte(shardPrefix+s.Name), wire.Encode(outliving))
+	})
 }

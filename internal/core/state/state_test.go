@@ -59,7 +59,7 @@ func voters(ids ...uint64) (servers []*pb.Server) {
 
 func founded(t testing.TB) records {
 	disk := records{}
-	must(t, Found(disk, &pb.Configuration{ClusterId: "ours", Number: 1, Servers: voters(1, 2, 3)}))
+	must(t, Found(disk, &pb.Configuration{ClusterId: "ours", Number: 1, Version: wire.Version, Servers: voters(1, 2, 3)}))
 	return disk
 }
 

@@ -61,3 +61,10 @@ const (
 	MinRetryHint = 50 * time.Millisecond
 	RetrySpread  = 200 * time.Millisecond
 )
+
+// ReplicaWait is how long a vacant shard waits for a replica that declines it and may be the furthest, or for one to catch up after
+// planned work. That is time for a database to restart as a standby.
+const ReplicaWait = 5 * time.Second
+
+// HolderWait is how long the end of a pause is put off for a holder that has restarted, and has yet to take its shards back.
+const HolderWait = time.Minute

@@ -59,11 +59,13 @@ func (s *state) paused(shard string) bool {
 }
 
 // noteEnd takes a lease that is about to end.
-func (s *Spec) noteEnd(shard string) {
+func (s *Spec) noteEnd(shard string, led bool) {
 	st := s.latest()
 	holder := st.leases[shard].by.name
 	s.successions = with(s.successions, shard, append(s.successions[shard], succession{from: holder}))
-	if st.paused(shard) && st.retired[shard] == 0 {
+	if !st.paused(shard) {
+		delete(st.pinned, shard)
+	} else if led {
 		st.pinned = with(st.pinned, shard, holder)
 	}
 }
@@ -74,7 +76,9 @@ func (s *Spec) noteGrant(shard, node string) {
 	if last := st.pinned[shard]; st.retired[shard] != 0 || last != "" && st.paused(shard) && last != node && st.successors[shard] != node {
 		s.violate(rightHolder, "%s won %s in the state %#v", node, shard, *st)
 	}
-	delete(st.pinned, shard)
+	if !st.paused(shard) {
+		delete(st.pinned, shard)
+	}
 	if all := s.successions[shard]; len(all) > 0 {
 		all[len(all)-1].to = node
 	}
@@ -182,7 +186,6 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		}
 		delete(st.successors, shard)
 		delete(st.leftBy, shard)
-		delete(st.pinned, shard)
 	}
 	for i, of := range r.Erase {
 		for _, name := range of.Keys {
@@ -251,7 +254,7 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 	for _, l := range s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases {
 		wanted := l.Holder == r.Node && (!r.Unled || s.hasCandidates(l.Shard))
 		listed := slices.ContainsFunc(page.GetLeases(), func(got *pb.Lease) bool { return proto.Equal(withoutExplanation(got), l) })
-		if listed && (wanted || r.Unled && l.Token != 0) {
+		if listed && (wanted || r.Unled && (l.Token != 0 || s.paused(l.Shard))) {
 			found++
 		} else if wanted && page.GetNext() == "" {
 			return false

@@ -354,7 +354,10 @@ func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {
 	}
 	st := s.latest()
 	offered := st.hasCandidates(r.Shard) || st.leases[r.Shard].deserted
-	s.vacate(r.Shard, st.revision)
+	if r.Why == pb.ReleaseRequest_REPLICA_DOWN || r.Why == pb.ReleaseRequest_NEVER_LED {
+		delete(st.successors, r.Shard)
+	}
+	s.vacate(r.Shard, st.revision, r.Why != pb.ReleaseRequest_NEVER_LED)
 	if _, stands := st.unfit[candidacy{r.Shard, p.name}]; st.nodes[p.name].drained && !stands && offered {
 		st.leftBy[r.Shard] = p.name
 	}
@@ -392,11 +395,11 @@ func (s *Spec) abandon(shard string, revision uint64) {
 	if !s.latest().leases[shard].revoked {
 		delete(s.latest().successors, shard)
 	}
-	s.vacate(shard, revision)
+	s.vacate(shard, revision, true)
 }
 
-func (s *Spec) vacate(shard string, revision uint64) {
-	s.noteEnd(shard)
+func (s *Spec) vacate(shard string, revision uint64, led bool) {
+	s.noteEnd(shard, led)
 	delete(s.latest().leases, shard)
 	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: revision, Lease: &pb.Lease{Shard: shard}})
 }

@@ -362,6 +362,9 @@ func identify(call *pb.Call) string {
 	if r := call.GetReleaseMany(); r != nil { // Likewise.
 		return fmt.Sprint("release ", r.Node, " ", r.Incarnation, " ", r.Tokens)
 	}
+	if r := call.GetRelease(); r.GetWhy() == pb.ReleaseRequest_PLANNED { // The leader says so of one that it has asked for.
+		call = pb.CallOf(&pb.ReleaseRequest{Shard: r.Shard, Token: r.Token, Node: r.Node, Incarnation: r.Incarnation})
+	}
 	return string(wire.Encode(&pb.Call{Request: call.Request}))
 }
 

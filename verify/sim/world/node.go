@@ -26,6 +26,7 @@ type Node struct {
 	sessions map[holder.SessionID]*session
 	windows  map[holder.SessionID]int
 	wakeAt   mono.Instant
+	askedAt  map[string]Time // When it was last canvassed for each shard.
 	known    *pb.Configuration
 
 	number      int32 // Among all processes.
@@ -38,7 +39,7 @@ type Node struct {
 // StartNode starts a process whose clock is off by drift parts per million. An earlier one of the same
 // name is left running.
 func (w *World) StartNode(cfg holder.Config, drift int64) *Node {
-	n := &Node{Machine: w.newMachine(cfg.Name), sessions: map[holder.SessionID]*session{}, number: int32(len(w.Nodes)), known: cfg.Known}
+	n := &Node{Machine: w.newMachine(cfg.Name), sessions: map[holder.SessionID]*session{}, number: int32(len(w.Nodes)), known: cfg.Known, askedAt: map[string]Time{}}
 	n.windows = map[holder.SessionID]int{}
 	cfg.MinTTL = MinTTL
 	n.SetDrift(drift)
@@ -133,10 +134,21 @@ func (n *Node) flush() {
 
 func (n *Node) bid(h *holder.Node, shard string) {
 	if n.replica == nil {
-		h.Bid(shard, n.w.Rand.Uint64N(3), true)
+		h.Answer(shard, holder.Reading{Position: n.drawPosition(shard)})
 	} else {
-		h.Bid(shard, n.replica.Position, n.replica.willing())
+		h.Answer(shard, holder.Reading{Position: n.replica.Position, Failed: !n.replica.willing()})
 	}
+}
+
+// drawPosition has a replica be behind at random. It has caught up if it is asked again within a second.
+func (n *Node) drawPosition(shard string) uint64 {
+	const furthest = 2
+	position := n.w.Rand.Uint64N(furthest + 1)
+	if at, asked := n.askedAt[shard]; asked && n.w.now-at < time.Second {
+		position = furthest
+	}
+	n.askedAt[shard] = n.w.now
+	return position
 }
 
 func (n *Node) recordOps(fx *holder.Effects) {

@@ -30,7 +30,7 @@ type Candidate struct {
 	lastStand uint64
 	retired   bool // It has withdrawn for good.
 
-	canvassed map[string]uint64 // The application is finding its position, for the canvass of this revision.
+	canvassed map[string]canvass // The application is finding its position.
 	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
 	bids    gathering[bid]
 	bidding bool
@@ -40,8 +40,22 @@ type Candidate struct {
 }
 
 type bid struct {
-	position, canvassedAt uint64
-	decline               bool
+	position, canvassedAt    uint64
+	decline, following, last bool
+}
+
+type canvass struct {
+	revision  uint64
+	overtaken bool // By the last position, whose place its answer must not take.
+	held      bool // A holder gives its position whether or not it stands, since a max_lag is measured from that.
+}
+
+// A Reading is what the application has found out about a replica.
+type Reading struct {
+	Position  uint64
+	None      bool // The replica keeps no position, and cannot lag.
+	Failed    bool // It cannot lead.
+	Following bool // It does not lead at present.
 }
 
 // A change is a Stand, and the entries of fit that it has replaced or removed.
@@ -54,7 +68,7 @@ type change struct {
 func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table,
-		fit: map[string]bool{}, canvassed: map[string]uint64{},
+		fit: map[string]bool{}, canvassed: map[string]canvass{},
 	}
 }
 
@@ -126,21 +140,22 @@ func (c *Candidate) WithdrawAll(now mono.Instant) {
 	}
 }
 
-// Canvassed returns those of the shards whose position the application must now find, and give to Bid.
-func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string) {
+// Canvassed returns those of the shards whose position the application must now find, and give to Answer.
+func (c *Candidate) Canvassed(shards []string, revision uint64, holds func(shard string) bool) (wanted []string) {
 	c.bids.expect(len(shards))
 	if c.positions && len(c.canvassed) == 0 && len(shards) > 0 {
-		c.canvassed = make(map[string]uint64, len(shards))
+		c.canvassed = make(map[string]canvass, len(shards))
 		wanted = make([]string, 0, len(shards))
 	}
 	for _, shard := range shards {
+		held := c.positions && holds(shard)
 		switch _, finding := c.canvassed[shard]; {
-		case !c.fit[shard]:
+		case !c.fit[shard] && !held:
 			c.decline(shard, revision)
 		case !c.positions:
-			c.Offer(shard)
+			c.Answer(shard, Reading{None: true})
 		case !finding:
-			c.canvassed[shard] = revision
+			c.canvassed[shard] = canvass{revision: revision, held: held}
 			wanted = append(wanted, shard)
 		}
 	}
@@ -171,20 +186,32 @@ func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
 	}
 }
 
-// Bid gives the node's position in a shard, or declines if !ok.
-func (c *Candidate) Bid(shard string, position uint64, ok bool) {
-	c.bids.add(shard, bid{position, c.canvassed[shard], !ok || !c.fit[shard]})
+// Answer ends a canvass. A node that keeps no position says so by leaving out the date.
+func (c *Candidate) Answer(shard string, r Reading) {
+	asked, b := c.canvassed[shard], bid{following: r.Following}
 	delete(c.canvassed, shard)
+	switch {
+	case asked.overtaken:
+		return
+	case r.Failed, !c.fit[shard] && !asked.held:
+		b.canvassedAt, b.decline = asked.revision, true
+	case !r.None:
+		b.canvassedAt, b.position = asked.revision, r.Position
+	}
+	c.bids.add(shard, b)
 }
 
-// Offer is Bid for a node that keeps no position. It says so by leaving out the date.
-func (c *Candidate) Offer(shard string) {
-	if c.fit[shard] {
-		c.bids.add(shard, bid{})
-	} else {
-		c.decline(shard, c.canvassed[shard])
+// LeaveUnanswered ends a canvass with no bid. The leader will ask again.
+func (c *Candidate) LeaveUnanswered(shard string) { delete(c.canvassed, shard) }
+
+// TellLast gives the position at which the holder of a token has stopped.
+func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
+	if !r.None && !r.Failed {
+		c.bids.add(shard, bid{position: r.Position, canvassedAt: token, last: true})
+		if _, finding := c.canvassed[shard]; finding {
+			c.canvassed[shard] = canvass{overtaken: true}
+		}
 	}
-	delete(c.canvassed, shard)
 }
 
 func (c *Candidate) decline(shard string, revision uint64) {
@@ -197,7 +224,7 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		return
 	}
 	c.bidAt = cmp.Or(c.bidAt, now.Add(bidGather))
-	if len(c.canvassed) > 0 && !c.alarm.Due(now, c.bidAt) {
+	if len(c.canvassed) > 0 && !c.retired && !c.alarm.Due(now, c.bidAt) {
 		return
 	}
 	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: uint64(c.calls.Incarnation())}
@@ -206,6 +233,7 @@ func (c *Candidate) SendBids(now mono.Instant) {
 	for shard, b := range c.bids.take {
 		next := &all[len(request.Bids)]
 		next.Shard, next.Position, next.CanvassedAt, next.Decline = shard, b.position, b.canvassedAt, b.decline
+		next.Following, next.Last = b.following, b.last
 		if request.Bids = append(request.Bids, next); len(request.Bids) == len(all) {
 			break
 		}

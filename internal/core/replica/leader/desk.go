@@ -188,7 +188,10 @@ func (d *desk) propose(c *requests.Call) {
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
 	}
 	if release := c.GetReleaseMany(); release != nil {
-		logged.Request = &pb.Call_ReleaseMany{ReleaseMany: d.office.NarrowRelease(release)}
+		logged.Request = &pb.Call_ReleaseMany{ReleaseMany: d.explainMany(d.office.NarrowRelease(release))}
+	}
+	if release := c.GetRelease(); release != nil {
+		logged.Request = &pb.Call_Release{Release: d.explain(release)}
 	}
 	d.proposals.add(d.office, c, commandOf(logged))
 }
@@ -263,7 +266,8 @@ func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {
 	if n := d.office.NodeNamed(req.Node); n != nil { // The same entry may have forgotten it.
 		drain.Leases = uint32(len(n.Held))
 		drain.Stranded = uint32(d.chooser.Drain(d.now(), n))
-		drain.Vacant = uint32(d.chooser.Unsettled(n))
+		unled, promoting := d.chooser.Unsettled(d.now(), n)
+		drain.Vacant, drain.Promoting = uint32(unled), uint32(promoting)
 	}
 	return &pb.Answer{Response: &pb.Answer_Drain{Drain: drain}}
 }

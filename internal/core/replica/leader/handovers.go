@@ -2,8 +2,10 @@ package leader
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -50,4 +52,22 @@ func (d *desk) drainedZone(req *pb.DrainRequest) *pb.Answer {
 		d.chooser.LetBack()
 	}
 	return &pb.Answer{Response: &pb.Answer_Drain{Drain: drain}}
+}
+
+// explain returns the release as it should be logged. Only the leader knows what it has asked for, and every server records why a lease ended.
+func (d *desk) explain(r *pb.ReleaseRequest) *pb.ReleaseRequest {
+	if r.Why == pb.ReleaseRequest_WHY_UNSPECIFIED && d.chooser.AskedFor(d.now(), r.Shard) {
+		r = proto.CloneOf(r)
+		r.Why = pb.ReleaseRequest_PLANNED
+	}
+	return r
+}
+
+// explainMany is explain for a narrowed release, which it changes in place.
+func (d *desk) explainMany(r *pb.ReleaseManyRequest) *pb.ReleaseManyRequest {
+	unasked := func(shard string) bool { return shard != "" && !d.chooser.AskedFor(d.now(), shard) }
+	if r.Why == pb.ReleaseRequest_WHY_UNSPECIFIED && !slices.ContainsFunc(r.Shards, unasked) {
+		r.Why = pb.ReleaseRequest_PLANNED
+	}
+	return r
 }

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"cmp"
-	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
@@ -13,7 +12,7 @@ import (
 // is emptied into the answer to its next unary heartbeat.
 type route struct {
 	session requests.Origin
-	mailbox *pb.Notice // Nil if it has a session.
+	mailbox *mailbox // Nil if it has a session.
 }
 
 // noteRoute takes a call that DrawsNotices.
@@ -26,7 +25,7 @@ func (d *desk) noteRoute(c *requests.Call) {
 	case !c.Unary && old != route{session: c.Origin()}:
 		d.routes[n.ID] = route{session: c.Origin()}
 	case c.Unary && c.GetHeartbeat() != nil && old.mailbox == nil:
-		d.routes[n.ID] = route{mailbox: &pb.Notice{}}
+		d.routes[n.ID] = route{mailbox: &mailbox{}}
 	default:
 		return
 	}
@@ -51,25 +50,11 @@ func (d *desk) sendNotices() {
 	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
 		switch r, known := d.routes[n]; {
 		case r.mailbox != nil:
-			r.mailbox.Canvass = merge(r.mailbox.Canvass, notice.Canvass)
-			r.mailbox.Revision = max(r.mailbox.Revision, notice.Revision)
-			r.mailbox.Invite = merge(r.mailbox.Invite, notice.Invite)
-			r.mailbox.Yield = merge(r.mailbox.Yield, notice.Yield)
+			r.mailbox.add(notice)
 		case known:
 			d.Requests.Notify(r.session, notice)
 		}
 	})
-}
-
-// merge leaves out repeats, and what would not fit in one bid or accept. That is lost, as any notice may be.
-func merge[T cmp.Ordered](waiting, more []T) []T {
-	if len(more) == 0 {
-		return waiting
-	}
-	all := append(waiting, more...)
-	slices.Sort(all)
-	all = slices.Compact(all)
-	return all[:min(len(all), pb.MaxShards)]
 }
 
 // withMail adds to the answer to a unary heartbeat what is in its node's mailbox.
@@ -86,12 +71,11 @@ func (d *desk) withMail(c *requests.Call, a *pb.Answer) *pb.Answer {
 		return a
 	}
 	// A node that is back from a silence would otherwise spend its first moments asking for what has gone to others.
-	mail.Invite = slices.DeleteFunc(mail.Invite, func(shard string) bool { return !d.chooser.Invites(d.office.ShardNamed(shard), n.ID) })
-	if len(mail.Canvass)+len(mail.Invite)+len(mail.Yield) == 0 {
+	notice := mail.take(func(shard string) bool { return d.chooser.Invites(d.office.ShardNamed(shard), n.ID) })
+	if notice == nil {
 		return a
 	}
-	d.routes[n.ID] = route{mailbox: &pb.Notice{}}
 	response := cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{})
-	response.Notice = mail
+	response.Notice = notice
 	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
 }

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"tenure/internal/core/holder"
+)
+
+const (
+	// A call of Position that has taken this long is given up, so that the next canvass begins another.
+	positionTimeout = 10 * time.Second
+	// A planned release waits this long for the last position. The shard is unled meanwhile.
+	lastPositionTimeout = time.Second
+)
+
+// read asks the application about a replica.
+func (n *Node) read(ctx context.Context, shard string) holder.Reading {
+	position, err := n.cfg.Position(ctx, shard)
+	none := errors.Is(err, ErrNoPosition)
+	return holder.Reading{Position: position, None: none, Failed: err != nil && !none, Following: n.cfg.Leading != nil && !n.cfg.Leading(shard)}
+}
+
+func (n *Node) answerCanvass(now Instant, shards []string) {
+	if !n.cfg.Tuning.Inline || len(shards) == 0 {
+		for _, shard := range shards {
+			go n.bid(shard)
+		}
+		return
+	}
+	for _, shard := range shards {
+		n.core.Answer(shard, n.read(n.life, shard))
+	}
+	n.flush(now)
+}
+
+// bid ends a canvass exactly once, even if Position ignores its context. A replica that is only slow may be the furthest, so that is no decline.
+func (n *Node) bid(shard string) {
+	ctx, cancel := context.WithTimeout(n.life, positionTimeout)
+	defer cancel()
+	inTime := context.AfterFunc(ctx, func() { n.step(func(Instant) { n.core.LeaveUnanswered(shard) }) })
+	if reading := n.read(ctx, shard); ctx.Err() == nil && inTime() {
+		n.step(func(Instant) { n.core.Answer(shard, reading) })
+	}
+}
+
+// tellLastPositions takes leases whose holders have stopped, and that are about to be released by plan. The node may be gone before
+// it could be canvassed. This leaves at least half of ctx's time for the releases.
+func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
+	if n.cfg.Position == nil {
+		return
+	}
+	patience := lastPositionTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var reading sync.WaitGroup
+	n.step(func(Instant) {
+		for _, token := range tokens {
+			switch g := n.grants[token]; {
+			case g == nil:
+			case n.cfg.Tuning.Inline:
+				n.core.TellLast(token, n.read(ctx, g.shard))
+			default:
+				reading.Go(func() {
+					g.lastPosition.Do(func() {
+						last := n.read(ctx, g.shard)
+						n.step(func(Instant) { n.core.TellLast(token, last) })
+					})
+				})
+			}
+		}
+	})
+	go func() {
+		reading.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
+}

@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// A replica stands for the shard "orders", and releases each lease when that ends.
+type replica struct {
+	*client.Node
+	position, delay atomic.Int64
+}
+
+// replica sends its name to leaders whenever it is granted the shard.
+func (c *cluster) replica(t *testing.T, name string, position int64, maxLag *uint64, leaders chan<- string) *replica {
+	r := &replica{}
+	r.position.Store(position)
+	r.Node = c.join(t, client.Config{
+		Name: name, TTL: time.Minute, Margin: time.Second, Tuning: client.Tuning{HeartbeatInterval: 10 * time.Second},
+		Position: func(context.Context, string) (uint64, error) {
+			time.Sleep(time.Duration(r.delay.Load()))
+			return uint64(r.position.Load()), nil
+		},
+		OnLease: func(l *client.Lease) {
+			leaders <- name
+			<-l.Context().Done()
+			_ = l.Release(context.Background())
+		},
+	})
+	check(t, r.Stand(patient(t), client.Candidacy{Shard: "orders", MaxLag: maxLag}))
+	return r
+}
+
+func (r *replica) awaitKnown(t *testing.T, position uint64) {
+	t.Helper()
+	for ctx := patient(t); ; time.Sleep(20 * time.Millisecond) {
+		answer, _ := r.Do(ctx, pb.CallOf(&pb.GetLeaseRequest{Shard: "orders", Explain: true}))
+		if answer.GetLease().GetKnownPosition() == position {
+			return
+		}
+		if ctx.Err() != nil {
+			t.Fatalf("the known position never comes to be %d: %v", position, answer)
+		}
+	}
+}
+
+func TestAHolderThatHasWithdrawnStillGivesItsPosition(t *testing.T) {
+	leaders := make(chan string, 9)
+	primary := newCluster(t).replica(t, "primary", 100, new(uint64(10)), leaders)
+	receive(t, leaders)
+	check(t, primary.Withdraw(patient(t), "orders"))
+	primary.position.Store(200)
+	primary.awaitKnown(t, 200)
+}
+
+func TestAReplicaThatIsSlowToFindItsPositionIsWaitedFor(t *testing.T) {
+	c, leaders := newCluster(t), make(chan string, 9)
+	primary := c.replica(t, "primary", 100, nil, leaders)
+	receive(t, leaders)
+	c.replica(t, "behind", 5, nil, leaders)
+	c.replica(t, "slow", 100, nil, leaders).delay.Store(int64(1500 * time.Millisecond))
+	check(t, primary.Close(patient(t)))
+	if next := receive(t, leaders); next != "slow" {
+		t.Errorf("the shard went to %s", next)
+	}
+}
+
+func TestCloseTellsTheLastPosition(t *testing.T) {
+	c, leaders := loneCluster(t), make(chan string, 9)
+	primary := c.replica(t, "primary", 100, new(uint64(10)), leaders)
+	receive(t, leaders)
+	standby := c.replica(t, "standby", 100, new(uint64(10)), leaders)
+	primary.position.Store(200)
+	check(t, primary.Close(patient(t)))
+	standby.awaitKnown(t, 200)
+}

@@ -1,0 +1,142 @@
+package placement
+
+import (
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// This file says who may be granted a shard. Choosing, balancing, draining and explaining all ask it, and so does the grant itself.
+
+// Eligible reports whether a candidate may be the shard's next holder, if its position allows. The candidate may be nil.
+func (c *Chooser) Eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
+	if !c.hasSay(now, s, candidate) || c.office.PinnedElsewhere(s, candidate.Node) {
+		return false
+	}
+	return !c.office.Glance(now, candidate.Node).Drained || c.lastResort(now, s)
+}
+
+// hasSay reports whether a candidate's position counts. One that a drain or a pause rules out may still show that another is behind.
+func (c *Chooser) hasSay(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
+	return candidate != nil && !candidate.Unfit && !s.Retired && c.office.Glance(now, candidate.Node).Live
+}
+
+// lastResort reports whether a shard may go to a drained node that stands for it or has left it: it is vacant, and the others cannot take it,
+// are unwilling, or are behind. A drain must neither leave it unled nor lose its writes.
+func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
+	if s.Token != 0 {
+		return false
+	}
+	if v := c.vacancies.at(c.office.ShardNamed(s.Name)); v != nil && v.spurned {
+		return true
+	}
+	return c.takers(now, s) == 0
+}
+
+// takers counts the candidates that are eligible and not drained.
+func (c *Chooser) takers(now mono.Instant, s *lease.Shard) (count int) {
+	for i := range s.Candidates {
+		if !c.office.Glance(now, s.Candidates[i].Node).Drained && c.Eligible(now, s, &s.Candidates[i]) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasOther reports whether any node but the holder could be given the shard.
+func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
+	for i := range s.Candidates {
+		if s.Candidates[i].Node != s.Holder && c.Eligible(now, s, &s.Candidates[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// heir returns the node for which an operator has accepted the loss, unless that cannot take the shard or has failed to.
+func (c *Chooser) heir(now mono.Instant, v *vacancy, s *lease.Shard) lease.NodeID {
+	if b := v.bid(s.Heir()); !c.Eligible(now, s, s.Candidate(s.Heir())) || b != nil && b.stage != out && !b.running() {
+		return 0
+	}
+	return s.Heir()
+}
+
+// stillBest reports whether an invitation would be made again, for all that is known now.
+func (c *Chooser) stillBest(now mono.Instant, v *vacancy, s *lease.Shard, b *bid) bool {
+	switch heir := c.heir(now, v, s); {
+	case !c.Eligible(now, s, s.Candidate(b.node)):
+		return false
+	case b.node == s.Heir():
+		return true
+	case heir != 0, !b.bidden, !c.office.Bound(v.shard).Allows(b.position):
+		return false
+	case !b.positioned:
+		return true
+	}
+	for i := range s.Candidates {
+		if other := v.bid(s.Candidates[i].Node); (other == nil || other.stage == out) && c.hasSay(now, s, &s.Candidates[i]) {
+			return false
+		}
+	}
+	return v.aheadOf(b.position, c.trouble(v.shard)) == 0
+}
+
+// aheadOf returns a node that offers a further position and has not had its tries, or zero.
+func (v *vacancy) aheadOf(position uint64, t *trouble) lease.NodeID {
+	for i := range v.bids {
+		if b := &v.bids[i]; (b.stage == offered || b.stage == invited) && b.position > position && !t.by(b.node).spent() {
+			return b.node
+		}
+	}
+	return 0
+}
+
+// Permits takes a node's request for a vacant shard, and reports whether it may have it: its invitation still stands, or
+// nobody could be invited. A candidate that lives and never answers must not keep the shard from everybody, itself included.
+func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
+	v := c.vacancies.at(shard)
+	s := c.office.Shard(shard)
+	switch {
+	case c.office.PinnedElsewhere(s, node), c.office.Moving(s):
+		return false
+	case c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s):
+		return false
+	}
+	if b := v.bid(node); b.mayAccept() {
+		c.answered(now, b)
+		if !c.stillBest(now, v, s, b) {
+			c.canvass(now, v)
+			return false
+		}
+		b.accepted = true
+		return true
+	}
+	if heir := c.heir(now, v, s); heir != 0 && !v.isIgnored() {
+		return node == heir
+	}
+	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
+		return true // It is never canvassed, so it has to ask.
+	}
+	if c.office.Bound(shard).Position > 0 {
+		return false // Only a bid shows that a node is near enough.
+	}
+	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.
+	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit && !c.office.Node(node).Unconfirmed
+	return v.isIgnored() || !c.hasOther(now, s) && !returns
+}
+
+func (v *vacancy) isIgnored() bool { return v != nil && v.ignored }
+
+// PermitsEach is Permits for the shards of an accept.
+func (c *Chooser) PermitsEach(now mono.Instant, shards []lease.ShardID, node lease.NodeID) []bool {
+	verdicts := make([]bool, len(shards))
+	c.vacanciesOf(shards)
+	for i, id := range shards {
+		verdicts[i] = c.Permits(now, id, node)
+	}
+	return verdicts
+}
+
+// Invites reports whether an invitation that the node was sent for the shard still stands.
+func (c *Chooser) Invites(shard lease.ShardID, node lease.NodeID) bool {
+	return c.vacancies.at(shard).bid(node).mayAccept()
+}

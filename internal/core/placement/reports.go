@@ -1,0 +1,82 @@
+package placement
+
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// A grant is not yet a reign, and a release does not say how far the holder had got. Only the holder can tell either, and does so in its bids.
+
+// A report is what a shard's holder has said under one lease.
+type report struct {
+	token   lease.Token
+	reign   reign
+	stopped bool   // It has taken its last write...
+	last    uint64 // ...and was then at this position.
+}
+
+// A reign is how far a shard is from being led.
+type reign uint8
+
+const (
+	inDoubt reign = iota
+	promoting
+	led
+)
+
+// takeReport takes any bid, and reports whether that is the first to give a lease's last position.
+func (c *Chooser) takeReport(id lease.ShardID, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) (news bool) {
+	if v != nil && !answer.Last {
+		return false
+	}
+	s, r := c.office.Shard(id), c.reports[id]
+	switch {
+	case v != nil && n == s.LastHolder && v.ended != 0 && answer.CanvassedAt == uint64(v.ended) && !answer.Decline: // Its release has overtaken it.
+		c.reports[id] = report{token: v.ended, stopped: true, last: answer.Position}
+		return !r.stopped
+	case !c.fromHolder(s, n, answer), r.token == s.Token && r.stopped:
+	case answer.Last && answer.CanvassedAt == uint64(s.Token) && !answer.Decline:
+		c.reports[id] = report{token: s.Token, stopped: true, last: answer.Position}
+		return true
+	case r.token != s.Token: // Nobody has wanted to know.
+	case answer.Following:
+		c.reports[id] = report{token: s.Token, reign: max(r.reign, promoting)}
+	default:
+		c.reports[id] = report{token: s.Token, reign: led}
+	}
+	return false
+}
+
+// fromHolder reports whether a bid was made under the shard's present lease. A node's next process never had that, and may have an empty disk.
+func (c *Chooser) fromHolder(s *lease.Shard, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
+	outdated := answer.CanvassedAt != 0 && answer.CanvassedAt < uint64(s.Token)
+	return s.Holder == n && c.office.InUse(s) && !outdated
+}
+
+// lastPosition returns how far a vacant shard's last holder had got when it stopped, if it has said so.
+func (c *Chooser) lastPosition(v *vacancy) (position uint64, given bool) {
+	if r := c.reports[v.shard]; r.stopped && r.token == v.ended {
+		return r.last, true
+	}
+	return 0, false
+}
+
+// askReign returns what is known of whether the shard is led. If that may change, it asks the holder, so the caller should look again.
+func (c *Chooser) askReign(now mono.Instant, id lease.ShardID) reign {
+	s, r := c.office.Shard(id), c.reports[id]
+	switch holder := c.office.Node(s.Holder); {
+	case !c.office.InUse(s), !c.office.Live(now, holder):
+		return inDoubt
+	case r.token == s.Token:
+	case c.node(s.Holder).leadsAtOnce, s.Candidate(s.Holder) == nil, now.Sub(holder.GrantedAt) >= longestPromotion:
+		return led
+	default:
+		r = report{token: s.Token}
+		c.reports[id] = r
+	}
+	if r.reign != led {
+		c.askHolder(now, s)
+	}
+	return r.reign
+}

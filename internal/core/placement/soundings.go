@@ -1,0 +1,65 @@
+package placement
+
+import (
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+)
+
+// A drain must not depose a healthy primary for nobody. So where replicas can lag, the others are sounded out first, and the holder is
+// asked to yield only once one of them makes an offer within the max_lag. It need not have caught up: it can do that once the writes stop.
+
+type sounding struct {
+	token          lease.Token
+	since, askedAt mono.Instant
+	willing        bool
+}
+
+// canLag reports whether the shard's replicas are known to keep positions.
+func (c *Chooser) canLag(s *lease.Shard) bool {
+	return c.office.Bounded(s) || slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool { return c.node(each.Node).positioned })
+}
+
+// soundOut reports whether somebody would take a shard that is held. Until then it goes on asking.
+func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
+	s, found := c.office.Shard(id), c.soundings[id]
+	switch {
+	case found.token != s.Token && !c.canLag(s):
+		return true
+	case found.token != s.Token:
+		found = sounding{token: s.Token, since: now}
+	case found.willing, now.Sub(found.askedAt) < probeEvery:
+		return found.willing
+	}
+	found.askedAt = now
+	c.soundings[id] = found
+	for i, candidate := range s.Candidates {
+		if c.Eligible(now, s, &s.Candidates[i]) {
+			c.AskPosition(now, candidate.Node, s.Name)
+		}
+	}
+	return false
+}
+
+// takeSounding takes any bid.
+func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) {
+	found, asked := c.soundings[id]
+	if !asked || found.willing || answer.Decline {
+		return
+	}
+	if s := c.office.Shard(id); s.Token == found.token && c.Eligible(now, s, s.Candidate(n)) && c.office.Bound(id).Allows(answer.Position) {
+		found.willing = true
+		c.soundings[id] = found
+		c.node(s.Holder).drainAt = now
+	}
+}
+
+// unwanted reports whether the others are being sounded out about a lease, so far in vain, and whether they have had their time.
+func (c *Chooser) unwanted(now mono.Instant, id lease.ShardID, token lease.Token) (soFar, forLong bool) {
+	found, asked := c.soundings[id]
+	soFar = asked && found.token == token && !found.willing
+	return soFar, soFar && now.Sub(found.since) >= timing.ReplicaWait
+}

@@ -1,0 +1,166 @@
+package placement
+
+import (
+	"slices"
+
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+)
+
+// Silence is no evidence of being behind, and a wait is better than a loss. This file says when the best offer is not invited yet.
+
+// An obstacle is why a vacancy's last canvass ended with no invitation.
+type obstacle uint8
+
+const (
+	noObstacle obstacle = iota
+	noOffers
+	lagging    // Every offer is beyond the max_lag.
+	outrun     // The node for which a pause keeps the shard is behind another.
+	silent     // A live candidate does not answer.
+	declining  // One has only just begun to decline.
+	restarting // One has a new process, which has yet to stand.
+	returning  // See returning.go.
+	catchingUp // The shard was given up by plan, and those that should have it are behind.
+	pausing    // The best has just failed again.
+)
+
+// obstacleTo takes a canvass in which nobody is left to answer. It also returns the node that is waited for, if there is one.
+func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best *offer) (obstacle, lease.NodeID) {
+	t := c.trouble(v.shard)
+	switch {
+	case !slices.ContainsFunc(offers, func(o offer) bool { return !o.excluded }):
+		return noOffers, 0
+	case best == nil:
+		return lagging, 0
+	}
+	if ahead := v.aheadOf(best.position, t); ahead != 0 {
+		return outrun, ahead
+	}
+	if v.bid(best.node).positioned {
+		if why, node := c.mayBeFurther(now, v, offers, best); why != noObstacle {
+			return why, node
+		}
+	}
+	if behind := c.catchingUp(now, v, offers, best); behind != 0 {
+		return catchingUp, behind
+	}
+	if now < t.by(best.node).pausedUntil() {
+		return pausing, best.node
+	}
+	return noObstacle, 0
+}
+
+// mayBeFurther looks for a replica that has made no offer, and may have writes that the best lacks.
+func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, best *offer) (obstacle, lease.NodeID) {
+	s, t := c.office.Shard(v.shard), c.trouble(v.shard)
+	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == passedOver && b.mayBeat(best) }); i >= 0 {
+		return silent, v.bids[i].node
+	}
+	if c.hasEveryWrite(v, offers, best) {
+		return noObstacle, 0
+	}
+	for i := range v.bids {
+		switch b := &v.bids[i]; {
+		case b.stage == unheard && !t.excuses(now, s, b.node):
+			return silent, b.node
+		case b.stage == declined && !t.excuses(v.begunAt, s, b.node) && b.mayBeat(best) && v.begunAt.Sub(v.decliners[b.node]) < timing.ReplicaWait:
+			return declining, b.node
+		}
+	}
+	for _, some := range [...][]lease.Candidate{s.Candidates, s.Kept()} {
+		for _, candidate := range some {
+			if c.aboutToStand(now, s, candidate) && !t.excuses(now, s, candidate.Node) {
+				return restarting, candidate.Node
+			}
+		}
+	}
+	if c.awaitsReturn(now, s, offers) {
+		return returning, 0
+	}
+	return noObstacle, 0
+}
+
+// hasEveryWrite reports whether the best has got as far as the last holder had when it stopped.
+func (c *Chooser) hasEveryWrite(v *vacancy, offers []offer, best *offer) bool {
+	s := c.office.Shard(v.shard)
+	if last, given := c.lastPosition(v); given {
+		return best.position >= last
+	}
+	return slices.ContainsFunc(offers, func(o offer) bool { return o.tookLastWrites(s) && best.position >= o.position })
+}
+
+// tookLastWrites is true of the very process that led the shard last, unless its replica has been down since, and may have lost them.
+func (o *offer) tookLastWrites(s *lease.Shard) bool {
+	return o.node == s.LastHolder && s.Continuous && s.Ending != lease.NeverLed && s.Ending != lease.ReplicaDown
+}
+
+// mayBeat reports whether a bid that is no offer now might be a better one than the best. An equal of one that has failed has one more chance.
+func (b *bid) mayBeat(best *offer) bool {
+	return best == nil || !b.bidden || b.position > best.position || b.stage == passedOver && b.position == best.position && best.failures > 0 && !b.missedOnce
+}
+
+// aboutToStand reports whether a candidacy is that of an earlier process of a node which has just restarted.
+func (c *Chooser) aboutToStand(now mono.Instant, s *lease.Shard, candidate lease.Candidate) bool {
+	if r := c.office.Glance(now, candidate.Node).Restart; candidate.Unfit || r.Company == 0 || now.Sub(r.At) >= maxReturnWait {
+		return false
+	}
+	n := c.office.Node(candidate.Node)
+	stopping := n.LastStand != 0 && len(n.Stands) == 0
+	return c.office.Live(now, n) && (n.Unconfirmed || s.Candidate(n.ID) == nil && !stopping)
+}
+
+// catchingUp returns a replica that planned work is meant for and that is behind, or zero. Its last writes may be on their way.
+func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, offers []offer, best *offer) lease.NodeID {
+	s := c.office.Shard(v.shard)
+	planned := s.Ending == lease.HandedOver || s.Ending == lease.Released && c.askedFor(now, v.shard, s.LastHolder, v.ended)
+	if !planned || now.Sub(s.VacatedAt()) >= timing.ReplicaWait {
+		return 0
+	}
+	if target := v.bid(s.Successor); target != nil && target.node != best.node && !c.office.Node(target.node).Drained {
+		if target.stage == offered && target.positioned || target.stage == unheard {
+			return target.node
+		}
+	}
+	if i := slices.IndexFunc(offers, func(o offer) bool { return o.standing == sound && !o.excluded && v.bid(o.node).positioned }); i >= 0 && best.standing == drained {
+		return offers[i].node
+	}
+	if last, _ := c.lastPosition(v); best.position < last && !offeredBy(offers, s.LastHolder) {
+		return best.node
+	}
+	return 0
+}
+
+// askAgain repeats each question that has had no answer, and reports whether there was one. The others' answers stand, or two that
+// are slow might never both have answered. They are only brought up to date, since the wait may be long.
+func (c *Chooser) askAgain(now mono.Instant, v *vacancy, best *offer) (again bool) {
+	for i := range v.bids {
+		switch b := &v.bids[i]; {
+		case b.stage == unheard:
+			c.enter(now, v, b, asked)
+			again = true
+		case b.stage == passedOver && b.mayBeat(best):
+			b.missedOnce = true
+			c.enter(now, v, b, invited)
+			again = true
+		}
+	}
+	for i := range v.bids {
+		if b := &v.bids[i]; again && (b.stage == offered || b.stage == declined) {
+			b.refreshing = true
+			c.AskPosition(now, b.node, v.name)
+		}
+	}
+	return again
+}
+
+// noteDecline keeps the time since which a node has done nothing but decline.
+func (v *vacancy) noteDecline(now mono.Instant, n lease.NodeID) {
+	if v.decliners == nil {
+		v.decliners = map[lease.NodeID]mono.Instant{}
+	}
+	if _, already := v.decliners[n]; !already {
+		v.decliners[n] = now
+	}
+}

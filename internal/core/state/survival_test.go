@@ -1,0 +1,93 @@
+package state
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+func (s *server) order(cmd *wire.Command) {
+	s.commit(raftpb.EntryNormal, &wire.Batch{Rules: wire.Rules, Commands: []*wire.Command{cmd}})
+}
+
+// withEveryRecord returns a server that has one record of each kind, about the shard "a" or its only node, which has stopped.
+func withEveryRecord(t *testing.T) *server {
+	s, lag := newServer(t), new(uint64(7))
+	s.do(
+		s.put("k", "v", &pb.PutRequest{}),
+		pb.CallOf(&pb.StandRequest{Node: "n1", Incarnation: s.incarnation, Candidacies: []*pb.Candidacy{{Shard: "a", MaxLag: lag}}}),
+		pb.CallOf(&pb.PauseRequest{Prefix: "a", Duration: durationpb.New(time.Hour)}),
+		pb.CallOf(&pb.DrainRequest{Node: "n1"}),
+		pb.CallOf(&pb.RetireRequest{Shards: []string{"old"}}),
+	)
+	s.order(&wire.Command{Kind: &wire.Command_Reached{Reached: &wire.Reached{Node: "n1", Shards: []*wire.Reached_Shard{{Name: "a", Token: s.token, Position: 100, MaxLag: lag}}}}})
+	s.do(pb.CallOf(&pb.DeregisterRequest{Node: "n1", Incarnation: s.incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}))
+	s.restart()
+	return s
+}
+
+// restore founds a cluster on what a backup has. A recovery writes the same records.
+func (s *server) restore() {
+	disk := records{}
+	must(s.t, ScanOutliving(s.disk, func(key, record []byte) bool {
+		disk.Set(key, record)
+		return Outlives(key)
+	}))
+	Seed(disk, s.Leases.Revision(), 1)
+	must(s.t, Found(disk, &pb.Configuration{ClusterId: "new", Number: 1, Version: wire.Version, Servers: voters(1)}))
+	s.disk = disk
+	s.restart()
+}
+
+// docs/operate/fleet.md has this table.
+func TestWhatEachKindOfRecordSurvives(t *testing.T) {
+	kinds := map[string]func(*server) bool{
+		"position": func(s *server) bool {
+			return s.Leases.Bound(s.Leases.ShardNamed("a")) == lease.Bound{Set: true, MaxLag: 7, Position: 100}
+		},
+		"metadata":   func(s *server) bool { return s.keysOf("a") == 1 },
+		"retirement": func(s *server) bool { return s.Leases.Retired("old") },
+		"pause":      func(s *server) bool { return len(s.Leases.Pauses(0)) == 1 },
+		"pin":        func(s *server) bool { return s.Leases.PinnedTo(s.Leases.Shard(s.Leases.ShardNamed("a"))) != 0 },
+		"drain":      func(s *server) bool { return s.Leases.NodeNamed("n1") != nil && s.Leases.NodeNamed("n1").Drained },
+	}
+	evict := func(forget bool) func(*server) {
+		return func(s *server) {
+			s.order(&wire.Command{Kind: &wire.Command_Evict{Evict: &wire.Evict{Nodes: []string{"n1"}, Forget: forget}}})
+		}
+	}
+	undo := pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Undo: true})
+	for event, c := range map[string]struct {
+		befall func(*server)
+		ends   string
+	}{
+		"nothing":                  {func(*server) {}, ""},
+		"eviction":                 {evict(false), "pin"},
+		"eviction of the name":     {evict(true), "pin drain"},
+		"forget":                   {func(s *server) { s.do(pb.CallOf(&pb.ForgetRequest{Node: "n1"})) }, "pin drain"},
+		"a split that is undone":   {func(s *server) { s.do(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, KeepMetadata: true}), undo) }, ""},
+		"retire and undo":          {func(s *server) { s.retire("a"); s.do(undo) }, "metadata"},
+		"restore":                  {(*server).restore, "pause pin drain"},
+		"two restores":             {func(s *server) { s.restore(); s.restore() }, "pause pin drain"},
+		"retire, restore and undo": {func(s *server) { s.retire("a"); s.restore(); s.do(undo) }, "metadata pause pin drain"},
+	} {
+		s := withEveryRecord(t)
+		c.befall(s)
+		for _, when := range []string{event, event + " and a restart"} {
+			for kind, has := range kinds {
+				if want := !slices.Contains(strings.Fields(c.ends), kind); has(s) != want {
+					t.Errorf("the %s survives %s: %v, want %v", kind, when, has(s), want)
+				}
+			}
+			s.restart()
+		}
+	}
+}

@@ -16,6 +16,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [accusations](accusations.md) | the accused sits out a moment, and a limit doubles only beyond what ill servers explain | stands |  |
 | [interim](interim.md) | a new leader renews before its first commit, unless its log has a warning | stands | a small window and memtable, `1bc2f20` |
 | [stamps](stamps.md) | nodes carry a digest of the history that they were told, and a cluster that lacks it bars them | stands | a revision alone, `6f57596e` |
+| [epochs](epochs.md) | servers compare digests, and an accepted loss raises every counter | stands |  |
 | [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by runs-in-the-log |  |
 | [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | replaced by runs-in-the-log | giving up on a stuck server, `cdf1e9e` |
 | [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | replaced by runs-in-the-log |  |
@@ -31,6 +32,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [renewals](renewals.md) | renewals stay out of the log | stands | logged renewals, `f7d84e9` |
 | [heartbeats](heartbeats.md) | one heartbeat keeps all of a node's leases | stands | tokens in each heartbeat, `ad15999` |
 | [revoke](revoke.md) | the leader revokes the leases of a holder that is late or will not yield, and waits them out | stands | one good answer ends lateness, `1f8c28a` |
+| [python-loop](python-loop.md) | the Python client is one event loop that never blocks | stands | threads and locks, `e5991674` |
 | [other-languages](other-languages.md) | a simple client releases no orphans, and gets its notices with its heartbeats | stands |  |
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands; its default is superseded by safe-defaults |  |
 | [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
@@ -113,6 +115,7 @@ in the words of the time. The last column names a commit that has the losing des
 
 | entry | decision | now | the loser |
 |---|---|---|---|
+| [corners](corners.md) | one seed in ten goes straight to a state that random faults seldom reach | stands |  |
 | [simulation](simulation.md) | the simulator | stands; its rollbacks are superseded by recovery |  |
 | [squeezes](squeezes.md) | simulating servers that are short of CPU | stands |  |
 | [spec](spec.md) | every simulated answer is held to a model | stands |  |
@@ -150,9 +153,12 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | open |
+| [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
+| [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
+| [rival-censuses-race](bug-rival-censuses-race.md) | two servers that cannot hear each other keep undoing each other's census | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
 | [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | open |
-| [resumed-server-forgets-renewals](bug-resumed-server-forgets-renewals.md) | a new leader believed a server that had been put back, and ended a lease early | fixed, but for an image under half a second old |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
 | [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
@@ -175,7 +181,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [calm-returns-late](bug-calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
-| [hung-spare-holds-up-healing](bug-hung-spare-holds-up-healing.md) | a spare that answers and never catches up keeps the others from being tried | open |
 | [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | open |
 | [deposed-leader-is-tried-first](bug-deposed-leader-is-tried-first.md) | after an election, a node's calls go to the old leader first | open |
 | [copies-of-a-registration-differ](bug-copies-of-a-registration-differ.md) | two copies of one registration got different answers | fixed |
@@ -197,6 +202,68 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [accept-risk-reaches-another-cluster](bug-accept-risk-reaches-another-cluster.md) | one cluster's operator accepted a risk for another | fixed |
+| [backup-to-a-pipe](bug-backup-to-a-pipe.md) | a backup reported success, and went nowhere | fixed |
+| [certs-overwrites-keys](bug-certs-overwrites-keys.md) | a bare `tenure certs` replaced the keys in use | fixed |
+| [context-cause-passes-for-an-answer](bug-context-cause-passes-for-an-answer.md) | the Go client returned one call's refusal as another's | fixed |
+| [etcd-lock-after-a-restore](bug-etcd-lock-after-a-restore.md) | a restore gave a lock to a second holder, and an import lowered revisions | fixed |
+| [etcd-session-is-issued-twice](bug-etcd-session-is-issued-twice.md) | a put was confirmed with another server's receipt | fixed |
+| [http-address-is-never-checked](bug-http-address-is-never-checked.md) | a server joined whose HTTP port was not where it said | fixed |
+| [hung-spare-holds-up-healing](bug-hung-spare-holds-up-healing.md) | a spare that answers and never catches up keeps the others from being tried | fixed |
+| [import-again-ends-a-lease-early](bug-import-again-ends-a-lease-early.md) | a second import left a lease only what the first had | fixed |
+| [import-again-reorders-a-lock](bug-import-again-reorders-a-lock.md) | a second import gave a lock two holders | fixed |
+| [import-cannot-be-finished](bug-import-cannot-be-finished.md) | large values stopped every second run | fixed |
+| [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
+| [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
+| [learner-is-ready](bug-learner-is-ready.md) | `/readyz` said yes for a server that had no vote | fixed |
+| [long-import-loses-keys](bug-long-import-loses-keys.md) | an import succeeded, and a leader's key was gone while its lease lived | fixed |
+| [lost-bans-lift-a-newer-ban](bug-lost-bans-lift-a-newer-ban.md) | a list of bans from a lost history took the place of a newer one | fixed |
+| [lost-configuration-spreads](bug-lost-configuration-spreads.md) | the cluster adopted a configuration from a lost history | fixed |
+| [lost-history-deposes-the-majority](bug-lost-history-deposes-the-majority.md) | a server with a lost history had a working one set its data aside | fixed |
+| [lost-history-is-spliced-in](bug-lost-history-is-spliced-in.md) | a server with a lost history rejoined as healthy | fixed |
+| [many-reads-never-finish](bug-many-reads-never-finish.md) | 600 open reads of 1 MB on one connection all failed | fixed |
+| [many-watches-stop-a-connection](bug-many-watches-stop-a-connection.md) | after 1,024 streams a connection's calls hung | fixed |
+| [members-lack-their-urls](bug-members-lack-their-urls.md) | etcd's list of members had no client URLs just after a founding | fixed |
+| [move-makes-two-primaries](bug-move-makes-two-primaries.md) | the steps for moving Patroni from etcd passed every check, and two primaries committed | fixed |
+| [move-promotes-by-an-old-copy](bug-move-promotes-by-an-old-copy.md) | the advice for a primary that dies in a move lost committed rows | fixed |
+| [nodes-keep-a-lost-configuration](bug-nodes-keep-a-lost-configuration.md) | nodes called the servers of the next reshape strangers | fixed |
+| [one-batch-stalls-the-port](bug-one-batch-stalls-the-port.md) | another team's put waited 16 s at an idle server | fixed |
+| [one-link-keeps-a-seat](bug-one-link-keeps-a-seat.md) | a rebooted voter that reached only the leader never got its seat | fixed |
+| [one-name-demotes-patroni](bug-one-name-demotes-patroni.md) | one sick server of three left PostgreSQL with no primary | fixed |
+| [one-team-delays-every-expiry](bug-one-team-delays-every-expiry.md) | a dead client's lease of 10 s lasted 52 | fixed |
+| [only-copy-is-overwritten](bug-only-copy-is-overwritten.md) | a snapshot replaced the only disk with the lost writes | fixed |
+| [ports-open-before-the-load](bug-ports-open-before-the-load.md) | nodes waited at a server that was still loading its state | fixed |
+| [prune-keeps-the-future](bug-prune-keeps-the-future.md) | pruning deleted the newest backups | fixed |
+| [python-cancelled-position-ends-the-node](bug-python-cancelled-position-ends-the-node.md) | one cancelled query ended a node | fixed |
+| [python-cannot-restart](bug-python-cannot-restart.md) | no Python node could start twice under one name | fixed |
+| [python-clock-steps-forward](bug-python-clock-steps-forward.md) | a step of the wall clock cut a margin short | fixed |
+| [python-close-in-a-handler](bug-python-close-in-a-handler.md) | `close()` could hang in a signal handler | fixed |
+| [python-drain-is-a-failover](bug-python-drain-is-a-failover.md) | a Python node's planned handovers were listed as failovers | fixed |
+| [python-needs-the-leader](bug-python-needs-the-leader.md) | a node without a session needed a way to the leader itself | fixed |
+| [python-needs-the-name-server](bug-python-needs-the-name-server.md) | with the name server dead, an election cost a node its leases | fixed |
+| [python-passed-over-in-an-election](bug-python-passed-over-in-an-election.md) | a frozen leader made a healthy standby look dead | fixed |
+| [python-positions-block-notices](bug-python-positions-block-notices.md) | slow positions gave every shard to a laggard, or to nobody | fixed |
+| [python-renewed-by-a-stranger](bug-python-renewed-by-a-stranger.md) | any web service could renew a lease | fixed |
+| [python-takes-a-bad-certificate](bug-python-takes-a-bad-certificate.md) | a botched renewal cost a node its leases at the next election | fixed |
+| [python-waits-at-silent-servers](bug-python-waits-at-silent-servers.md) | a silent server cost a healthy node its leases | fixed |
+| [ready-without-a-link](bug-ready-without-a-link.md) | every `/readyz` said yes while the leader was needed | fixed |
+| [remove-takes-in-a-stranger](bug-remove-takes-in-a-stranger.md) | removing two voters gave a vote to a spare that nobody had named | fixed |
+| [repair-skips-the-checks](bug-repair-skips-the-checks.md) | the leader took a server unasked that `cluster replace` refused | fixed |
+| [replace-replaces-nothing](bug-replace-replaces-nothing.md) | `cluster replace` succeeded, and the old server was still a voter | fixed |
+| [restarted-node-joins-another-cluster](bug-restarted-node-joins-another-cluster.md) | a node with no id joined whoever answered first | fixed |
+| [restore-marks-a-newer-format](bug-restore-marks-a-newer-format.md) | a restore in the midst of an upgrade closed the way back | fixed |
+| [resumed-server-forgets-renewals](bug-resumed-server-forgets-renewals.md) | a new leader believed a server that had been put back, and ended a lease early | fixed |
+| [retired-door-waits-for-frozen-followers](bug-retired-door-waits-for-frozen-followers.md) | one frozen follower cost a retired server's callers their leases | fixed |
+| [seat-counts-as-a-configuration](bug-seat-counts-as-a-configuration.md) | sound voters waited for one that had set its data aside | fixed |
+| [second-acceptance-repeats-tokens](bug-second-acceptance-repeats-tokens.md) | two acceptances leapt to the same revision | fixed |
+| [silent-watch-stops-failover](bug-silent-watch-stops-failover.md) | Patroni's standby was never promoted | fixed |
+| [small-page-is-refused](bug-small-page-is-refused.md) | a page of under 1 KB was called too large | fixed |
+| [start-fills-two-gigabytes](bug-start-fills-two-gigabytes.md) | about one start in a hundred took 4 GB of memory | fixed |
+| [stray-word-is-a-shard](bug-stray-word-is-a-shard.md) | a word that was meant for a flag became a shard | fixed |
+| [stuck-repair-stops-healing](bug-stuck-repair-stops-healing.md) | a repair that could not end kept a dead voter from being replaced | fixed |
+| [swap-demotes-patroni](bug-swap-demotes-patroni.md) | replacing all the servers demoted a healthy primary | fixed |
+| [watch-crosses-clusters](bug-watch-crosses-clusters.md) | a watch was given another cluster's events | fixed |
+| [yaml-drops-a-negation](bug-yaml-drops-a-negation.md) | a hook in a configuration file lost its `!` | fixed |
 | [one-second-chance](bug-one-second-chance.md) | a replica that was behind was chosen after two lost calls | fixed |
 | [unnamed-waits](bug-unnamed-waits.md) | rebooted servers waited for a server that they did not name | fixed |
 | [leader-crosses-its-seat](bug-leader-crosses-its-seat.md) | a new leader opened a census, and sound voters lost their seats | fixed |

@@ -53,7 +53,7 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_Bar:
 		t.bar(now, k.Bar)
 	case *wire.Command_AcceptLoss:
-		return t.acceptLoss(k.AcceptLoss)
+		return t.acceptLoss(now, k.AcceptLoss)
 	case *wire.Command_RaiseRevision:
 		t.beginHistory(k.RaiseRevision.Revision)
 	case *wire.Command_LiftEmbargo:

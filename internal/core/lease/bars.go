@@ -20,6 +20,7 @@ const barredInStatus = 16
 type bars struct {
 	nodes      []*pb.BarredNode // By name. At most as many as the table may have nodes, though they need not be in it.
 	acceptedAt uint64           // Where the last AcceptLoss put the revision.
+	liftedAt   *mono.Instant    // When this replica applied that, if it did.
 }
 
 // A BarChange is a record to store under a node's name, or with none the lifting of its bar.
@@ -51,7 +52,7 @@ func (t *Table) bar(now mono.Instant, record *pb.BarredNode) {
 	}
 }
 
-func (t *Table) acceptLoss(m *wire.AcceptLoss) *pb.Answer {
+func (t *Table) acceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 	if t.bars.acceptedAt > m.IfNoneSince { // A late copy must not accept a loss that nobody has looked at.
 		refusal := pb.Refuse(pb.Reason_TOO_OLD, "a loss has been accepted since revision %d; look at the cluster's status again", m.IfNoneSince)
 		refusal.Revision = t.Revision()
@@ -66,7 +67,7 @@ func (t *Table) acceptLoss(m *wire.AcceptLoss) *pb.Answer {
 		t.revision = max(t.revision, Revision(m.Revision))
 	}
 	answer := t.LossAnswer()
-	t.bars = bars{acceptedAt: t.Revision()}
+	t.bars = bars{acceptedAt: t.Revision(), liftedAt: &now}
 	return answer
 }
 
@@ -80,6 +81,11 @@ func (t *Table) LossAccepted(revision uint64) bool { return revision < t.bars.ac
 
 // LossAcceptedAt is the revision at which a loss was last accepted, or zero.
 func (t *Table) LossAcceptedAt() uint64 { return t.bars.acceptedAt }
+
+// Readmitted reports whether a node has registered since a loss was accepted, and that was less than so long ago.
+func (t *Table) Readmitted(now mono.Instant, id NodeID, within time.Duration) bool {
+	return t.bars.liftedAt != nil && now.Sub(*t.bars.liftedAt) < within && t.Node(id).Incarnation > t.bars.acceptedAt
+}
 
 // LostHistory is nil unless nodes are barred.
 func (t *Table) LostHistory() *pb.LostHistory {

@@ -66,6 +66,12 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 	})
 }
 
+// allReadmitted reports whether the offers are all from nodes that have only just been let back after a loss of history. Those come
+// one by one. Their rivals' candidacies, and later holders, may have been in the lost history alone.
+func (c *Chooser) allReadmitted(now mono.Instant, offers []offer) bool {
+	return !slices.ContainsFunc(offers, func(o offer) bool { return !c.office.Readmitted(now, o.node, maxReturnWait) })
+}
+
 // tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
 // back, canvasses in vain would be most of the leader's work.
 func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) bool {

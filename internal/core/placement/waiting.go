@@ -58,6 +58,9 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == passedOver && b.mayBeat(best) }); i >= 0 {
 		return silent, v.bids[i].node
 	}
+	if c.allReadmitted(now, offers) {
+		return returning, 0
+	}
 	if c.hasEveryWrite(v, offers, best) {
 		return noObstacle, 0
 	}

@@ -79,9 +79,3 @@ func (s *session) end(req *pb.KeyspaceRequest, gone bool) {
 		s.id = 0
 	}
 }
-
-func (s *session) forget() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.id = 0
-}

@@ -161,6 +161,7 @@ known: build
 	TENURE_KNOWN=all go test -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom' ./client ./verify/e2e
 
 # Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
+# The tag "acceptance" gains these tests. It is off because they need root and the packages below, and this target turns it on. See journal/switches.md.
 ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
 	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd
 

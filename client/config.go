@@ -88,7 +88,7 @@ type Tuning struct {
 	// for a slow cluster share one all the same.
 	//
 	// It too gains only a prescribed traffic, and is off because it makes more messages; neither was measured. Turn it on in a load
-	// generator. There is no journal entry.
+	// generator. See journal/switches.md.
 	RenewBatch int
 	// CallTimeout is how long a caller is kept waiting while a leader is in reach. By default every call is answered or refused within
 	// 2 s. A read or a write that overload keeps from being sent fails after a second, with [ErrOverloaded].

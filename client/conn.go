@@ -22,6 +22,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -285,7 +286,7 @@ func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.C
 		if time.Since(began) > timing.ClientAttempt {
 			failures = 0 // A stream that has lasted is not one of a series.
 		}
-		pause(ctx, retryDelay(failures, pb.RefusalOf(err)))
+		sleep.For(ctx, retryDelay(failures, pb.RefusalOf(err)))
 		if ctx.Err() != nil {
 			return giveUp(context.Cause(ctx), trouble)
 		}

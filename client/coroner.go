@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"tenure/internal/coroner"
+	"tenure/internal/sleep"
 )
 
 // Work says what becomes of all that a node does under its leases if its process dies. Only the program can know.
@@ -42,8 +43,7 @@ type Coroner struct {
 	// SkipDialer says that the servers can also be reached without [Cluster.Dialer], which another process cannot use.
 	//
 	// It gains a node that has a Dialer a coroner, and so the quick failover of [Config.Work]. It is off because a coroner that cannot reach
-	// the servers would fail only after the crash. Turn it on if plain TCP reaches them too. It has no journal entry of its own;
-	// journal/safe-defaults.md has the rule.
+	// the servers would fail only after the crash. Turn it on if plain TCP reaches them too. See journal/switches.md.
 	SkipDialer bool
 }
 
@@ -114,7 +114,7 @@ func (n *Node) keepTold(c *coroner.Coroner) error {
 }
 
 func (n *Node) replaceCoroner() error {
-	if err := sleep(n.life, replaceCoronerAfter); err != nil {
+	if err := sleep.For(n.life, replaceCoronerAfter); err != nil {
 		return err
 	}
 	c, err := n.cfg.startCoroner(n.life)

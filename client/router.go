@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/routes"
+	"tenure/internal/sleep"
 )
 
 // A Router is a table of who holds each shard, which keeps itself current. It trails the cluster
@@ -47,7 +48,7 @@ func (r *Router) run(ctx context.Context, c *Conn, prefix string) {
 	err := c.Follow(ctx, prefix, r.apply)
 	for errors.Is(err, ErrSupplanted) && ctx.Err() == nil { // It goes on looking, since the cluster may only have moved.
 		r.forget(err)
-		pause(ctx, maxBackoff)
+		sleep.For(ctx, maxBackoff)
 		err = c.Follow(ctx, prefix, r.apply)
 	}
 	r.mu.Lock()

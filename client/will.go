@@ -12,6 +12,7 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/frame"
 	"tenure/internal/lookup"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -68,7 +69,7 @@ func (w Will) Release(ctx context.Context, token uint64) error {
 }
 
 func (w Will) deregister(ctx context.Context, request *pb.DeregisterRequest) error {
-	err := sleep(ctx, mono.AtLeast(w.Margin))
+	err := sleep.For(ctx, mono.AtLeast(w.Margin))
 	if err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 			if trouble == nil || refusal != nil && !refusal.Reason.Transient() {
 				return trouble
 			}
-			_ = sleep(ctx, retryDelay(tries, refusal)) // The loop sees ctx end.
+			_ = sleep.For(ctx, retryDelay(tries, refusal)) // The loop sees ctx end.
 		case <-time.After(patience):
 			patience *= 2 // The cluster may be slow rather than the server, and then copies only slow it further.
 		case <-ctx.Done():
@@ -150,13 +151,4 @@ func (c *Cluster) relayThrough(ctx context.Context, address string, call *pb.Cal
 		return refusal
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -48,3 +48,8 @@ Those seeds chose the rules, so they prove little. The whole search from seed 10
 ## What is left
 
 Three ill leaders in a row take 1.6 to 1.9 s, and a joint configuration can have four. A server that is the only one electable and keeps restarting still uses a term each time.
+
+## One reboot taken for flapping
+
+In one hostile cluster of 13,750, a message from before a server's reboot arrived after one from since. Its peer counted two lapses and ranked it second, while it ranked itself first. Each waited half a second for the other, and the sick leader then had another turn. Writes waited over 2 s.
+A return to the process that was heard just before now counts for nothing (`TestOneRebootIsNotTakenForFlapping`). Merging all lapses within one timeout mended the seed too, but also excused a server that really drops out twice so quickly.

@@ -14,6 +14,18 @@ The first run failed through a fault of the audit's. A forgery dropped the last 
 
 In seed 1 the two dead voters were replaced and the cluster had settled after 4.5 and 7.0 s. In seed 5, on a very crowded machine, that took 6.7 and 8.5 s, against a limit of 9. So `dead-are-replaced` may fail there without a bug.
 
+The checks were later tried on real programs with planted bugs, in a script cut down to these faults. They found `healing-never-rests`, `voter-replaced-on-the-leaders-word` and `upgrade-past-an-old-build`.
+
+## Rebalancing
+
+A run with `-next` ends with a rebalance of 60 shards among three nodes, in which the leader is killed. It takes about 11 s. Some shards are paused, and for others one node is unfit or behind.
+It comes after the load, since a rebalance is of the whole fleet, and would draw bids and yields that the other checks do not expect.
+
+The first checks passed `rebalance-to-a-laggard`: the holder yielded for the laggard, and then won the shard back as the furthest. `rebalance-spares` now forbids that, and finds the bug.
+
+One whole run was made, at the lowest priority on a crowded machine, where the audit itself stalled for 34 s in all. These three checks passed, and so did all others but two of time.
+`answered-in-2s` saw 2.16 s, and `late-holder-loses` 27 s. A leader that is behind begins that count again. On eight cores of its own, that one fault of the same program took 7.7 s, against a limit of 14.
+
 ## The two failures
 
 `repeats-act-once` had found [a real bug](bug-copies-of-a-registration-differ.md), and the check is unchanged.

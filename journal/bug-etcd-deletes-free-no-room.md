@@ -9,4 +9,4 @@ more had been written, the same deletes made room. Leases are kept alive and run
 The cure would be for a write that is refused for room to shorten the window. That changes what a log replays to, and so needs a new version of the rules.
 Until then, give the disks another 200 MB.
 
-The test is `TestOnFullDisksEtcdsLeasesLastAndEndAndDeletesMakeRoom`.
+The test is `TestOnFullDisksEtcdsLeasesLastAndEndAndDeletesMakeRoom` in `verify/e2e`, which `make known` runs.

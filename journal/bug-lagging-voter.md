@@ -9,4 +9,6 @@ a healthy majority: 53 of 250 hostile clusters broke the same promise, with no l
 
 No bound can keep both. If a voter's link carries less than is written, either the writes wait for it now, or it falls behind without limit, and a log with no holes cannot commit until it has caught up.
 
+It still shows on real servers. A voter was cut off through a flood of 32 KB writes for 3 s, and the leader was then killed. On two shared cores, writes waited about 4 s.
+
 **Test.** `TestWritesGoOnWhenAVoterThatLagsIsNeeded` in `verify/sim/hostile`.

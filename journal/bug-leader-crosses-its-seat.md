@@ -31,9 +31,33 @@ A third seed had no leader although a second census would have closed. A frozen 
 The two that held that entry wanted another census, but took the first to have asked everybody. The woken one wanted none: it counted itself by the first, and its abandoned log was as long as what they had applied.
 
 A server now compares terms too when it asks whether another has applied what it lacks. And a census whose SEAT has left out a run that answered may be repeated. Only when a census is opened has changed, and not when one closes.
-It has no story: the one that we wrote also recovered without the fix, 0.2 s later.
+The stories are `answer_after_the_seat` and `seat_leaves_out_an_answer`, one for each half, with the planted bugs `long-log-wants-no-census` and `left-out-answer-is-final`.
+Both need the old leader's log to have grown. Otherwise it is sent the SEAT, and opens the next census itself.
 
 ## Two servers with the same turn
 
 In a fourth seed all three voters had rebooted, and the last could not hear the first, which was still being verified. So the other two each counted one server ahead of itself. They opened rival censuses at the same instant, again and again,
-since their turns doubled alike. After a failed attempt each server now has its own moment within a turn. That costs a repeated census up to one turn more. This has no story either.
+since their turns doubled alike. After a failed attempt each server now has its own moment within a turn. That costs a repeated census up to one turn more. The story is `rival_censuses`, and the planted bug is `rival-censuses-keep-colliding`.
+
+## A census that was over elsewhere
+
+In a fifth seed a voter had been frozen through a census and its SEAT. Just after its thaw it heard of that census from a server whose disk had stalled, answered, and lost its seat. Two others were dead, so all waited.
+A seated run now keeps quiet while it is in touch with a run that answered and no longer passes the census on. Not to answer is always safe, and it answers as before if that server goes away.
+We did not build a check of terms instead, since two servers could then decline for ever on each other's word. The test is `TestACensusThatIsOverElsewhereCostsNoSeat`.
+
+That rule at first took an answerer whose process had restarted for one that had applied the SEAT, since neither passes a census on. If it could not hear the other answerers, four servers of five had no leader until it could.
+So it must also have applied more than the log with which it answered. The story is `restarted_answerer_ends_no_census`.
+
+The rule helps only a voter that hears first from a server that has applied the SEAT. Without the line that sees to that in `finished_census_costs_no_seat`, the voter answers and loses its seat, and three of five still had no leader after 60 s. That was so before the rule too.
+
+## A server that could not win
+
+In a sixth seed, under `--restart majority`, two of three servers could not hear each other. The third would vote only for the longer log. Each time that one's census closed, the other opened its own within 2 ms, and so ended the third's run.
+A server whose census has closed now waits one turn before the next, if a server in touch refuses it a vote. The test is `TestAServerThatCannotWinLeavesARivalsCensusItsTime`.
+
+Three wider rules mended the seed too: a turn after any closed census, a turn beside any rival's, and no wish for a turn after an answer. Each failed `abandoned_tail_outside_the_census`, in which the sound server wins only by asking again at once.
+Rivals are thus still settled by a race, unless one is refused.
+
+That turn at first had two faults. A learner's refusal counted too, and delayed the sound server (`hung_learner_delays_no_census`). And the turn never grew, so where an election took longer, as with a round trip of 80 ms or syncs of 100 ms,
+rivals undid each other in step (`loser_waits_longer_on_a_slow_network`). Now only a voter's refusal counts, and the turn doubles with each census that closes in vain.
+Of 232 simulated situations that were built to be hard, 34 had no leader within 2 s without the turn, 46 with its first form, 31 once only voters counted, and 25 with the doubling too.

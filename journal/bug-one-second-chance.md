@@ -19,4 +19,4 @@
 
 **Wrong guesses.** Sleeping vacancies, the pace of notices, glances and kept candidacies were all new, and were suspected. None had a part in it.
 
-**What is left.** A node that loses two calls in one canvass is passed over. Only a `max_lag` bounds the loss then.
+**What is left.** A node that [loses more calls](bug-lost-answers-lose-the-shard.md) can be passed over.

@@ -27,4 +27,4 @@ leader with a hung disk in office for good, beside a follower that ran in slices
 `TestServersThatAreFrozenForSecondsSettleOnALeader` is expected to fail. That seed came to pass, with 6 terms, when changes elsewhere redrew the world's choices, which was no fix: the same troubles in 200 worlds took 2 to 13 terms, and one broke the limit of 12. The test now searches such worlds.
 
 The third fix also brought a fault, which seed 6037665 showed. A follower whose *store* has hung still votes, and so passed for slow: a leader whose own store had hung then stayed for good, if a sound server had just been accused.
-Gossip now says how much of a server's delay is only its store's, and that part makes no follower the slowest (`TestAFollowersHungStoreKeepsNoLeaderForGood`). One whose log has filled up behind its store, or that runs an earlier version, is given up after 5 s. [The evidence](../docs/evidence/testing.md) has the last large search.
+Gossip now says how much of a server's delay is only its store's, and that part makes no follower the slowest (`TestAFollowersHungStoreKeepsNoLeaderForGood`). One whose log has filled up behind its store, or that runs an earlier version, is given up after 5 s. [The record of searches](test-runs.md#hostile-clusters) has the last large search.

@@ -80,3 +80,9 @@ We then ran whole builds, each with its own fleet, on eight cores of the same bu
 | `0faa6d88` | 13,250; 19,951; 20,663; 19,939 |
 | `69ddf734` | 19,973; 19,956 |
 | that, with [a longer limit on silence](bug-stuttering-majority.md) | 0; 0; and in turn with the first, 21,792; 8,487; 2,571; 0 |
+
+A later profile of such a run (1,234 leases lost) had next to no handshakes. Answers came in waves, with whole seconds that had almost none. A server on one core passes a call through several goroutines, and the store's flushes and the collector
+take slices of 10 ms between them, which at a sixteenth of a core is 170 ms each. We take that for the cause, and did not prove it.
+
+It is not the number of heartbeats. In `workloads/bench/heartbeat-overload.yaml`, servers with 30% of a core were offered 80,000 a second and carried 27,000. Nodes merged the rest. In one run no lease was lost, the longest wait was 0.81 s,
+and renewals' p99 was 43 ms in the first second after.

@@ -32,6 +32,9 @@ The first column had two busy nodes and the others one, and its leases were 3 s 
 The second column is "Lengthen the limit on silence when a majority keeps dropping out of sight". A follower whose link had flapped then took 0.5 s to give up a dead leader, and the script `flapped_follower_forgets` and two hostile seeds failed.
 So a server counts nothing while another's gossip shows a majority without it.
 
+A second reading found that a majority which was lost by closed connections counted too. After two servers of three had crashed five times, the third's limit was 1.6 s, and it was slow to give up the next leader.
+Only a loss by silence counts now, as with accusations. The story is `crashes_lengthen_no_limit`.
+
 **Cost.** For up to 6 s after such trouble, those servers are slower to give up a silent leader.
 
 ## On real sockets
@@ -57,3 +60,5 @@ Nor was anything that spares a starved server the fleet's handshakes.
 ## Wrong guesses
 
 - **That links hang up too soon.** More patience was worse.
+
+`TestLeasesOutliveANeededLinkThatStallsForSeconds` in `verify/sim/world` is expected to fail.

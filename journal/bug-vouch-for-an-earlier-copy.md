@@ -2,7 +2,7 @@
 
 **Fixed.** Found by a tester who had not written the code, with real servers.
 
-**How it showed.** A move of every server's directory was called off after the `cp`, and the servers ran on. Later the same lines of [the page](../docs/operate/disasters.md#moving-a-directory) were typed again.
+**How it showed.** A move of every server's directory was called off after the `cp`, and the servers ran on. Later the same lines of [the page](../docs/operate/restarts.md#moving-a-directory) were typed again.
 A confirmed write was gone, and a second node was granted a shard under the token of a lease that still ran.
 
 **Cause.** `cp -aL A B` copies to `B/A` if `B` exists. `vouch` read the earlier copy in `B`, which was whole, and overlooked the folder in it. The page's "copy it again" led the same way.

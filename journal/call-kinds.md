@@ -46,4 +46,4 @@ was elected again, and the standby later sent a view for any other reason, the n
 the holder's scripted world it then sent a renewal to its standby after 20 ms of silence, instead of 52 ms. No answer was wrong, but
 the simulator had been testing a better server than the real one.
 
-Both now ask `replica.NewsIn`. It compares whole views, so a new field is news without anybody's remembering to say so.
+Both now compare whole views, so a new field is news without anybody's remembering to say so.

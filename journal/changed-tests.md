@@ -29,7 +29,7 @@ These runs are of `large-restart.yaml` under TLS, cut to 5,000 nodes, 500,000 sh
 Another run with stands first was stopped while it was being judged. It was the worst: two thirds of the shards were held 7 s after the start, and 44 requests were given up.
 So figures for a restart that were measured with starts first are too good.
 
-The gate has since been given [turns of 5 ms, and holds fewer reads](fleet-in-a-reshape.md#the-collapse). Its order is the same, and the servers are sent work sooner.
+The gate has since been given [turns of 5 ms, and holds fewer reads](fleet-in-a-reshape.md#the-collapse). Its order is the same, and the servers are sent work sooner. That let handshakes pass it by mistake, and [they now wait again](fleet-restart.md#what-each-change-gained), between stands and starts.
 
 ## Changed, and as strict
 
@@ -61,7 +61,7 @@ And after the leader's loss its session is replaced 7.5 s later, and not 4.2 s, 
 
 ## A second reading
 
-These were compared with the tests that they replaced, line by line. The rest of the tables above has had one reading only.
+These were compared with the tests that they replaced, line by line.
 
 | test | verdict |
 |---|---|
@@ -92,3 +92,49 @@ The change to `furthest-chosen` [stands](audit-of-upkeep.md#a-second-reading-of-
 
 Two later changes had a second reader. `TestNodesThatKnowOfLostHistoryWaitForTheOperator` now waits for the metrics to count three barred nodes, since they can trail the status by 20 ms, and a single look failed one run in eight.
 It demands the same count, and no promise bounds that delay. `python_cuts.py` lost a header that it had gained when the client became a package, and is again as it was.
+
+## A fourth reading
+
+This covers the rest of the second table, the tests that were wrong, and the audit's newer checks. The lab's gate and the listing of `region-paused.yaml` have still had one reading.
+
+| test | verdict |
+|---|---|
+| the other tests of `Quota` and of the inbox | one scenario had been lost: 900 writes after a long turn of applying. It is back under its old name, with its numbers, and passes. Two tests pinned an equal share for writes, and their successor asks only for a 25th of a turn. That is looser, and is [burst-takes-several-turns](bug-burst-takes-several-turns.md) |
+| `TestAFloodOfStandsHoldsUpNoOtherNodesStand`, the test of `enrolment`, the squeezes' bounds, releases in the record, `Confirm`, the lab's routers and its `Close`, the three retired bugs | as the table says |
+| `TestASlowLinkConnectsAndStaysUp`, `TestEveryServerRefusesAtTheSameLimits` | stricter. The first holds the control lane for longer, and the second has one more refusal |
+| `relay_through_an_election`, and the two tests that were wrong | the same answers and counts are required |
+| the power cuts' log limit | the same checks, but a run meets the fixed limit half as often |
+| the search for runs-of-terms | it takes any broken promise for that bug, as the one seed did |
+| `forgeLostChange` | as strict. `changes-survive` looks only at requested changes, so the healings that are dropped too cannot be what it finds |
+| the audit's `upkeep.go` | it replaced nothing. No forgery reached the time limit of `dead-are-replaced`, and nothing compared an upgrade's answer with its request. Both are added. The first healing is allowed 9 s, though it has no rest to wait out |
+
+## A fifth reading
+
+This covers every change to a test, planted bug, workload or the lab since `e5991674`, by a reader who wrote none of them. No limit or seed of a workload changed, and nothing had to be restored.
+Every new or changed planted bug was hunted, with all those in `lastseen`, where the check on gossip's intervals could have hidden one. All 33 were found.
+
+| change | verdict |
+|---|---|
+| "Narrow the lab's links only once the state is loaded" | the timed period has the same links, faults and limits, but no longer inherits a backlog. A fleet's first start on narrow links is no longer played, and it [had stalled](bug-full-links-lose-leases.md). No limit judged that part, and `narrow-links.yaml` still restarts its whole fleet on them. With the old order and the hold, one run of a quarter of the large fleet held every shard after 6.5 s, and later lost leases in the failover. The start was not tried at full size |
+| "Make the lab's handshakes wait at the gate again" | it changes no limit and no check. It does change the pace at which servers meet handshakes, so figures for restarts with TLS are not comparable across it |
+| `TestFullSizeWorkloadsKeepTheirLimits` | stricter. Any failure used to pass for the known bug, since every verdict names `wait_max_ms`. Five workloads must now pass |
+| `TestEveryChangeOfAViewIsNewsAndANewRouteIsUrgent`, deleted | it went with the ranks of news. `TestAStreamIsToldWhenTheSameLeaderIsElectedAgain` keeps its case of a new term. The simulator does not model the slow pace, so we stopped four leaders in turn under 12,000 nodes: the longest wait was 87 ms, and 81 ms at `e5991674` |
+| `TestAServerThatIsResumedFromAnImageCutsNoLeaseShort` | its four cases stay, with the renewal 10 ms sooner, and there are eight more |
+| `TestASpareWhoseDiskHangsGivesWayToTheNext` | stricter. It is no longer expected to fail, and no operator helps |
+| `probes_are_not_repeated` | it allows one append where it allowed two, and still finds `probes-repeated` |
+| `count_starts_again_after_a_skipped_term` | the old story stays, and a second is added |
+| `tails-pile-up` | it moved to a test that counts the copies. Its old story is unchanged, and still finds `queued-entries-show-life` |
+| `TestPagesThatAreCutShortMissNothingAndRepeatNothing` | it lost only the reader that was deleted |
+| the simulator's corners, `Kin` and `FirstWindow`; the order of a hunt | additions. Seeds under `Kin` draw as before, and a hunt still ends with all the first seeds |
+| the audit's rebalance and its forgeries; the other new tests and stories | they replaced nothing |
+| "Ask for no hold at a server that has few calls" | the full link's test now has the calls that fill it, and the same assertions. An idle link that jitters must now pass, and a busy one is the expected failure |
+
+The simulator's ledger now notices a term's winner at once. It used to go by the winner's first entry, which a second winner repeats exactly. In seed 5413, under `--restart majority`, a disk that was put back voted twice,
+which that option allows. The ledger missed the second leader, and so blamed a true answer to an operator. Under the default rule the new check can only find more.
+
+A reader who did not write that change agrees. It removes no check, and a run keeps its first violation. By default nothing is ever excused, so the simulator is only stricter.
+Under `--restart majority` an excused second winner now ends the run when it wins, and not when it takes office. The rest of such a run goes unchecked. A second winner with no excuse fails there too.
+
+The planted bugs `finished-census-ends-a-run` and `one-reboot-passes-for-flapping` now name a story and a unit test, which no change to the core can redraw. The tests of their seeds stay as they were.
+
+`TestARetiredServerThatStartsAgainServesNoBannedCertificate` now tries after each of three starts. With one, its planted bug escaped once on a crowded machine. The first try is as before. `TestFullSizeWorkloadsKeepTheirLimits` has `large-restart.yaml` too. A reader who wrote neither change read both tests, without running them, and finds each as strict as before. The first keeps its last check, that nothing was written. The second runs its nine older workloads with the same arguments and verdicts. As before, a workload that is expected to miss a limit on waiting can hide another failure in the same run. The planted bug `loser-undoes-a-census` still takes away the loser's whole turn. It now names a story, which finds it, and the test of its seed stays as it was.

@@ -56,7 +56,7 @@ Fourteen were left to [power cuts](hunts-by-chance.md), which do not replay. Fiv
 The cost of the release check is the simulator's hunts. Of 81 bugs, 51 showed within 100 seeds. The next five took 113 to 1,290 seeds, at half a second each, and the hunt was stopped there.
 
 The first idea was to keep the seed that found each bug. That saves nearly everything while the core stands still, and nothing once it changes, since any new random draw gives every seed another run.
-What survives a change is the seed's remainder by 20, which chooses its variants. A bug that needs a stranded or a forgetful run shows in only a tenth of the seeds. So a hunt goes on from its seed in steps of 20.
+What survives a change is the seed's remainder by 20, which chooses its variants. A bug that needs a stranded or a forgetful run shows in only a tenth of the seeds. So a hunt goes on from its seed in steps of 20, once it has [tried the same knobs](corners.md).
 
 For 21 of the hard bugs we guessed the variant from the description, and played 100 such seeds. That found 12, among them `no-commit-hints` at its 29th, which once took 7,880 seeds in a row.
 Two more hunts met a seed that failed without their bug. Only seeds that have found their bug are kept.

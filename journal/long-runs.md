@@ -35,3 +35,18 @@ The table has the medians of the four quarters.
 - **The disk that grew was nearly all log**, which went from 236 to 319 MB while the state went from 55 to 60. A server keeps 256 MiB of log, and at a fiftieth of the load that takes longer than a quarter to fill.
 - **Three things grew in the heap of `s1`**, in the second's last five and a half minutes: retired names by 5 MB, the feed for watchers by 5 MB, and the lineage by 1 MB. Each has a bound. That of the names is a million, so they grow throughout an hour, by about 20 MB.
 - **The visitor was the lab's fault.** It took "not found" for a failure of `Forget`, which is also the answer to a second copy of one that has succeeded.
+
+## The hour
+
+`soak.yaml` ran once, unchanged, at `e5991674`, and passed. The servers and the fleet shared 14 cores of a Xeon whose other cores were busy, and the servers' directories were in memory.
+It had 12 reshapes, 36 faults and 19 changes of leader. No answer was wrong and no lease was lost. The longest wait was 0.44 s, a router was at most 0.66 s late, and the servers used 3.03 cores.
+
+| | medians of the four quarters | last over second |
+|---|---|--:|
+| memory, MB | 750, 779, 842, 850 | +9.1% |
+| disk, MB | 3,754, 3,847, 3,903, 3,909 | +1.6% |
+| goroutines | 6,012, 5,951, 5,558, 5,894 | -1.0% |
+| renewals' p99, ms | 6.0, 7.1, 6.5, 6.0 | -16% |
+| writes' p99, ms | 9.2, 10.0, 9.2, 8.4 | -15% |
+
+Memory came close to its limit of 10%. It grew by only 8 MB in the last quarter, which fits the feed's filling to its bound of 64 MB, but no heap profile was taken to show that.

@@ -57,7 +57,7 @@ Every server runs for a quarter of the time, for 15 s. At 254aa6c up to 186,063 
 
 One on an earlier build passed, with 743 and 947. In one more, on set 5, a third of the fleet had not loaded its state in time, and never started.
 
-`storm-cold-start.yaml` passed its one run. **`storm-many-shards.yaml` failed four of four:** when the zone returned, writes waited from 5 s until they were given up. It lost no lease. Those runs came before the last changes to it; [on one machine](../docs/evidence/performance.md) it has since passed one run of two.
+`storm-cold-start.yaml` passed its one run. **`storm-many-shards.yaml` failed four of four:** when the zone returned, writes waited from 5 s until they were given up. It lost no lease. Those runs came before the last changes to it; [on one machine](figures-later.md) it has since passed one run of two.
 
 ## Leases of one second, on four cores
 

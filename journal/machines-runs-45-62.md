@@ -43,6 +43,21 @@ A is e249da6. B has the fixes of 2df263f, and C those of f686d12 too. D is 9fc1f
 A request for 1,000 machines was refused. We had 400, and added 200 while run 61 went on, which may have disturbed it. Nine were hosts of eight cores, on which each server was confined to four. The rest had one core, and 6 to 11 nodes each.
 At this size tunnels open on demand, so each machine sent each host a packet every 10 s. Both runs used the same nine hosts.
 
+Runs 51, 61 and 62, fault by fault:
+
+| | limit | 19 machines | 400 | 600 |
+|---|--:|--:|--:|--:|
+| all servers are replaced under load: time taken | 60 s | 34 s | 31 s | **88 s** |
+| and the longest wait | 2 s | 0.3 s | 0.8 s | **given up** |
+| the leader loses power: longest wait | 2 s | 0.9 s | **given up** | **3.3 s** |
+| a third of the fleet loses power: longest unled | 15 s | 11.5 s | 11.8 s | 12.6 s |
+| and the longest wait, until after its return | 2 s | 0.6 s | 1.9 s | **3.6 s** |
+| the whole fleet starts, knowing no live server: all have rejoined | 5 s | 2.1 s | 2.2 s | 3.7 s |
+| and all shards are led | 15 s | 6.7 s | **27.2 s** | 12.7 s |
+| renewals' p99.9 | 1 s | 0.3 s | **2.3 s** | **3.4 s** |
+| leases lost | 0 | 0 | 0 | 0 |
+| changes of leader, of which the story needs three | | 3 | 12 | 14 |
+
 Each host noted its packets, its drops and the CPU that it lost to its neighbours, once a second. Every stretch of long waits that we looked at had drops in it.
 
 | | packets dropped by each host's interfaces, over the run |

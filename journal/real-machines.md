@@ -1,7 +1,7 @@
 # The large fleet, and the brief's, on real machines
 
 **Packets are what these machines run out of.** Two faults that one machine had hidden were mended: routers' news filled the links in a failover, and the last follower of three got the whole fleet.
-[A third](bug-full-links-lose-leases.md) is open. [The manual](../docs/evidence/scale.md) has the setting.
+[A third](bug-full-links-lose-leases.md) is partly mended. [The manual](../docs/evidence/scale.md) has the setting.
 
 ## The questions
 
@@ -12,6 +12,9 @@ Each was written down before its cluster was started.
 2. **Does a fleet still fill one server's link,** as it did [on 400 and 600 machines](machines-runs-45-62.md#on-400-and-600-machines)? Nineteen machines did not predict that, so the smallest cluster that answers it has 400.
 3. **Does the rule for restarts bear power cuts that drop unsynced writes,** under the brief's load? One machine can only imitate those. It needs three hosts.
 4. **Does the brief's story now pass above 400 machines?** The most that could be had was 500.
+5. **Do three servers keep the large fleet's leases once all else gives way on a full link, and what does that cost five?** One machine's narrowed links have fixed rates and one queue, and it has too few cores to shape the whole fleet's packets. 23 machines answer it.
+6. **Does the brief's story pass on the most machines that can be had, with a whole record?** Run 78 has no verdict, and its faults and those of run 66 have since been worked on. Nothing under 400 machines showed them.
+7. **Does the final code lead a lost zone again in 6 s on real machines?** That is the first question again, on the same 27.
 
 ## Every run
 
@@ -30,6 +33,14 @@ All had mutual TLS, `--style riding` and `--sample 100`. "Stolen" is how many of
 | 74 | `lost-zone` with three servers; 27 | 12ba669b | 22.5 | given up | 1,939,846 | 13.4 | **fails** |
 | 75 to 77 | the same without the return; 24 | [experiments](bug-full-links-lose-leases.md) | | given up | 766,492 and more | | **fail**; one was spoiled |
 | 78 | `new-cluster`; 500 | 5ddf701e | | given up | 115,967 | | **fails,** and its record is incomplete |
+| 79 to 82, 88, 89 | `narrow-large-fleet`, with no limit but the tunnels; 23 | [experiments](bug-full-links-lose-leases.md#what-was-kept) | 6.3 and more | 1.2 and more | 0 to 289,335 | 0.66 to 2.4 | **fail.** Run 79 lacks some final reads |
+| 83 | the same with five servers; 23 | both of those changes | 6.36 | 0.59 | 0 | 0.67 | **fails** for that. About 2 stolen from the leader, and from a follower. No link was full |
+| 84 to 87 | the same | | | | | | spoiled: our script started the fleet while the last run's hosts were still up |
+| 90 | `new-cluster`; 500 | 80b7bc98 | 11.2 | given up | 0 | | **fails** for the waits alone. The record is whole, and has no wrong answer |
+| 91 | `large-fleet`; 27 | db6d5512 | 5.93 | 1.92 | 0 | 1.61 | **fails** for a swap of 50 s, and for routers at the zone's return. None stolen from the leader |
+| 92 | the same | db6d5512 | 6.58 | 1.08 | 0 | 1.09 | **fails** for those two, and for a swap of 74 s, which met the fault |
+
+In runs 91 and 92 the snapshot came at 50 to 70 MB/s, with no losses, through a tunnel that was two thirds busy. Its one connection seems to be the limit.
 
 A is 0faa6d88 with the first change below.
 
@@ -65,7 +76,18 @@ until s5 was back 12 s later. Nearly every lease lapsed. [An old fault of the el
 We also let the hosts stay only 25 s, which was too little for the final reads. The records of about 25 of the fleet's machines were not ready when the rest were gathered. The judge therefore reports 3,571 live tokens that nobody had asked for.
 The five that it shows are all held by nodes below 120, and a shard counts as unled from the first instant, which fits missing records. The records were not kept, so **this run has no verdict on answers.**
 
+## Run 90
+
+The swaps took 48 s under load and 39 s without. The leader's loss made a call wait 1.1 s. Hosts lost up to three cores, and tunnels were 70 to 80% busy at 15,000 to 25,000 packets a second. The fleet did not gather on one server.
+The queues stood for much of the run, so [reads and writes were held](bug-full-links-lose-leases.md#what-was-kept) for heartbeats, and writes' p99 was about 0.55 s between faults.
+
+Calls were given up at two moments. When s4 returned after 10 s away, the leader sent 66 MB in one second, where it had been sending 8, and nothing committed behind that. Two leaders were deposed, and writes waited up to 7 s.
+That supports [the guess](bug-full-size-waits.md) that the 24 MB which a follower may have in flight fill the link. A smaller window is no cure, since [slow disks need this one](interim.md); the catch-up would have to heed the link's queue. That was not built.
+The other moment was at 155 s, when a follower's host had lost over four cores and the leader's three.
+
+We did not ask for 1,000 machines, since this run had not passed.
+
 ## Wrong guesses
 
 - **That the leader's loop would be the limit,** as it is on one machine. It was only once the links had room, and then mostly for stolen time.
-- **That a longer swap meant a slow download.** In run 66 one newcomer left its follower within seconds, and all three then shared the other at 50 MB/s each. With no load the same swap took 22 s. That is unmended.
+- **That a longer swap meant a slow download.** In run 66 one newcomer left its follower within seconds, and all three then shared the other at 50 MB/s each. With no load the same swap took 22 s. [It now stays](leaving-a-source.md), but sharing was the smaller part of the cost.

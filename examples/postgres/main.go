@@ -3,7 +3,7 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks, and the server's parent.
 //
-// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go, mark.go and fork.go, and the steps
+// journal/postgres-safety.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go, mark.go and fork.go, and the steps
 // that keep them in seal.go, mute.go, lead.go, standin.go, relay.go, senders.go, receiver.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's

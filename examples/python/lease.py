@@ -4,7 +4,7 @@
         --python_out=OUT --grpc_out=OUT api/tenure/v1/*.proto examples/python/status.proto
     PYTHONPATH=OUT python3 examples/python/lease.py 127.0.0.1:7400
 
-docs/use/writing-a-node.md has the rules that a real node must follow as well.
+docs/use/protocol.md has the rules that a real node must follow as well.
 """
 import sys
 import time

@@ -25,7 +25,9 @@ import (
 type backupCommand struct {
 	File   string `arg:"" help:"Where to write it. A file that is there is replaced only by a whole backup."`
 	Verify bool   `help:"Only check the file, and say what it is a backup of."`
-	Keep   *int   `placeholder:"N" help:"The path is a folder: add a dated file to it, and then delete this cluster's oldest until N are left."`
+	// Keep gains a series of backups that needs no other tool to prune it; there is nothing to measure. It is off because it deletes files.
+	// Turn it on in a timer. See journal/bug-backups-delete-each-other.md.
+	Keep *int `placeholder:"N" help:"The path is a folder: add a dated file to it, and then delete this cluster's oldest until N are left."`
 }
 
 func (c *backupCommand) Validate() error {
@@ -87,7 +89,7 @@ func (p *program) takeBackup(ctx context.Context, o *operator.Operator, path, un
 
 // writeBackup gives the path a backup that has been read back and found whole. It is private, like a data directory.
 func (p *program) writeBackup(path, unfinished string, write func(io.Writer) error) (summary backup.Summary, err error) {
-	err = p.replaceFileBy(path, unfinished, func(f *os.File) error {
+	err = p.replaceFile(path, unfinished, func(f *os.File) error {
 		w := &syncingWriter{file: f}
 		if err := errors.Join(write(w), w.syncs.Wait()); err != nil {
 			return err
@@ -142,7 +144,7 @@ type disaster struct {
 	// Unlike other flags this is no variable, which could answer for a disaster other than the one meant.
 	//
 	// It gains nothing but leave to go on. It is off because an old cluster that still runs would grant the same shards. Turn it on once
-	// every old server is stopped for good. It has no journal entry of its own; see journal/restores.md for restores.
+	// every old server is stopped for good. See journal/switches.md.
 	OldServersStopped bool `env:"-" help:"Confirm that every server of the old cluster is stopped, and will stay so."`
 }
 
@@ -197,7 +199,7 @@ func (c *recoverCommand) Run(p *program) error {
 	if err != nil {
 		return err
 	}
-	defer p.say("\nRecover every survivor. Pass over any file that lacks an entry which another knows to be committed, or has it in another term.\n" +
+	defer p.say("\nRecover every survivor. Skip any file that lacks an entry which another knows to be committed, or has it in another term.\n" +
 		"Of the rest, `tenure restore` the one with the highest term, and then the highest entry.")
 	return p.print(r, describeBackup(c.File, r.Summary), describeRecovery(r))
 }

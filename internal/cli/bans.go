@@ -11,7 +11,7 @@ import (
 )
 
 type banTarget struct {
-	Role certs.Role `arg:"" help:"One of node, reader, backup and operator."`
+	Role certs.Role `arg:"" help:"One of node, reader, backup, etcd and operator."`
 	Name string     `arg:"" help:"The name in the certificate."`
 }
 

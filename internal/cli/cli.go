@@ -38,26 +38,25 @@ type program struct {
 	// certificates. Turn it on for anything beyond loopback. See journal/handshakes.md.
 	Certs string `placeholder:"DIR" help:"A directory from 'tenure certs', for mutual TLS."`
 	// Insecure spares the certificates and their handshakes; its gain in steady running was not measured. It is off because whoever reaches a
-	// port may then do anything. Turn it on only for a trial on a network that you trust. It has no journal entry of its own;
-	// journal/bug-plain-text-everywhere.md has a way in which the refusal was once missed.
+	// port may then do anything. Turn it on only for a trial on a network that you trust. See journal/switches.md.
 	Insecure bool          `help:"Serve plain text beyond loopback, to anybody."`
 	Timeout  time.Duration `default:"5s" help:"How long to keep trying each request."`
 	JSON     bool          `help:"Print the result as JSON."`
 
 	Dev          dev             `cmd:"" help:"Run three servers and some sample nodes on this machine."`
 	Serve        serve           `cmd:"" help:"Run a server."`
-	Health       health          `cmd:"" help:"Say whether the cluster is healthy, degraded or unavailable, and fail if it is the last."`
-	Cluster      clusterCommands `cmd:"" help:"Found, inspect and reshape the cluster of servers."`
+	Health       health          `cmd:"" help:"Print healthy, degraded or unavailable. Fails if the cluster is unavailable."`
+	Cluster      clusterCommands `cmd:"" help:"Create and inspect the cluster, and add, remove or replace servers."`
 	Lease        leaseCommands   `cmd:"" help:"See who holds each shard and why, and move, pause or retire shards."`
 	Node         nodeCommands    `cmd:"" help:"See, drain and forget the database nodes."`
 	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
-	Etcd         etcdCommands    `cmd:"" help:"Bring keys over from etcd."`
+	Etcd         etcdCommands    `cmd:"" help:"Import keys from etcd."`
 	Hold         holdCommand     `cmd:"" help:"Keep leases for a database, and promote and demote it with shell commands."`
 	Watchdog     watchdog        `cmd:"" hidden:""`
 	Promoter     promoter        `cmd:"" hidden:""`
 	Scribe       scribe          `cmd:"" hidden:""`
 	Backup       backupCommand   `cmd:"" help:"Write a verified backup of a running cluster's metadata."`
-	Restore      restoreCommand  `cmd:"" help:"Seed an empty data directory with a backup, to found a new cluster on."`
+	Restore      restoreCommand  `cmd:"" help:"Restore a backup into an empty data directory, for a new cluster."`
 	Recover      recoverCommand  `cmd:"" help:"Write a backup from a stopped survivor, when a majority is lost for good."`
 	Vouch        vouchCommand    `cmd:"" help:"Let a stopped server keep its id after its data directory was moved."`
 	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS, and ban them."`

@@ -13,24 +13,24 @@ import (
 )
 
 type clusterCommands struct {
-	Init       clusterInit       `cmd:"" help:"Found a cluster on 3 to 7 spares, once in its life."`
+	Init       clusterInit       `cmd:"" help:"Create a cluster from 3 to 7 new servers. Run it only once."`
 	Status     clusterStatus     `cmd:"" help:"Show the servers, the leader and any change in flight."`
-	Reshape    clusterReshape    `cmd:"" help:"Make these the voters, whichever they are now."`
-	Replace    clusterReplace    `cmd:"" help:"Reshape, with a spare in place of one voter."`
-	Add        clusterAdd        `cmd:"" help:"Reshape, with these spares as more voters."`
-	Remove     clusterRemove     `cmd:"" help:"Reshape, without these voters."`
+	Reshape    clusterReshape    `cmd:"" help:"Change the membership, so that exactly these servers vote."`
+	Replace    clusterReplace    `cmd:"" help:"Replace one voter with a new server."`
+	Add        clusterAdd        `cmd:"" help:"Add new servers as voters."`
+	Remove     clusterRemove     `cmd:"" help:"Remove voters."`
 	Cancel     clusterCancel     `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
 	History    clusterHistory    `cmd:"" help:"List the latest changes."`
-	Transfer   clusterTransfer   `cmd:"" help:"Hand leadership to another voter."`
-	Spares     clusterSpares     `cmd:"" help:"Name or list the spares that replace a dead voter unasked."`
+	Transfer   clusterTransfer   `cmd:"" help:"Transfer leadership to another voter."`
+	Spares     clusterSpares     `cmd:"" help:"Name or list the spares that replace a dead voter automatically."`
 	Upgrade    clusterUpgrade    `cmd:"" help:"Turn on the version that every server's build now knows. There is no way back."`
 	AcceptRisk clusterAcceptRisk `cmd:"" help:"Have restarted servers stop waiting for those that will not return. Data is lost if one of their disks is old."`
-	AcceptLoss clusterAcceptLoss `cmd:"" help:"Give up history that nodes were told of and the cluster lacks, and let those nodes back in."`
+	AcceptLoss clusterAcceptLoss `cmd:"" help:"Accept that the cluster was rolled back and has lost writes, and readmit the nodes that noticed."`
 	Publish    clusterPublish    `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
 }
 
 type clusterInit struct {
-	Addresses []string `arg:"" type:"addresses" name:"addr" help:"Where each founder listens."`
+	Addresses []string `arg:"" type:"addresses" name:"addr" help:"Where each server listens."`
 }
 
 func (c *clusterInit) Run(ctx context.Context, p *program) error {

@@ -2,15 +2,16 @@ package cli
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
 
-// hugeHeap is the heap of a server with 2 million shards. A failover touches those in no order, and with small pages most of
+// hugeHeap is the heap of a server with 2 million shards, all vacant, and its garbage. A failover touches those in no order, and with small pages most of
 // its time would go on finding them.
-const hugeHeap = 1<<31 - 1
+const hugeHeap = min(4<<30, math.MaxInt)
 
 // minGarbage is over three seconds of a busy server's. Marking takes about 10 ms, so under one call in a hundred meets it at its relay or its leader.
 const minGarbage = 256 << 20

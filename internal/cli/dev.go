@@ -20,6 +20,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -140,7 +141,7 @@ func (s *devServer) start(ctx context.Context, p *program) error {
 func (s *devServer) keepRunning(ctx context.Context, p *program) {
 	for {
 		s.process.Wait()
-		if operator.Pause(ctx, reviveAfter) != nil {
+		if sleep.For(ctx, reviveAfter) != nil {
 			return
 		}
 		how := s.process.ProcessState
@@ -232,10 +233,10 @@ Try these in another terminal:
 {export}  {tenure} lease watch
   {tenure} lease move orders/1 db2
   {tenure} node drain db3
-  curl -L -d '{"shard": "orders/1"}' {page}/v1/lease/get
+  curl -sL -d '{"shard": "orders/1"}' {page}/v1/lease/get
 
 Kill the leader, which comes back in a few seconds. No shard moves:
-  kill -9 {pid}; {tenure} cluster status
+  kill -9 {pid}; sleep 1; {tenure} cluster status
 
 Replace a server:
   {tenure} serve --name s4 --data-dir {dir}/s4 --listen {spare} &

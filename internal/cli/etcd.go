@@ -24,6 +24,9 @@ type etcdImport struct {
 	From   etcdSource `embed:""`
 	To     string     `required:"" placeholder:"HOST:PORT" help:"The --etcd-listen address of any of Tenure's servers."`
 	// Unlike other flags this is no variable, which could answer for an import other than the one meant.
+	//
+	// It gains a second try at an import, after etcd's keys have moved on; there is nothing to measure. It is off because it would replace
+	// the leader key of a client that already uses Tenure. Turn it on when no such client runs. See journal/switches.md.
 	Overwrite bool `env:"-" help:"Also replace the keys that differ in Tenure, and delete those that etcd lacks. Never those of a live client."`
 	DryRun    bool `help:"Only say what would be done."`
 }

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 // pollEvery is how often a command that waits for shards to move looks at them.
@@ -30,8 +31,10 @@ type leaseCommands struct {
 }
 
 type leaseGet struct {
-	Shard     string `arg:""`
-	MustExist bool   `help:"Fail if no shard of that name is known. Without this it is shown as vacant, since it may yet be acquired."`
+	Shard string `arg:""`
+	// MustExist gains a failure for a mistyped name; there is nothing to measure. It is off because a shard needs no creating, so one that is
+	// unknown is vacant. Turn it on in a script that names shards which are in use. See journal/switches.md.
+	MustExist bool `help:"Fail if no shard of that name is known. Without this it is shown as vacant, since it may yet be acquired."`
 }
 
 func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -198,7 +201,7 @@ type leaseMove struct {
 	Shard string `arg:""`
 	Node  string `arg:"" help:"A live candidate for the shard."`
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the shard has moved. Turn it on in a script
-	// that follows the outcome itself. There is no journal entry.
+	// that follows the outcome itself. See journal/switches.md.
 	NoWait bool `help:"Return once the move is logged."`
 }
 
@@ -224,7 +227,7 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		case time.Since(began) > longestTTL+p.Timeout: // A holder that has died is gone by now.
 			return fmt.Errorf("%s has not reached %s yet. The move stands, but a holder that goes on renewing keeps the shard; `tenure lease revoke %[1]s` takes it away", c.Shard, c.Node)
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := sleep.For(ctx, pollEvery); err != nil {
 			return fmt.Errorf("the move goes on without this command: %w", err)
 		}
 	}
@@ -234,7 +237,7 @@ type leaseRevoke struct {
 	Shard string `arg:""`
 	Token uint64 `help:"Revoke only the lease with this token. The default is the present one."`
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the lease has ended. Turn it on in a script
-	// that follows the outcome itself. There is no journal entry.
+	// that follows the outcome itself. See journal/switches.md.
 	NoWait bool `help:"Return once the revocation is logged."`
 }
 
@@ -258,7 +261,7 @@ func (c *leaseRevoke) Run(ctx context.Context, p *program, o *operator.Operator)
 		case c.NoWait, lease.Token != token:
 			return p.print(lease, leaseTable(lease))
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := sleep.For(ctx, pollEvery); err != nil {
 			return fmt.Errorf("token %d is revoked, and runs out without this command: %w", token, err)
 		}
 	}

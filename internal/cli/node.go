@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 type nodeCommands struct {
@@ -45,7 +46,7 @@ type nodeDrain struct {
 	Zone string `env:"TENURE_DRAIN_ZONE" help:"In place of a node: all that have registered in this zone."`
 	Undo bool   `help:"Let the node hold shards again."`
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the node may be switched off. Turn it on in
-	// a script that follows the outcome itself. There is no journal entry.
+	// a script that follows the outcome itself. See journal/switches.md.
 	NoWait bool `help:"Return once the drain is logged."`
 }
 
@@ -75,7 +76,7 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 	if left.Leases > 0 {
 		return c.explainStranded(ctx, p, o)
 	}
-	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain %[1]s --undo` lets it again", c.Node))
+	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain %[1]s --undo` ends the drain", c.Node))
 }
 
 // await returns when the node holds only shards that have nowhere to go. To be released is not enough for the rest: one that all the others
@@ -96,7 +97,7 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 		default:
 			progress.update("waiting for other nodes to take", " "+count(left.Vacant, "vacant shard"))
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := sleep.For(ctx, pollEvery); err != nil {
 			return nil, fmt.Errorf("the drain goes on without this command: %w", err)
 		}
 		page, err := o.Nodes.List(ctx, &pb.ListNodesRequest{Prefix: c.Node, Limit: 1})

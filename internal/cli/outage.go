@@ -13,14 +13,14 @@ import (
 	"tenure/internal/core/membership"
 )
 
-const sparesBesideAMember = `There is a cluster already, so do not found another. If a spare should be a member, see that its disk is mounted and that its
+const sparesBesideAMember = `There is a cluster already, so do not create another. If a spare should be a member, see that its disk is mounted and that its
 --data-dir is right, and start it again. If a majority has lost its data, stop every server, run ` + "`tenure recover FILE --data-dir DIR`" + `
 on those that have some, and ` + "`tenure restore`" + ` into new directories the file that its output says to choose.
 `
 
 const majorityLost = `Nothing is granted or renewed, so holders stop leading as their ttls run out. No data is at risk.
 
-  1. Start the servers that do not answer, with their usual command lines and directories, or mend the network to them.
+  1. Start the servers that do not answer, with their usual command lines and directories, or fix the network to them.
      Once a majority is back the cluster carries on by itself, and holders resume with the same tokens.
   2. Only if their disks are gone for good: stop every server, run ` + "`tenure recover FILE --data-dir DIR`" + ` on each survivor,
      and ` + "`tenure restore`" + ` into new directories the file that its output says to choose. The last writes may be lost.
@@ -43,7 +43,7 @@ func (p *program) explainNoLeader(ctx context.Context, o *operator.Operator, err
 	if len(found) == 0 {
 		return err
 	}
-	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
+	p.say("No leader answers. This is what each server reports:\n\n%v\n", surveyTable(found))
 	if slices.ContainsFunc(found, awaitsOthers) {
 		p.say("%s", waitingAdvice)
 	}
@@ -52,17 +52,17 @@ func (p *program) explainNoLeader(ctx context.Context, o *operator.Operator, err
 		p.explainAsides(found, asidesWithNoLeader)
 		return errors.New("no leader answers, and servers have set their data aside")
 	case !slices.ContainsFunc(found, mayHaveServed):
-		return errors.New("these servers belong to no cluster. Found one with `tenure cluster init`, or give a member's address as --servers")
+		return errors.New("these servers belong to no cluster. Create one with `tenure cluster init`, or give a member's address as --servers")
 	case !slices.ContainsFunc(found, hasServed):
 		return err
 	case slices.ContainsFunc(found, isSpare):
 		p.say("%s", sparesBesideAMember)
 		return errors.New("no leader answers, and some of the servers have no data")
 	case slices.ContainsFunc(found, awaitsOthers):
-		return err
+		return errors.New("no leader answers, and restarted servers are waiting for the others")
 	}
 	p.say("%s", diagnose(found))
-	return err
+	return errors.New("no leader answers")
 }
 
 // diagnose takes findings of which at least one is a member's.

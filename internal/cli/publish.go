@@ -17,6 +17,7 @@ import (
 	"tenure/client"
 	"tenure/internal/cli/operator"
 	"tenure/internal/lookup"
+	"tenure/internal/sleep"
 )
 
 // publishEvery is well inside the seconds for which a newcomer is a learner, so it is published
@@ -46,7 +47,7 @@ func (c *clusterPublish) Run(ctx context.Context, p *program, o *operator.Operat
 		return err
 	}
 	trouble := narrator{program: p}
-	for operator.Pause(ctx, publishEvery) == nil {
+	for sleep.For(ctx, publishEvery) == nil {
 		if err := w.refresh(ctx, publishEvery); err != nil && ctx.Err() == nil {
 			trouble.update("keeping the last list: ", explain(err))
 		}

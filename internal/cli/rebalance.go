@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 // A dry run prints so many moves. With --json it has all that the answer names.
@@ -19,10 +20,12 @@ type leaseRebalance struct {
 	DryRun bool `xor:"mode" help:"Show how uneven the leases are, and what would move."`
 	// Auto gains a fleet that evens itself out after every restart. It is off because each move is a failover of a database. Turn it on if
 	// the databases and their clients bear those at any hour. See journal/rebalancing.md.
-	Auto       bool    `xor:"mode" help:"Have the cluster rebalance whenever it is needed, from now on."`
-	Stop       bool    `xor:"mode" env:"TENURE_REBALANCE_STOP" help:"Stop rebalancing, and turn --auto off."`
-	Rate       *uint32 `placeholder:"N" help:"The most shards to move in a second, up to 10000. The default is a sixtieth of the leases, from 100 to 4000."`
-	PreferZone string  `placeholder:"ZONE" help:"Among a shard's candidates of the highest priority, prefer those in this zone."`
+	Auto bool    `xor:"mode" help:"Have the cluster rebalance whenever it is needed, from now on."`
+	Stop bool    `xor:"mode" env:"TENURE_REBALANCE_STOP" help:"Stop rebalancing, and turn --auto off."`
+	Rate *uint32 `placeholder:"N" help:"The most shards to move in a second, up to 10000. The default is a sixtieth of the leases, from 100 to 4000."`
+	// PreferZone gains holders near their clients, which was not measured. It is off because the loss of that zone then fails most shards
+	// over at once. Turn it on if most writers are in one zone. See journal/rebalancing.md.
+	PreferZone string `placeholder:"ZONE" help:"Among a shard's candidates of the highest priority, prefer those in this zone."`
 }
 
 func (c *leaseRebalance) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -67,7 +70,7 @@ func (c *leaseRebalance) await(ctx context.Context, p *program, o *operator.Oper
 		}
 		if err == nil {
 			progress.update("rebalancing", describeProgress(status.Rebalancing))
-			err = operator.Pause(ctx, pollEvery)
+			err = sleep.For(ctx, pollEvery)
 		}
 		if err != nil {
 			return fmt.Errorf("rebalancing goes on without this command, until `tenure lease rebalance --stop`: %w", err)
@@ -119,7 +122,7 @@ func freshPlan(ctx context.Context, p *program, o *operator.Operator, stage stri
 		if time.Since(began) > time.Second/2 {
 			progress.update(stage, ": "+plan.Progress)
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := sleep.For(ctx, pollEvery); err != nil {
 			return nil, err
 		}
 	}

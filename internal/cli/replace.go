@@ -9,16 +9,11 @@ import (
 	"syscall"
 )
 
-// replaceFile gives the path a new, private file, filled by write. A failure or a crash leaves the old one.
+// replaceFile gives the path a new, private file, which is called next while write fills it. A failure or a crash leaves the old one.
 //
 // It refuses while another is replacing the same path. If both went on, the one that began first could finish last,
 // and put older contents in the place of those that the other had reported.
-func (p *program) replaceFile(path string, write func(*os.File) error) error {
-	return p.replaceFileBy(path, path+".next", write)
-}
-
-// replaceFileBy is told what the file is called while it is written.
-func (p *program) replaceFileBy(path, next string, write func(*os.File) error) error {
+func (p *program) replaceFile(path, next string, write func(*os.File) error) error {
 	f, err := claimFile(next)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return fmt.Errorf("another process is writing %s: wait for it, stop it, or name another file", path)

@@ -23,8 +23,8 @@ func TestOverlappingWritersLeaveOneWholeFile(t *testing.T) {
 	if err := os.WriteFile(path+".next", []byte("what a killed run left behind"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	err := p.replaceFile(path, func(first *os.File) error {
-		second := p.replaceFile(path, func(f *os.File) error { _, err := f.WriteString("second"); return err })
+	err := p.replaceFile(path, path+".next", func(first *os.File) error {
+		second := p.replaceFile(path, path+".next", func(f *os.File) error { _, err := f.WriteString("second"); return err })
 		if !strings.Contains(fmt.Sprint(second), "another process is writing") {
 			t.Errorf("a second writer was told %v", second)
 		}
@@ -38,7 +38,7 @@ func TestOverlappingWritersLeaveOneWholeFile(t *testing.T) {
 	if info, _ := os.Stat(path); info.Mode().Perm() != 0o600 {
 		t.Errorf("its mode is %v", info.Mode())
 	}
-	if err := p.replaceFile(path, func(*os.File) error { return io.ErrUnexpectedEOF }); !errors.Is(err, io.ErrUnexpectedEOF) {
+	if err := p.replaceFile(path, path+".next", func(*os.File) error { return io.ErrUnexpectedEOF }); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("a writer that failed was told %v", err)
 	}
 	expect("first")

@@ -13,7 +13,7 @@ import (
 type reshapeFlags struct {
 	DryRun bool `help:"Say what would happen, and what may fail meanwhile, but change nothing."`
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the old servers may be switched off. Turn it
-	// on in a script that follows the outcome itself. There is no journal entry.
+	// on in a script that follows the outcome itself. See journal/switches.md.
 	NoWait bool `help:"Return once the change is logged. The old servers are needed until it is done."`
 	// IfConfig gains a refusal if somebody else has changed the cluster since it was looked at; there is nothing to measure. It is off
 	// because only the caller knows what it saw. Turn it on in scripts, and after --dry-run. See journal/bug-if-config-across-a-restore.md.

@@ -12,17 +12,20 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 // askAgainEvery is how often a command repeats a call that goes in the log, while it waits for leases to run out.
 const askAgainEvery = 200 * time.Millisecond
 
 type leaseRetire struct {
-	Shards       []string `arg:"" name:"shard" sep:"none"`
-	Force        bool     `xor:"how" help:"Revoke the leases of those that are held, and wait them out."`
-	KeepMetadata bool     `xor:"how" help:"Only end the grants. A holder keeps its lease."`
-	Undo         bool     `xor:"how" help:"Let the names be used again. Their metadata does not come back."`
-	DryRun       bool     `help:"Only check the names."`
+	Shards []string `arg:"" name:"shard" sep:"none"`
+	// Force gains the retiring of a shard whose holder still runs; there is nothing to measure. It is off because a mistyped name would then
+	// end a live shard and delete its metadata. Turn it on if that holder cannot be stopped first. See journal/retiring.md.
+	Force        bool `xor:"how" help:"Revoke the leases of those that are held, and wait them out."`
+	KeepMetadata bool `xor:"how" help:"Only end the grants. A holder keeps its lease."`
+	Undo         bool `xor:"how" help:"Let the names be used again. Their metadata does not come back."`
+	DryRun       bool `help:"Only check the names."`
 }
 
 // Run checks every name before it changes anything. All of its calls have one date, so none of them overrides an undo.
@@ -125,7 +128,7 @@ func (r *retirement) erase(ctx context.Context, revoked bool) (deleted uint32, e
 		response, err := r.Leases.Retire(ctx, &pb.RetireRequest{Shards: r.batch(done), After: after, IfNoneSince: &r.date})
 		if revoked && pb.RefusalOf(err).GetReason() == pb.Reason_HELD && time.Since(began) < 2*pb.MaxTTL {
 			r.progress.update("waiting for the revoked leases to run out", "")
-			err = operator.Pause(ctx, askAgainEvery)
+			err = sleep.For(ctx, askAgainEvery)
 		}
 		if err != nil {
 			return deleted, err
@@ -166,7 +169,7 @@ func (c *nodeForget) Run(ctx context.Context, p *program, o *operator.Operator) 
 		default:
 			return err
 		}
-		if err := operator.Pause(ctx, askAgainEvery); err != nil {
+		if err := sleep.For(ctx, askAgainEvery); err != nil {
 			return fmt.Errorf("%s has not been forgotten: %w", c.Node, err)
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"tenure/internal/cli/operator"
 )
 
-const waitingAdvice = `A server that is waiting has restarted, and nothing vouches that its disk is not an older one. Those that it waits for may have
-the only copy of what it has forgotten. Start them, and the cluster carries on by itself. If they will not return, and you are sure
-that no disk here has been rolled back or put back from a snapshot, run ` + "`tenure cluster accept-risk`" + `.
+const waitingAdvice = `A waiting server has been rebooted or moved, and cannot tell whether its disk was rolled back. The servers that it waits for
+may have the only copy of a write. Start them, and the cluster resumes by itself. If they will not return, and you are sure
+that no disk has been rolled back or restored from a snapshot, run ` + "`tenure cluster accept-risk`" + `.
 `
 
 func awaitsOthers(f operator.Finding) bool { return len(f.GetAwaits()) > 0 }
@@ -33,5 +33,5 @@ func (clusterAcceptRisk) Run(ctx context.Context, p *program, o *operator.Operat
 	if len(told) == 0 {
 		return errors.New("no server that answers is waiting for others; `tenure cluster status` says what each is doing")
 	}
-	return p.print(&pb.AcceptRiskResponse{}, strings.Join(told, " ")+" will settle for a bare majority, for this start only")
+	return p.print(&pb.AcceptRiskResponse{}, strings.Join(told, " ")+" will stop waiting for the missing servers, for this start only")
 }

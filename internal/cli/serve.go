@@ -42,7 +42,7 @@ type serve struct {
 	// journal/bug-old-disk-votes.md.
 	Restart         string        `enum:"strict,majority" default:"strict" help:"After a reboot, 'strict' votes once a leader or all the other voters have confirmed this disk. 'majority' settles for a bare majority, and loses data if the disk is old."`
 	WitnessDir      string        `placeholder:"DIR" help:"A folder in memory that outlasts the process, by which a restart without a reboot need not wait (default: /dev/shm)."`
-	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
+	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart (default: 100ms)."`
 	SnapshotRate    int64         `type:"rate" placeholder:"SIZE" help:"The most bytes a second of a snapshot (default: 500MiB)."`
 	WatchRate       int64         `type:"rate" placeholder:"SIZE" help:"The most bytes a second for all watchers and backups together (default: 500MiB)."`
 	LogLimit        int64         `type:"size" placeholder:"SIZE" help:"The most log to keep for a server that is catching up, such as 2GiB (default: what a download needs, if the disk has room)."`

@@ -11,13 +11,16 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 type clusterSpares struct {
+	// To name spares gains healing: one had a dead voter's place after 12.7 s, of which 5 were --dead-after. It is off because only the
+	// operator knows which machines may be taken. Turn it on if you can keep a server idle. See journal/healing.md.
 	Addresses   []string       `arg:"" optional:"" type:"addresses" name:"addr" help:"All the spares, in place of those named before. With no arguments they are listed."`
 	DeadAfter   *time.Duration `placeholder:"DURATION" help:"Replace a voter that no server has heard from for this long (at first 5m)."`
 	AtMostEvery *time.Duration `placeholder:"DURATION" help:"The least time between two replacements (at first 30m)."`
-	Off         bool           `help:"Forget the spares, so that no voter is replaced unasked."`
+	Off         bool           `help:"Forget the spares, so that no voter is replaced automatically."`
 }
 
 func (c *clusterSpares) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -37,7 +40,7 @@ func (c *clusterSpares) Run(ctx context.Context, p *program, o *operator.Operato
 		case !slices.ContainsFunc(status.Healing.Spares, notLookedAt):
 			return p.print(status.Healing, describeHealing(status), spareTable(status.Healing))
 		}
-		if err := operator.Pause(ctx, 20*time.Millisecond); err != nil {
+		if err := sleep.For(ctx, 20*time.Millisecond); err != nil {
 			return err
 		}
 	}

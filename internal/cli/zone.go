@@ -12,6 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -40,7 +41,7 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 	progress := narrator{program: p}
 	for movedAt, countedAt := time.Now(), time.Now(); left.Leases > 0 || left.Vacant > 0; {
 		progress.update("draining "+zone, ": "+count(left.Leases, "shard")+" left")
-		if err := operator.Pause(ctx, zonePoll); err != nil {
+		if err := sleep.For(ctx, zonePoll); err != nil {
 			return fmt.Errorf("the drain goes on without this command: %w", err)
 		}
 		before := left.Leases
@@ -69,7 +70,7 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 				zone, count(left.Stranded, "stranded shard"), count(len(keepers), "node"), strings.Join(keepers[:min(len(keepers), nodesNamed)], " "))
 		}
 	}
-	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
+	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain --zone %s --undo` ends the drain", zone, c.Zone))
 }
 
 // account sums what each node's drain says, and returns the nodes that have stranded shards. The calls are dated before the zone's, so they change nothing.

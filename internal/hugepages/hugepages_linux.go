@@ -9,8 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// The runtime clears the whole of a block if any of its pages has been used before. So a block is as much as may be touched for nothing.
+const blockBytes = 8 << 20
+
 // Use covers the next so many bytes of this process's heap, and at most a quarter of the machine's memory. Go has no setting for
-// that, so the heap is grown by a block that is never touched, and which the next collection frees for everything else.
+// that, so the heap is grown by blocks that are never touched, and which the next collection frees for everything else.
 func Use(bytes int) {
 	var machine unix.Sysinfo_t
 	// Under strict accounting even a block that is never touched takes memory from other programs.
@@ -18,6 +21,10 @@ func Use(bytes int) {
 		return
 	}
 	bytes = int(min(uint64(bytes), uint64(machine.Totalram)*uint64(machine.Unit)/4))
-	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // Without them the process is only slower.
+	blocks := make([][]byte, bytes/blockBytes)
+	for i := range blocks {
+		blocks[i] = make([]byte, blockBytes)
+		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // Without them the process is only slower.
+	}
 	runtime.GC()
 }

@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"tenure/internal/prefetch"
 )
 
 // A Bell wakes a goroutine that receives from it. A ring is kept until it is heard, and rings that come
@@ -129,6 +131,15 @@ func (b *Box[T]) Shrink(room int) {
 	defer b.mu.Unlock()
 	if len(b.letters) == 0 && cap(b.letters) > room {
 		b.letters = nil
+	}
+}
+
+// Prefetch asks for the memory of the first item, or of the room for one.
+func (b *Box[T]) Prefetch() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if cap(b.letters) > 0 {
+		prefetch.Object(&b.letters[:1][0])
 	}
 }
 

@@ -60,8 +60,16 @@ func (s *server) startEtcd() (stop func(), err error) {
 	}
 	go g.Serve(port.GRPC)
 	go h.Serve(curtListener{port.HTTP})
-	go s.reportDoor(ctx, door, cmp.Or(s.EtcdAdvertise, s.advertised(s.EtcdListen)))
+	go s.reportDoor(ctx, door, s.doorAddress())
 	return func() { cancel(); listener.Close(); g.Stop(); h.Close() }, nil
+}
+
+// doorAddress is empty at a server that has no door.
+func (s *server) doorAddress() string {
+	if s.EtcdListen == "" {
+		return ""
+	}
+	return cmp.Or(s.EtcdAdvertise, s.advertised(s.EtcdListen))
 }
 
 // reportDoor tells of an instant, and not of a delay, so that a report which is itself held up makes the door seem further behind.

@@ -307,3 +307,31 @@ func TestDataThatIsSetAsideOwnsUpToEveryStepThatItHasStored(t *testing.T) {
 		t.Errorf("it has stored the step that leaves configuration 3, and is described as %v", a)
 	}
 }
+
+// A takenNetwork has no free port, and tells of each try.
+type takenNetwork struct {
+	Network
+	tried func()
+}
+
+var errTaken = errors.New("the port is taken")
+
+func (n takenNetwork) Listen(string) (net.Listener, error) {
+	n.tried()
+	return nil, errTaken
+}
+
+// A node that is refused tries another server at once. One that the kernel has accepted waits for up to a second.
+func TestNoPortIsOpenWhileTheStateIsLoaded(t *testing.T) {
+	s, err := open(Options{Name: "s1", DataDir: "dir", Disk: disktest.On(vfs.NewMem()), Log: slog.New(slog.DiscardHandler)})
+	disktest.Must(t, err)
+	defer s.dir.Close()
+	s.Network = takenNetwork{tried: func() {
+		if s.host.Load() == nil {
+			t.Error("a port is opened before there is a replica to answer on it")
+		}
+	}}
+	if err := s.serve(t.Context()); !errors.Is(err, errTaken) {
+		t.Errorf("it ended with %v", err)
+	}
+}

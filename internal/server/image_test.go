@@ -14,6 +14,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -50,7 +51,7 @@ func TestAnImageOfARunningServerBecomesASpare(t *testing.T) {
 		if d.GetStage() == pb.Description_SPARE {
 			break
 		}
-		if operator.Pause(ctx, 20*time.Millisecond) != nil {
+		if sleep.For(ctx, 20*time.Millisecond) != nil {
 			t.Fatalf("the image is in the stage %v: %v", d.GetStage(), context.Cause(ctx))
 		}
 	}

@@ -46,6 +46,7 @@ func (s *server) ring() { s.rouse(false) }
 // run holds the baton when it begins and when it returns. By then every call has been answered, and every write has finished.
 func (h *host) run(stop context.Context) *ending {
 	h.stoppingSince = mono.Never
+	h.replica.AtDoor(h.doorAddress(), h.now()) // Or a list of members would lack it until the door next reports.
 	h.startWorkers()
 	h.inbox.open()
 	h.workers.Go(h.keepTime)

@@ -12,6 +12,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/server/transport"
+	"tenure/internal/sleep"
 	"tenure/internal/storage/snapshot"
 )
 
@@ -109,7 +110,7 @@ func (s *server) mend(ctx context.Context) error {
 		defer cancel(nil)
 		go func() {
 			// The furthest that it has got, since sources that are damaged too would have it begin again for ever.
-			for furthest, since := uint64(0), time.Now(); wait(ctx, refetchEvery); {
+			for furthest, since := uint64(0), time.Now(); sleep.For(ctx, refetchEvery) == nil; {
 				if progress := fetcher.Progress(); progress.GetBytes() > furthest {
 					furthest, since = progress.Bytes, time.Now()
 				} else if time.Since(since) > mendPatience {
@@ -117,10 +118,6 @@ func (s *server) mend(ctx context.Context) error {
 				}
 			}
 		}()
-		staged, err := fetcher.Fetch(ctx, raftAddresses(sources), minIndex)
-		if err != nil {
-			return "", errors.Join(err, context.Cause(ctx))
-		}
-		return staged, nil
+		return fetcher.Fetch(ctx, raftAddresses(sources), minIndex)
 	})
 }

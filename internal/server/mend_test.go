@@ -27,6 +27,7 @@ import (
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/state"
 	"tenure/internal/server"
+	"tenure/internal/sleep"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk/disktest"
 	"tenure/internal/storage/store"
@@ -79,7 +80,7 @@ func (m *machine) awaitMember(t *testing.T, running context.Context, o *operator
 		if d.GetStage() == pb.Description_MEMBER && d.Leader != "" && d.Revision > 0 {
 			return d.Server.Id
 		}
-		if operator.Pause(ctx, 20*time.Millisecond) != nil {
+		if sleep.For(ctx, 20*time.Millisecond) != nil {
 			t.Fatalf("%s is no member: %v", m.Name, context.Cause(ctx))
 		}
 	}
@@ -169,7 +170,7 @@ func (m *machine) await(t *testing.T, running context.Context, wanted func(*pb.D
 		if err == nil && wanted(d) {
 			return
 		}
-		if operator.Pause(ctx, 20*time.Millisecond) != nil {
+		if sleep.For(ctx, 20*time.Millisecond) != nil {
 			t.Fatalf("it is described as %v: %v", d, context.Cause(ctx))
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/server/transport"
+	"tenure/internal/sleep"
 	"tenure/internal/storage/snapshot"
 	"tenure/internal/storage/store"
 )
@@ -53,7 +54,7 @@ func (h *host) refetch(dir string) (staged string, err error) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
 	h.workers.Go(func() {
-		for wait(ctx, refetchEvery) && h.status.Load().Description.Configuration.GetNumber() == began.Configuration.GetNumber() {
+		for sleep.For(ctx, refetchEvery) == nil && h.status.Load().Description.Configuration.GetNumber() == began.Configuration.GetNumber() {
 		}
 		cancel()
 	})
@@ -71,7 +72,7 @@ func (h *host) refetch(dir string) (staged string, err error) {
 	}
 	// An entry that this server has applied is committed, so the log cannot lose it before the install.
 	for h.status.Load().Description.AppliedIndex < head.Applied.GetIndex() {
-		if !wait(ctx, refetchEvery) {
+		if sleep.For(ctx, refetchEvery) != nil {
 			return "", ctx.Err()
 		}
 	}
@@ -88,7 +89,7 @@ func (h *host) giveWayTo(staged string) bool {
 	}
 	since, ended := h.now(), &ending{snapshot: staged}
 	h.post(func(r *replica.Replica, _ mono.Instant) { r.Stop() })
-	for wait(h.ctx, timing.Tick) {
+	for sleep.For(h.ctx, timing.Tick) == nil {
 		h.post(func(r *replica.Replica, now mono.Instant) {
 			if hosting.MayStop(now.Sub(since), r.Idle()) {
 				h.finish(ended)
@@ -115,14 +116,4 @@ func raftAddresses(servers []*pb.Server) (addresses []string) {
 		addresses = append(addresses, s.RaftAddress)
 	}
 	return addresses
-}
-
-// wait reports whether the time passed before ctx ended.
-func wait(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(length):
-		return true
-	}
 }

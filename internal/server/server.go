@@ -83,7 +83,7 @@ type Options struct {
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	//
 	// It gains faults that land in phases which otherwise last milliseconds; how many more was not measured. It is off because it only slows
-	// a reshape. Turn it on in tests alone. It has no journal entry of its own; journal/faults.md has the faults that are aimed with it.
+	// a reshape. Turn it on in tests alone. See journal/switches.md.
 	Linger time.Duration
 
 	// The machine that it runs on, if that is not the real one. The disk is given the server's Log.
@@ -208,16 +208,18 @@ func open(opts Options) (s *server, err error) {
 }
 
 func (s *server) serve(ctx context.Context) error {
+	s.self = s.named()
+	h, err := s.nextHost()
+	if err != nil {
+		return err
+	}
+	// Only now. Loading takes seconds, and a node whose connection the kernel has accepted waits before it tries another server.
 	ports, err := s.listen()
 	if err != nil {
 		return err
 	}
 	defer ports.close()
 	s.listening = ports.grpc.Addr()
-	h, err := s.nextHost()
-	if err != nil {
-		return err
-	}
 	source := snapshot.NewSource(s.disk, s.dir.ScratchDir(), s.dir)
 	defer source.Close()
 	s.links = s.startLinks(ports.raft, source)
@@ -286,24 +288,30 @@ func (s *server) description() *pb.Description {
 
 type ports struct{ grpc, raft, http net.Listener }
 
-// listen opens the three ports, and works out what to call them.
+// addresses are where the three ports listen.
+func (s *server) addresses() (grpc, raft, http string) {
+	return s.Listen, cmp.Or(s.RaftListen, addToPort(s.Listen, 1)), cmp.Or(s.HTTPListen, addToPort(s.Listen, 2))
+}
+
+// named is this server as others are to know it.
+func (s *server) named() *pb.Server {
+	grpc, raft, http := s.addresses()
+	return &pb.Server{
+		Name: s.Name, Zone: s.Zone, Address: cmp.Or(s.Advertise, s.advertised(grpc)),
+		RaftAddress: cmp.Or(s.RaftAdvertise, s.advertised(raft)), HttpAddress: cmp.Or(s.HTTPAdvertise, s.advertised(http)),
+	}
+}
+
 func (s *server) listen() (p ports, err error) {
-	s.self = &pb.Server{Name: s.Name, Zone: s.Zone}
-	for offset, port := range []struct {
-		purpose, listen, advertise string
-		listener                   *net.Listener
-		address                    *string
-	}{
-		{"gRPC", s.Listen, s.Advertise, &p.grpc, &s.self.Address},
-		{"Raft", s.RaftListen, s.RaftAdvertise, &p.raft, &s.self.RaftAddress},
-		{"HTTP", s.HTTPListen, s.HTTPAdvertise, &p.http, &s.self.HttpAddress},
-	} {
-		listen := cmp.Or(port.listen, addToPort(s.Listen, offset))
-		if *port.listener, err = s.listenAt(listen); err != nil {
+	grpc, raft, http := s.addresses()
+	for _, port := range []struct {
+		purpose, address string
+		listener         *net.Listener
+	}{{"gRPC", grpc, &p.grpc}, {"Raft", raft, &p.raft}, {"HTTP", http, &p.http}} {
+		if *port.listener, err = s.listenAt(port.address); err != nil {
 			p.close()
 			return p, fmt.Errorf("listen for %s: %w; stop what is there, or choose another address", port.purpose, err)
 		}
-		*port.address = cmp.Or(port.advertise, s.advertised(listen))
 	}
 	return p, nil
 }

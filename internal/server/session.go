@@ -14,7 +14,9 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
+	"tenure/internal/prefetch"
 	"tenure/internal/server/callers"
+	"tenure/internal/server/sessions"
 )
 
 const (
@@ -28,10 +30,9 @@ const (
 	idleOutbox = 128
 	// To write this many takes as long as a few turns. More are worth waking the writers for.
 	fewReplies = 24
-	// Idle sessions are told of a new view this many at a time, with a millisecond or two between: 4,000 in about 25 ms. Told
-	// all at once, they would queue ahead of the answers to calls that were held through the election.
-	// Other news is no hurry, and takes a second or two. A node that sends heartbeats has it with the answer to its next.
-	urgentViewsAtOnce, viewsAtOnce = 256, 4
+	// Idle sessions are told of a new view this many at a time, with a millisecond or two between. Others have it with their next answer.
+	// A quicker pace overflows the link, and whatever follows a lost packet on its connection then waits for it.
+	viewsAtOnce = 8
 )
 
 // A sessionTable has the callers who wait for replies. A unary call is a session of one answer.
@@ -122,9 +123,11 @@ func (all *sessionTable) deliver(replies []replica.Reply, spareTime bool) {
 	}
 	to := all.addressees(replies)
 	defer clear(to)
-	for _, s := range to {
-		if s != nil {
-			s.tab.Conn().Open(pb.Renewals) // Few accounts are in a cache, and in so short a loop their misses overlap.
+	for depth := 1; depth < sessions.Depths; depth++ {
+		for _, s := range to {
+			if s != nil {
+				s.prefetch(depth)
+			}
 		}
 	}
 	for i, s := range to {
@@ -154,31 +157,40 @@ func (all *sessionTable) addressees(replies []replica.Reply) []*session {
 	return all.found
 }
 
-// show makes a view the current one, if it is news.
+// show makes a view the current one. Any difference is news, even in the term alone: a node takes a leader for deposed
+// if another server has told it of a later term.
 func (all *sessionTable) show(v *pb.View) {
-	news := replica.NewsIn(v, all.view.Load())
-	if news == replica.NoNews {
+	if proto.Equal(v, all.view.Load()) {
 		return
-	}
-	atOnce := viewsAtOnce
-	if news == replica.UrgentNews {
-		atOnce = urgentViewsAtOnce
 	}
 	all.view.Store(v)
 	go func() {
 		all.mu.RLock()
 		open := slices.Collect(maps.Values(all.byID))
 		all.mu.RUnlock()
-		for some := range slices.Chunk(open, atOnce) {
+		for some := range slices.Chunk(open, viewsAtOnce) {
 			for _, s := range some {
 				s.wake()
 			}
 			time.Sleep(time.Millisecond)
-			if news == replica.RoutineNews && all.view.Load() != v {
+			if all.view.Load() != v {
 				return // A newer view is being shown to all.
 			}
 		}
 	}()
+}
+
+// prefetch is sessions.Session.Prefetch, beyond the stream.
+func (s *session) prefetch(depth int) {
+	switch depth {
+	case 1:
+		prefetch.Object(s)
+	case 2:
+		prefetch.Object(s.tab.Conn())
+		s.unsent.Prefetch()
+	case 3:
+		s.tab.Conn().PrefetchAccount()
+	}
 }
 
 func (s *session) push(reply replica.Reply) {

@@ -21,6 +21,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
+	"tenure/internal/prefetch"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
@@ -58,6 +59,14 @@ func (c *stream) Close() {
 	c.sessions.close(c.session)
 	if c.expiry != nil {
 		c.expiry.Stop()
+	}
+}
+
+func (c *stream) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(c)
+	} else {
+		c.session.prefetch(depth)
 	}
 }
 
@@ -226,6 +235,7 @@ type turnedAway struct {
 }
 
 func (t *turnedAway) Receive([]byte) error { return nil }
+func (t *turnedAway) Prefetch(int)         {}
 func (t *turnedAway) Close()               {}
 
 func (t *turnedAway) Next() (proto.Message, error) {

@@ -32,7 +32,7 @@ func (s *server) newBudget() *budget.Budget {
 
 func (h *host) newHub(applied *wire.Head) *watch.Hub {
 	return watch.NewHub(watch.Host{
-		Budget: h.budget, Store: h.store, Confirm: h.confirm, RetryHint: retryHint,
+		Budget: h.budget, Store: h.store, Confirm: h.confirm, RetryHint: retryHint, Credit: h.sessions.credit.Load,
 		OpenView: func() watch.View { return h.store.View() },
 		Patience: func() time.Duration { return h.status.Load().CallTimeout },
 		Describe: func() *pb.Description { return h.status.Load().Description },

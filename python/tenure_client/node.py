@@ -1,4 +1,4 @@
-"""A candidate for shards. The numbered rules are those of docs/use/writing-a-node.md."""
+"""A candidate for shards. The numbered rules are those of docs/use/protocol.md."""
 import contextlib
 import itertools
 import math
@@ -30,6 +30,9 @@ class Node:
 
     It returns once it has registered. It raises Refused if that can never succeed, and TimeoutError after `timeout` seconds.
     `position` says how far the replica of a shard has got. If it returns None or raises, the node declines that shard for now.
+
+    `certs`, or `tls`, gains authentication, roles and privacy. It is off because it needs the cluster's certificates.
+    Turn it on for anything beyond loopback. See journal/handshakes.md.
     """
 
     def __init__(self, servers: str | Iterable[str], name: str, shards: Iterable[str], position: Callable[[str], int | None],

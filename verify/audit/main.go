@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -24,12 +25,12 @@ import (
 var (
 	seed = flag.Uint64("seed", 1, "chooses the faults; the calls and their interleaving are the machine's")
 	// Harsh rounds gain sick leaders: they found one that stayed for over 2 s. They are off because on a busy machine they fail a sound
-	// system. Turn them on, on a quiet one, after a change to elections. There is no journal entry; the runs are in docs/evidence/audit.md.
+	// system. Turn them on, on a quiet one, after a change to elections. The runs are in journal/audit-runs.md.
 	harsh   = flag.Int("harsh", 0, "rounds of throttling and packet loss to add, which need a quiet machine")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
-	// A next build gains servers of mixed builds in every fault, and then healing and an upgrade. It is off because CI has no time to make
-	// that build. Give one after a change to versions or to healing. See journal/audit-of-upkeep.md.
-	next = flag.String("next", "", "a program of the next version, as from verify/next/build; adds healing and an upgrade")
+	// A next build gains servers of mixed builds in every fault, and then healing, an upgrade and a rebalance. It is off because CI has no time
+	// for those. Give one after a change to any of them. See journal/audit-of-upkeep.md.
+	next = flag.String("next", "", "a program of the next version, as from verify/next/build; adds healing, an upgrade and a rebalance")
 	out  = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
 )
 
@@ -46,7 +47,7 @@ func main() {
 	r := play(dir)
 	must(r.save(filepath.Join(dir, "record.txt")))
 	if *next != "" {
-		checks = append(checks, upkeepChecks...)
+		checks = slices.Concat(checks, upkeepChecks, balanceChecks)
 	}
 	if !judge(r) {
 		log.Fatalf("FAIL: seed %d; the record and the logs are in %s", *seed, dir)
@@ -103,6 +104,9 @@ func play(dir string) *record {
 	stop()
 	load.Wait()
 
+	if *next != "" {
+		s.rebalance()
+	}
 	s.killAll()
 	scribe.readBack()
 	s.history()

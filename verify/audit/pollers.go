@@ -15,7 +15,7 @@ const pollers = 3
 
 var postedShards = numbered("posted/", 8)
 
-// A poller is a candidate with no session, which keeps the rules of docs/use/writing-a-node.md: it takes its notices
+// A poller is a candidate with no session, which keeps the rules of docs/use/protocol.md: it takes its notices
 // from the answers to heartbeats, and keeps its leases by their sum. Now and then it forgets one, as if the grant's
 // answer had been lost.
 type poller struct {

@@ -20,10 +20,10 @@ const (
 // upkeepChecks judge what only a run with a next build plays.
 var upkeepChecks = []check{
 	newCheck("only-dead-are-replaced", onlyDeadAreReplaced, forgeLiveVoterReplaced, forgeHastyHealing),
-	newCheck("dead-are-replaced", deadAreReplaced, forgeNoHealing),
+	newCheck("dead-are-replaced", deadAreReplaced, forgeNoHealing, forgeSlowHealing),
 	newCheck("healing-rests", healingRests, forgeNoRest),
 	newCheck("upgrade-needs-all", upgradeNeedsAll, forgeHastyUpgrade, forgeUnaskedUpgrade),
-	newCheck("upgrade-survives", upgradeSurvives, forgeLostUpgrade),
+	newCheck("upgrade-survives", upgradeSurvives, forgeLostUpgrade, forgeIdleUpgrade),
 }
 
 // loseVoters names three spares, cuts off a voter from the leader alone, and then loses that voter and the leader in turn.
@@ -154,11 +154,14 @@ func upgradeNeedsAll(e *evidence, t *tally) {
 	}
 }
 
-// upgradeSurvives: nobody is told of an earlier version than anybody has been.
+// upgradeSurvives: an upgrade gives the version that was asked for, and nobody is told of an earlier version than anybody has been.
 func upgradeSurvives(e *evidence, t *tally) {
 	version := func(c call) uint64 { return uint64(c.reply.(interface{ GetVersion() uint32 }).GetVersion()) }
 	told := where(e.calls, func(c call) bool { return c.reply != nil && (is[*pb.StatusRequest](c) || is[*pb.UpgradeRequest](c)) })
 	inOrder(told, version, func(c, before call) { t.expect(version(c) >= version(before), before, c) })
+	for c, reply := range replies[*pb.UpgradeResponse](e.calls) {
+		t.expect(reply.Version == c.request.(*pb.UpgradeRequest).Version, c)
+	}
 }
 
 func forgeLiveVoterReplaced(e *evidence) { first(e.faults, isLoss).absent = []string{"another"} }
@@ -169,6 +172,10 @@ func forgeHastyHealing(e *evidence) {
 
 func forgeNoHealing(e *evidence) {
 	e.faults = append(e.faults, fault{name: lostForGood, absent: []string{"another"}})
+}
+
+func forgeSlowHealing(e *evidence) {
+	first(e.faults, isLoss).span = span{e.afterwards(), e.afterwards() + restTime + timeLimit + 1}
 }
 
 func forgeNoRest(e *evidence) {
@@ -186,4 +193,8 @@ func forgeUnaskedUpgrade(e *evidence) {
 
 func forgeLostUpgrade(e *evidence) {
 	e.add(e.afterwards(), "s1", &pb.StatusRequest{}, e.statuses[0].reply)
+}
+
+func forgeIdleUpgrade(e *evidence) {
+	e.add(e.afterwards(), "s1", &pb.UpgradeRequest{Version: 1<<30 + 1}, &pb.UpgradeResponse{Version: 1 << 30})
 }

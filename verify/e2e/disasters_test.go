@@ -347,7 +347,7 @@ func TestNobodyIsToldToDeleteAnOriginalThatIsReachedByAnotherPath(t *testing.T) 
 func TestThePagesMoveKeepsTheOriginalIfAnEarlierCopyIsInItsWay(t *testing.T) {
 	c := newCluster(t).founded()
 	m, earlier, fresh := c.servers[0], filepath.Join(c.dir, "earlier"), filepath.Join(c.dir, "fresh")
-	lines := regexp.MustCompile("(?s)## Moving a directory.*?```(.*?)```").FindSubmatch(must(os.ReadFile("../../docs/operate/disasters.md")))[1]
+	lines := regexp.MustCompile("(?s)## Moving a directory.*?```(.*?)```").FindSubmatch(must(os.ReadFile("../../docs/operate/restarts.md")))[1]
 	moveTo := func(path string) *process {
 		cmd := exec.Command("sh", "-c", strings.NewReplacer("systemctl stop tenure", "true", "runuser -u tenure -- tenure", `"$0"`,
 			"/var/lib/tenure", `"$1"`, "/mnt/new/tenure", `"$2"`).Replace(string(lines)), must(os.Executable()), m.dir, path)

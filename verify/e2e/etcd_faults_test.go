@@ -29,8 +29,12 @@ func TestARetiredServerThatStartsAgainServesNoBannedCertificate(t *testing.T) {
 	retired.kill()
 	c.tenure("certs", "ban", "--force", "etcd", "banned").succeeds()
 	retired.start()
-	if _, err := retired.etcdCaller(banned).tryPut("/banned", "", 0); err == nil {
-		t.Error("a banned certificate's write was acknowledged")
+	for range 3 { // It is ignorant for only half a second after each start, which a crowded machine can miss.
+		if _, err := retired.etcdCaller(banned).tryPut("/banned", "", 0); err == nil {
+			t.Error("a banned certificate's write was acknowledged")
+		}
+		retired.kill()
+		retired.start()
 	}
 	equal(t, retired.etcdCaller(welcome).list("/").Count, int64(0))
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,16 +18,17 @@ func TestFullSizeWorkloadsKeepTheirLimits(t *testing.T) {
 	if os.Getuid() != 0 || runtime.NumCPU() < 32 {
 		t.Skip("it needs root, and 32 quiet cores")
 	}
-	for _, workload := range []string{"squeeze.yaml", "storm-many-shards.yaml", "region-paused.yaml", "fleet/lossy-leader.yaml",
-		"fleet/throttled-leader-lost.yaml", "fleet/slow-syncs.yaml", "fleet/slow-follower-leader-lost.yaml", "machines/slow-servers.yaml"} {
-		lab := exec.Command("bin/tenure-lab", "run", "workloads/"+workload, "--style", "riding", "--sample", "100")
+	passing := []string{"squeeze.yaml", "storm-many-shards.yaml", "three-regions.yaml", "fleet/lossy-leader.yaml", "fleet/throttled-leader-lost.yaml"}
+	failing := []string{"region-paused.yaml", "fleet/slow-syncs.yaml", "fleet/slow-follower-leader-lost.yaml", "machines/slow-servers.yaml", "large-restart.yaml --tls"}
+	for _, workload := range slices.Concat(passing, failing) {
+		lab := exec.Command("bin/tenure-lab", strings.Fields("run workloads/"+workload+" --style riding --sample 100")...)
 		lab.Dir = "../.."
 		out, err := lab.CombinedOutput()
 		switch {
 		case err == nil:
 		case lab.ProcessState.ExitCode() == 2:
 			t.Logf("%s has no verdict:\n%s", workload, out)
-		case strings.Contains(string(out), "wait_max_ms"), strings.Contains(string(out), "renew_p999_ms"):
+		case slices.Contains(failing, workload) && (strings.Contains(string(out), "limit: wait_max_ms") || strings.Contains(string(out), "limit: renew_p999_ms")):
 			bug.Errorf("%s:\n%s", workload, out)
 		default:
 			t.Errorf("%s: %v\n%s", workload, err, out)

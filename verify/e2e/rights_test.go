@@ -21,7 +21,7 @@ import (
 	"tenure/internal/certs"
 )
 
-// rights is the table of docs/operate/production.md, written out for each method. Anybody's calls are open to every
+// rights is the table of docs/operate/security.md, written out for each method. Anybody's calls are open to every
 // role, and a node's only to the node that they name.
 var rights = map[string]string{
 	"anybody": `cluster/status cluster/history cluster/describe lease/get lease/check lease/list lease/find lease/failovers lease/watch meta/get meta/list node/list`,

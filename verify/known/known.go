@@ -1,4 +1,4 @@
-// Package known marks a test as expected to fail, for a bug that the README lists under "Known issues".
+// Package known marks a test as expected to fail, for a bug that docs/known-issues.md lists.
 //
 // Such a test is written as if the bug were fixed, but reports the bug's symptom to its mark:
 //
@@ -30,7 +30,7 @@ type Mark struct {
 
 // Bug marks a test that shows the named bug in every run. The test fails if it ends and has not.
 func Bug(t testing.TB, name string) *Mark {
-	return mark(t, name, t.Errorf, "%s no longer shows: if it is fixed, remove this mark and its line in README.md")
+	return mark(t, name, t.Errorf, "%s no longer shows: if it is fixed, remove this mark and its line in docs/known-issues.md")
 }
 
 // Sometimes marks a test that depends on chance or on real time, so that a run without the bug proves nothing.
@@ -41,7 +41,7 @@ func Sometimes(t testing.TB, name string) *Mark {
 // ByHand is Sometimes for a test that needs minutes or a quiet machine. It is skipped unless TENURE_KNOWN is set, as by `make known`.
 //
 // The variable gains those tests, and is off because CI has neither the time nor the quiet; no figure is recorded. Turn it on when
-// working on such a bug, with the value `fail` to have the bug fail its test. There is no journal entry.
+// working on such a bug, with the value `fail` to have the bug fail its test. See journal/switches.md.
 func ByHand(t testing.TB, name string) *Mark {
 	if os.Getenv("TENURE_KNOWN") == "" {
 		t.Skipf("%s takes too long to show; run it with `make known`", name)

@@ -39,7 +39,6 @@ func (r *runCommand) wire(ctx context.Context, w *workload.Workload) (cfg cluste
 		err = errors.Join(err, cfg.Firewall.Delay(ctx, distances(w, cfg.Addresses)))
 	}
 	if r.Packets > 0 {
-		err = errors.Join(err, network.Narrow(cfg.Addresses, r.Packets))
 		cfg.Packets = func(server netip.AddrPort) (history.Packets, error) {
 			packets, err1 := cfg.Firewall.Packets(server)
 			overflow, err2 := network.Overflow(slices.Index(cfg.Addresses, server))

@@ -49,7 +49,7 @@ type runCommand struct {
 	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
 	// Packets gains links that queue, as loopback never does: at 45,000 the median renewal went from 6 ms to 150. It is off because no
 	// workload prescribes it, and it needs ip and tc. Turn it on to reproduce a full link. See journal/narrow-links.md.
-	Packets int `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip, tc and nftables."`
+	Packets int `placeholder:"N" help:"Once the state is loaded, each server's link passes only N packets a second each way. Needs ip, tc and nftables."`
 }
 
 func (r *runCommand) Run(ctx context.Context, p *program) error {
@@ -201,6 +201,11 @@ func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, 
 	go nodes.Borrow(borrowing, servers.SpareCores)
 	if err := nodes.Prepare(ctx); err != nil {
 		return err
+	}
+	if r.Packets > 0 { // Only now, or the timed period would begin amid the backlog of loading the state.
+		if err := network.Narrow(cfg.Addresses, r.Packets); err != nil {
+			return err
+		}
 	}
 	t.play(ctx, c, t.Now()+conductor.Notice)
 	if ctx.Err() != nil {

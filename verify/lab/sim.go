@@ -18,7 +18,7 @@ func collectSeldom() {
 type simCommand struct {
 	Seed      uint64 `default:"1" help:"The first seed."`
 	Runs      uint   `default:"1" help:"How many seeds to run, on every core. A single one prints its trace."`
-	Step      uint64 `default:"1" help:"How far apart the seeds are. Those that are 20 apart are played in the same variants."`
+	Step      uint64 `default:"1" help:"How far apart the seeds are. Those that are 20 apart are played in the same variants, and those that are 1000000000 apart with the same knobs too."`
 	KeepGoing bool   `help:"Go on after a seed has failed."`
 	Verbose   bool   `help:"Put every envelope and every renewal in the trace."`
 	Digests   bool   `help:"Print only a hash of each seed's trace, to compare two builds."`

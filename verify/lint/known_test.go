@@ -10,7 +10,7 @@ import (
 
 func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
 	project := os.DirFS("../..")
-	readme, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -21,8 +21,8 @@ func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
 		}
 		source, err := fs.ReadFile(project, path)
 		for _, match := range mark.FindAllSubmatch(source, -1) {
-			if name := string(match[1]); !strings.Contains(string(readme), "\n- **["+name+"](journal/bug-"+name+".md)") {
-				t.Errorf("%s expects %s, which is not among the known issues of README.md", path, name)
+			if name := string(match[1]); !strings.Contains(string(page), "\n- **["+name+"](../journal/bug-"+name+".md)") {
+				t.Errorf("%s expects %s, which is not listed in docs/known-issues.md", path, name)
 			}
 		}
 		return err

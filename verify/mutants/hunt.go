@@ -96,8 +96,9 @@ func (s span) flags() []string {
 const (
 	// Most bugs show within so many seeds. A core each wastes no seeds on those, and then each of the others has every core.
 	firstSeeds = 100
-	// Many bugs show in only one variant. So after the seed that last found one, this many are tried that play the same variants.
-	likeSeeds = 1000
+	// Many bugs show only with some knobs, in one variant. So after the seed that last found one, this many are tried that draw the
+	// same knobs, and then this many that play the same variants.
+	kinSeeds, likeSeeds = 500, 1000
 )
 
 func simulatorSpans(lucky uint64) (early span, late []span) {
@@ -105,7 +106,11 @@ func simulatorSpans(lucky uint64) (early span, late []span) {
 		first := min(firstSeeds, *simSeeds)
 		return span{1, 1, first}, []span{{1 + first, 1, *simSeeds - first}}
 	}
-	return span{lucky, sim.Period, firstSeeds}, []span{{lucky + firstSeeds*sim.Period, sim.Period, min(likeSeeds, *simSeeds)}, {1, 1, *simSeeds}}
+	return span{lucky, sim.Kin, firstSeeds}, []span{
+		{lucky + firstSeeds*sim.Kin, sim.Kin, min(kinSeeds, *simSeeds)},
+		{lucky % sim.Kin, sim.Period, min(likeSeeds, *simSeeds)},
+		{1, 1, *simSeeds},
+	}
 }
 
 func squeezeSpans(lucky uint64) (early span, late []span) {

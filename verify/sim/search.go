@@ -13,6 +13,9 @@ import (
 // Period is how far apart the seeds are that Run plays in the same variants.
 const Period = 20
 
+// Kin is how far apart the seeds are that also draw the same knobs and the same number of servers, and only then go their own ways.
+const Kin = 1_000_000_000
+
 // A Failure is a seed that broke a promise.
 type Failure struct {
 	Seed uint64

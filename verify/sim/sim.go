@@ -13,6 +13,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"tenure/verify/sim/world"
@@ -84,6 +85,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%10 == 9 {
 		err = try(seed, mishaps[seed/10%uint64(len(mishaps))], trace, verbose)
 	}
+	if err == nil && seed%10 == 9 {
+		err = visit(seed, corners[seed%Kin/10%uint64(len(corners))], trace, verbose)
+	}
 	if v, twice := map[uint64]variant{3: forgetful, 7: migrating, 8: lagging}[seed%10]; err == nil && twice {
 		var again Tally
 		again, err = play(seed, v, trace, verbose)
@@ -115,7 +119,7 @@ const (
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
-	w := world.New(seed)
+	w := world.New(seed % Kin)
 	w.Trace, w.Verbose = trace, verbose
 	return playIn(w, seed, v)
 }
@@ -165,6 +169,9 @@ func playIn(w *world.World, seed uint64, v variant) (Tally, error) {
 	var founders []string
 	for range r.size() {
 		founders = append(founders, r.newServer().Name)
+	}
+	if seed >= Kin {
+		*r.Rand = *rand.New(rand.NewPCG(seed, 0))
 	}
 	r.Found(founders...)
 	r.CheckAnswers()

@@ -1,6 +1,6 @@
 # The leader loses one in twenty of the packets to and from the other servers, and then its successor loses all the large
 # ones. Each must give way to a server that can commit. Nodes must then write round it, since it would relay
-# over the same bad link. It has yet to pass in full: see journal/bug-full-size-waits.md.
+# over the same bad link.
 #   bin/tenure-lab run workloads/fleet/lossy-leader.yaml --style riding
 name: lossy-leader
 seed: 1

@@ -39,6 +39,9 @@ func Refuse(reason Reason, format string, args ...any) *Refusal {
 	return &Refusal{Reason: reason, Message: fmt.Sprintf(format, args...)}
 }
 
+// GoesOn is the message of an OUTCOME_UNKNOWN whose call is still open at the server. A retry there takes its place.
+const GoesOn = "the call is waiting for slow disks; send it here again, with its request id, to learn its outcome"
+
 // After adds a retry hint to r, and returns it.
 func (r *Refusal) After(wait time.Duration) *Refusal {
 	r.RetryAfter = durationpb.New(wait)

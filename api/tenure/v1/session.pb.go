@@ -1485,7 +1485,8 @@ type Credit struct {
 	Window uint32 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
 	// Gather reads and writes for this long, or until there are 32, and send them in one message. Gather renewals that
 	// name their leases for as long, or until the next heartbeat, and send them as one. While there is a gap, wait for
-	// a late renewal's answer before sending this session another.
+	// a late renewal's answer before sending this session another. None of that need take over 500 ms.
+	// What is beyond 500 means that the server's link is full. Keep reads and writes for that long, to send with a heartbeat.
 	GapMs         uint32 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -16,6 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/internal/sleep"
 )
 
 // Backup copies a backup from the leader. Only backup.Verify can tell that it is whole.
@@ -109,7 +110,7 @@ func (o *Operator) beginBackup(ctx context.Context) (pb.ClusterService_BackupCli
 	for server := grpc.ClientConnInterface(o.Conn); ; {
 		stream, first, err := firstChunk(ctx, server)
 		refusal := pb.RefusalOf(err)
-		if !refusal.GetReason().Transient() || Pause(ctx, pollEvery) != nil {
+		if !refusal.GetReason().Transient() || sleep.For(ctx, pollEvery) != nil {
 			return stream, first, err
 		}
 		if refusal.Leader == "" {

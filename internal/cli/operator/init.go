@@ -11,9 +11,11 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/sleep"
 )
 
 // Init founds a cluster on the spares at the operator's addresses, and returns once it has a leader.
@@ -55,7 +57,20 @@ func (o *Operator) Init(ctx context.Context) (*pb.StatusResponse, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster %s is founded, but has no leader yet; can its servers reach each other's Raft ports? %w", config.ClusterId, err)
 	}
-	return status, nil
+	return o.settled(ctx, status), nil
+}
+
+// settled gives the founders a second to connect to each other. The first status often reports links as missing that are still being made.
+func (o *Operator) settled(ctx context.Context, status *pb.StatusResponse) *pb.StatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	unready := func(p *pb.Progress) bool { return !p.Ready }
+	for slices.ContainsFunc(status.Progress, unready) && sleep.For(ctx, 20*time.Millisecond) == nil {
+		if later, err := o.Cluster.Status(ctx, &pb.StatusRequest{}); err == nil {
+			status = later
+		}
+	}
+	return status
 }
 
 // checkAdvertised refuses a founder that does not answer at the address which nodes would be told.

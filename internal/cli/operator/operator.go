@@ -18,6 +18,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/sleep"
 )
 
 // ErrGaveUp is part of the error of a call that outlasted the operator's patience.
@@ -164,7 +165,7 @@ func callAt[Request, Response any](ctx context.Context, o *Operator, address str
 		if refusal == nil {
 			return response, err
 		}
-		if refusal.Reason != pb.Reason_OUTCOME_UNKNOWN || Pause(ctx, refusal.RetryAfter.AsDuration()) != nil {
+		if refusal.Reason != pb.Reason_OUTCOME_UNKNOWN || sleep.For(ctx, refusal.RetryAfter.AsDuration()) != nil {
 			return nil, refusal
 		}
 	}
@@ -178,14 +179,4 @@ func Addresses(servers []*pb.Server) []string {
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
-}
-
-// Pause waits between two looks at something that is expected to change, unless ctx ends first.
-func Pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

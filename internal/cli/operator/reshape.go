@@ -13,6 +13,7 @@ import (
 	"tenure/client"
 	"tenure/internal/hostport"
 	"tenure/internal/lookup"
+	"tenure/internal/sleep"
 )
 
 // pollEvery is how late Await can be in noticing that a change is over.
@@ -33,7 +34,7 @@ func (o *Operator) Await(ctx context.Context, change *pb.Change, progress func(*
 		if r := pb.RefusalOf(err); r != nil && !r.Reason.Transient() {
 			return nil, err
 		}
-		if change.InFlight() && Pause(ctx, pollEvery) != nil {
+		if change.InFlight() && sleep.For(ctx, pollEvery) != nil {
 			return nil, fmt.Errorf("change %d goes on without this command; repeat it to wait again: %w", change.Id, context.Cause(ctx))
 		}
 	}

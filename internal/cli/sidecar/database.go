@@ -264,11 +264,3 @@ func killHook(pid int) {
 	killDescendants(pid)
 	_ = syscall.Kill(-pid, syscall.SIGKILL)
 }
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}

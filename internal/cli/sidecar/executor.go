@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/sleep"
 )
 
 // callTime outlasts an election. No call of an executor's is needed for safety while an intent stands, so none is worth more.
@@ -31,7 +32,7 @@ func (e executor) renewUntil(ctx context.Context, enough func() bool) {
 	}
 	defer conn.Close()
 	request := &pb.RenewRequest{Node: e.will.Node, Incarnation: e.will.Incarnation, Leases: []*pb.RenewRequest_Held{{Shard: e.db.Shard, Token: e.db.Token}}}
-	for ; ctx.Err() == nil && !enough(); _ = pause(ctx, MinHookTime) {
+	for ; ctx.Err() == nil && !enough(); _ = sleep.For(ctx, MinHookTime) {
 		call, cancel := context.WithTimeout(ctx, callTime)
 		_, _ = pb.NewLeaseServiceClient(conn).Renew(call, request) // There is nothing else to try.
 		cancel()

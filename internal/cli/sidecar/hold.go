@@ -36,6 +36,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/sleep"
 )
 
 // Hooks are shell commands. Each has TENURE_SHARD in its environment, and TENURE_TOKEN if it is run
@@ -128,7 +129,7 @@ func Run(ctx context.Context, o Options) error {
 	for _, k := range keepers {
 		k.db.awaitPromotions(ctx)
 		watching.Go(func() { // Otherwise a mistake in the hook would show only in a failover.
-			_ = pause(ctx, checkTries*checkTime) // The database may have been started together with us.
+			_ = sleep.For(ctx, checkTries*checkTime) // The database may have been started together with us.
 			if err := k.db.checkPids(ctx); err != nil && ctx.Err() == nil {
 				k.db.log().Warn("the database will not be promoted until it can be killed", "because", err)
 			}
@@ -175,7 +176,7 @@ func untilAnswered(ctx context.Context, call func() error) error {
 // the lease meanwhile, which it could not do once we had registered.
 func (db database) awaitPromotions(ctx context.Context) {
 	warn := sync.OnceFunc(func() { db.log().Warn("waiting for the promotion that an earlier tenure hold has begun") })
-	for db.postIsTaken(Promoter) && pause(ctx, retryEvery) == nil {
+	for db.postIsTaken(Promoter) && sleep.For(ctx, retryEvery) == nil {
 		warn()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/core/mono"
+	"tenure/internal/sleep"
 )
 
 // An intent tells the shard's later holders that a promotion may be under way. It is written before the hook begins, and
@@ -114,7 +115,7 @@ func (k *keeper) withdraw(ctx context.Context, lease *client.Lease) {
 // if no promotion can take effect by then.
 func (k *keeper) withdrawWhenSettled(ctx context.Context, lease *client.Lease, p *promoter) {
 	p.over.await(lingerTime) // Most hooks leave nothing running.
-	for ; k.intents.ours != 0 && ctx.Err() == nil; _ = pause(ctx, feedEvery) {
+	for ; k.intents.ours != 0 && ctx.Err() == nil; _ = sleep.For(ctx, feedEvery) {
 		if p.settled(client.Instant(k.doubtUntil.Load())) {
 			k.withdraw(ctx, lease)
 		}
@@ -139,6 +140,6 @@ func insist(ctx context.Context, lease *client.Lease, what string, call func() e
 
 // rest pauses, and then says why the database should no longer be promoted, if there is a reason.
 func rest(ctx context.Context, lease *client.Lease, d time.Duration) error {
-	_ = pause(lease.Context(), d)
+	_ = sleep.For(lease.Context(), d)
 	return cmp.Or(lease.Err(), askedToGo(ctx, lease))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/sleep"
 )
 
 // A keeper makes the database lead one shard while it has the lease, and at no other time.
@@ -54,7 +55,7 @@ func (k *keeper) keepWatch(ctx context.Context, started func()) {
 	// It may have been left leading, with no watchdog to say otherwise.
 	k.db.demote(k.db.DemoteTime)
 	started()
-	for pause(ctx, checkEvery) == nil {
+	for sleep.For(ctx, checkEvery) == nil {
 		k.takeTurn()
 		if !k.alone.Load() {
 			leavePost = k.takePost(ctx)
@@ -336,7 +337,7 @@ func (k *keeper) serve(ctx, monitored context.Context, db database, lease *clien
 		case <-leading.Done():
 		}
 	}()
-	for failures := 0; pause(leading, checkEvery) == nil; {
+	for failures := 0; sleep.For(leading, checkEvery) == nil; {
 		if _, latest := db.demotions.look(); latest != stirred {
 			return errStray
 		}

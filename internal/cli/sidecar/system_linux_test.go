@@ -18,6 +18,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/core/mono"
+	"tenure/internal/sleep"
 )
 
 func quietHost() Host {
@@ -128,7 +129,7 @@ func TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold(t *testing.T) {
 	defer leave()
 	report, reporting := io.Pipe()
 	go func() {
-		for !slices.Contains(ran(), "demote") && pause(t.Context(), time.Millisecond) == nil {
+		for !slices.Contains(ran(), "demote") && sleep.For(t.Context(), time.Millisecond) == nil {
 		}
 		_, err := io.Copy(reporting, asLines(outcome{Error: "aborted"}, farewell{}))
 		reporting.CloseWithError(err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -315,7 +316,7 @@ func (w *watchdog) keepFindingPids(ctx context.Context) (enough func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var finding sync.WaitGroup
 	finding.Go(func() {
-		for pause(ctx, checkEvery) == nil {
+		for sleep.For(ctx, checkEvery) == nil {
 			_ = w.findPids(ctx) // It may be between two runs.
 		}
 	})

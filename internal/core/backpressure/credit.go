@@ -14,7 +14,7 @@ import (
 // It has two answers to that, and the cheaper comes first:
 //
 //   - A server that is behind with its sockets, its inbox or its link asks for a gap between messages. A message costs it more than the call
-//     inside, so this saves most of its work and refuses nothing.
+//     inside, so this saves most of its work and refuses nothing. For a full link the gap goes on rising, into a pb.Credit.Hold.
 //   - If calls are slow all the same, it narrows the window of reads and writes that each node may have open. The window
 //     is the same for all, so it holds back the busiest nodes first, and never the only write of a quiet one.
 type Governor struct {
@@ -24,6 +24,7 @@ type Governor struct {
 	path   Path
 
 	began  mono.Instant // The interval.
+	calls  int
 	lag    leastDelay
 	inLink leastDelay
 	held   leastDelay
@@ -35,12 +36,14 @@ const (
 
 	// A pass over the sockets takes a millisecond or two while the server keeps up.
 	lagTarget = 10 * time.Millisecond
-	// A gap of the most is gone again within two seconds.
+	// A gap of the most is gone again within two seconds, and a hold within half of one.
 	minGap, maxGap     = 20 * time.Millisecond, pb.MaxGap
 	gapRises, gapFalls = 1.5, 0.8
 	// A starved server has few intervals, and its nodes hear of each late. So the gap starts from how far behind it is. Much more
 	// than this, and the brief lag of a failover would have every write held back for half a second.
 	gapPerLag = 2
+	// Fewer calls than this in an interval fill no link. Echoes are then slow for jitter or a download, and a hold would only add to that.
+	manyCalls = 100
 
 	// The first window must hold most nodes back soon, since all that gets in meanwhile is a backlog. The usual one of 4,000 has a
 	// few calls open when they take their target. Beyond the pb.WriteWindow there is no other limit.
@@ -90,9 +93,6 @@ func (p *Path) add(now mono.Instant, roundTrip time.Duration) {
 	p.recent.add(roundTrip)
 }
 
-// roundTrip is zero until a whole stretch has shown it, since the first few may all have waited in queues.
-func (p *Path) roundTrip() time.Duration { return min(p.recent.Duration, p.last.Duration) }
-
 // Queued takes a round trip, and returns how much longer it was than the least.
 func (p *Path) Queued(now mono.Instant, roundTrip time.Duration) time.Duration {
 	p.add(now, roundTrip)
@@ -104,7 +104,7 @@ func (p *Path) least() time.Duration {
 	if !p.last.seen {
 		return p.recent.Duration
 	}
-	return p.roundTrip()
+	return min(p.recent.Duration, p.last.Duration)
 }
 
 // Confirmed takes how long a majority took to confirm a leader.
@@ -117,6 +117,9 @@ func (g *Governor) RoundTrip() time.Duration { return g.path.least() }
 // own link, which is then full. That is a lag like any other, and fewer messages are its cure. After a loss, later echoes come at
 // once, so a link that only loses packets is not taken for full.
 func (g *Governor) Echoed(queued time.Duration) { g.inLink.add(queued) }
+
+// Called counts a call that has arrived, from a caller or a relay.
+func (g *Governor) Called() { g.calls++ }
 
 // Inherit takes the window that the last leader gave. Its successor has the same fleet, and its backlog besides.
 func (g *Governor) Inherit(window uint32) { g.window = float64(window) }
@@ -151,10 +154,17 @@ func (g *Governor) Tick(now mono.Instant, usualCommit time.Duration) {
 }
 
 func (g *Governor) adjustGap() {
-	if excess := g.lag.Duration + g.inLink.Duration - lagTarget; excess > 0 {
-		g.gap = min(max(scale(g.gap, gapRises), minGap, gapPerLag*excess), maxGap)
-	} else if g.gap = scale(g.gap, gapFalls); g.gap < minGap/2 {
+	excess := g.lag.Duration + g.inLink.Duration - lagTarget
+	risen, fallen := max(scale(g.gap, gapRises), minGap, gapPerLag*excess), scale(g.gap, gapFalls)
+	switch {
+	case g.inLink.Duration > lagTarget && g.calls >= manyCalls: // A link's queue is short however much it drops, so the gap rises twice.
+		g.gap = min(scale(risen, gapRises), maxGap+pb.MaxHold)
+	case excess > 0:
+		g.gap = max(min(risen, maxGap), fallen)
+	case fallen < minGap/2:
 		g.gap = 0
+	case g.inLink.seen || g.gap <= maxGap: // A full link loses echoes too.
+		g.gap = fallen
 	}
 }
 
@@ -162,7 +172,7 @@ func (g *Governor) adjustWindow(usualCommit time.Duration) {
 	load := 0.0 // One is just enough.
 	g.delays[writing].Duration = max(g.delays[writing].Duration, g.held.Duration)
 	for w, target := range targets {
-		target += 2 * g.path.roundTrip()
+		target += 2 * g.path.least()
 		if wait(w) != renewing {
 			target += 2 * usualCommit
 		}
@@ -190,5 +200,5 @@ func Tighter(a, b *pb.Credit) *pb.Credit {
 	if b == nil {
 		return a
 	}
-	return pb.NewCredit(int(a.Within(b.Window).GetWindow()), max(a.Gap(), b.Gap()))
+	return pb.NewCredit(int(a.Within(b.Window).GetWindow()), max(a.WholeGap(), b.WholeGap()))
 }

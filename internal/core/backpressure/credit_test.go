@@ -1,11 +1,14 @@
 package backpressure
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+	"tenure/verify/known"
 )
 
 var (
@@ -27,6 +30,12 @@ func (b *bench) run(lasts time.Duration, show func()) *pb.Credit {
 		b.Tick(b.now, b.commit)
 	}
 	return b.Credit()
+}
+
+func (b *bench) call(times int) {
+	for range times {
+		b.Called()
+	}
 }
 
 func TestOnlyAQueueThatStandsCostsCredit(t *testing.T) {
@@ -128,4 +137,59 @@ func TestAQuietNodesQuickWritesHideNoQueueBeforeTheLog(t *testing.T) {
 	if g.Tick(mono.Instant(interval), 0); g.Credit().GetWindow() == 0 {
 		t.Error("writes have stood for a second, and nobody is held back")
 	}
+}
+
+func TestOnlyALinkThatStaysFullAsksForAHold(t *testing.T) {
+	b := &bench{}
+	if credit := b.run(3*time.Second, func() { b.Lagging(time.Second); b.Echoed(0) }); credit.Hold() > 0 {
+		t.Errorf("for want of CPU, the credit is {%v}", credit)
+	}
+	b = &bench{}
+	full := func() { b.call(400); b.Echoed(18 * time.Millisecond) }
+	if credit := b.run(3*interval, full); credit.Hold() > 0 {
+		t.Errorf("after a burst, the credit is {%v}", credit)
+	}
+	if credit := b.run(3*interval, full); credit.Hold() != pb.MaxHold || Tighter(pb.NewCredit(1, 0), credit).Hold() != pb.MaxHold {
+		t.Errorf("on a full link, the credit is {%v}", credit)
+	}
+	if credit := b.run(3*interval, func() {}); credit.Hold() != pb.MaxHold {
+		t.Errorf("while echoes are lost, the credit is {%v}", credit)
+	}
+	if credit := b.run(5*interval, func() { b.Echoed(0) }); credit.Hold() > 0 {
+		t.Errorf("half a second after, the credit is {%v}", credit)
+	}
+}
+
+func TestAnIdleLinkThatJittersAsksForNoHold(t *testing.T) {
+	if held := heldUnderJitter(50); held > 0 {
+		t.Errorf("there is a hold in %d intervals", held)
+	}
+}
+
+func TestABusyLinkThatJittersAsksForNoHold(t *testing.T) {
+	bug := known.Bug(t, "jitter-holds-calls")
+	if held := heldUnderJitter(1000); held > 0 {
+		bug.Errorf("there is a hold in %d intervals", held)
+	}
+}
+
+// heldUnderJitter plays a minute with so many calls in each interval. Each packet to or from two other servers takes up to 30 ms longer than the least.
+func heldUnderJitter(calls int) (held int) {
+	b, rng := &bench{}, rand.New(rand.NewPCG(1, 1))
+	oneWay := func() time.Duration { return time.Duration(30+rng.IntN(30)) * time.Millisecond }
+	var paths [2]Path
+	echo := func() {
+		b.call(calls)
+		for range interval / timing.Pulse {
+			for i := range paths {
+				b.Echoed(paths[i].Queued(b.now, oneWay()+oneWay()))
+			}
+		}
+	}
+	for range time.Minute / interval {
+		if b.run(interval, echo).Hold() > 0 {
+			held++
+		}
+	}
+	return held
 }

@@ -38,6 +38,9 @@ func Answer(f Fields) *pb.Answer {
 
 func mergeAll(f Fields, into generated) { f.err = into.UnmarshalVT(f.message) }
 
+// Plain makes an answer that has nothing to add.
+func (r *Room) Plain() *pb.Answer { return emptied(r, func() *pb.Answer { return &r.plain }) }
+
 // Kept makes an empty answer to a heartbeat.
 func (r *Room) Kept() *pb.Answer {
 	w := emptied(r, func() *whole[pb.Answer, pb.Answer_Heartbeat, pb.HeartbeatResponse] { return &r.kept })

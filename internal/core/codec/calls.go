@@ -22,6 +22,7 @@ func Call(f Fields) *pb.Call { return (*Room)(nil).Call(f) }
 type Room struct {
 	heartbeat whole[pb.Call, pb.Call_Heartbeat, beat]
 	renew     whole[pb.Call, pb.Call_Renew, renewal]
+	plain     pb.Answer
 	kept      whole[pb.Answer, pb.Answer_Heartbeat, pb.HeartbeatResponse]
 	renewed   whole[pb.Answer, pb.Answer_Renew, pb.RenewResponse]
 }
@@ -84,6 +85,14 @@ func (r *Room) request(f *Fields) *pb.Call {
 	case 8<<3 | Sized:
 		w := emptied(r, func() *whole[pb.Call, pb.Call_Renew, renewal] { return &r.renew })
 		w.outer.Request, w.wrapper.Renew = &w.wrapper, renew(f.Inner(), &w.inner)
+		return &w.outer
+	case 10<<3 | Sized:
+		w := new(whole[pb.Call, pb.Call_GetLease, pb.GetLeaseRequest])
+		w.outer.Request, w.wrapper.GetLease = &w.wrapper, getLease(f.Inner(), &w.inner)
+		return &w.outer
+	case 14<<3 | Sized:
+		w := new(whole[pb.Call, pb.Call_GetMeta, pb.GetMetaRequest])
+		w.outer.Request, w.wrapper.GetMeta = &w.wrapper, getMeta(f.Inner(), &w.inner)
 		return &w.outer
 	case 12<<3 | Sized:
 		w := new(whole[pb.Call, pb.Call_Put, pb.PutRequest])
@@ -190,6 +199,34 @@ func put(f Fields, r *pb.PutRequest) *pb.PutRequest {
 			r.RequestId = f.Number
 		case 9<<3 | Varint:
 			r.SettledBelow = f.Number
+		default:
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+func getLease(f Fields, r *pb.GetLeaseRequest) *pb.GetLeaseRequest {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			r.Shard = f.Text()
+		case 2<<3 | Varint:
+			r.Explain = f.Number != 0
+		default:
+			f.Merge(r)
+		}
+	}
+	return r
+}
+
+func getMeta(f Fields, r *pb.GetMetaRequest) *pb.GetMetaRequest {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			r.Shard = f.Text()
+		case 2<<3 | Sized:
+			r.Key = f.Text()
 		default:
 			f.Merge(r)
 		}

@@ -45,6 +45,17 @@ func TestALeaderThatFinishesNothingIsSentLittleMore(t *testing.T) {
 	}
 }
 
+func TestCallsThatGoOnAreTakenUpWithoutWaitingForTheBudget(t *testing.T) {
+	const writes = 200
+	w, copies := writing(t, writes)
+	for range writes {
+		w.answer("", "put", pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, pb.GoesOn).Answer())
+	}
+	if w.advance(100 * time.Millisecond); *copies != 2*writes {
+		t.Errorf("%d writes were sent %d times", writes, *copies)
+	}
+}
+
 func TestAFailoverMovesAnyNumberOfCallsWithoutWaitingForTheBudget(t *testing.T) {
 	const writes = 200
 	w, copies := writing(t, writes)

@@ -136,7 +136,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		for op := n.calls.Expire(now); op != nil; op = n.calls.Expire(now) {
 			n.finished(now, op)
 		}
-		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
+		if n.candidacy.HasInvitations() && n.grants.Accepting() == nil {
 			n.grants.Accept(now, n.candidacy.TakeInvitations)
 		}
 		n.grants.SendReleases(now)
@@ -284,11 +284,23 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 		}
 	}
 	for _, notice := range d.Notices {
+		n.answerAgain(now, notice)
 		n.out.Canvass = append(n.out.Canvass, n.candidacy.Canvassed(notice.Canvass, notice.Revision)...)
 		n.candidacy.Invited(notice.Invite, notice.Revision)
 		for _, token := range notice.Yield {
 			n.leases.Yield(now, Token(token))
 		}
+	}
+}
+
+// answerAgain takes a notice that may repeat a question. One bid and one accept are open at a time, so one that a relay has lost
+// would silence the node for longer than the leader waits, and a replica that is behind would be chosen.
+func (n *Node) answerAgain(now mono.Instant, notice *pb.Notice) {
+	if op := n.candidacy.Bidding(); n.routing.Late(now, op) && n.candidacy.HasBidFor(notice.Canvass) {
+		n.routing.SendAround(now, op)
+	}
+	if op := n.grants.Accepting(); n.routing.Late(now, op) && n.candidacy.HasAccepted(notice.Invite, op) {
+		n.routing.SendAround(now, op)
 	}
 }
 

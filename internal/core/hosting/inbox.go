@@ -34,7 +34,46 @@ type Arrival struct {
 // A classQueue serves a leader's replies before any call. They end work that has been paid for, and are no more than we have relayed.
 type classQueue struct {
 	replies, calls fair
+	first          firstFew // They came before any of the calls.
 }
+
+// maxUnsorted is the cost of the calls that are served in the order of their coming, when they find no other waiting. Those of all
+// the classes are little over half of a turn, so to sort them by caller would delay them all and favour none.
+const maxUnsorted = 128
+
+// firstFew are those calls. None joins them until all have been taken, once they have cost maxUnsorted.
+type firstFew struct {
+	calls      []weighed
+	taken      int
+	cost, left int // Of all, and of those that have yet to be taken.
+}
+
+type weighed struct {
+	replica.Request
+	cost int
+}
+
+func (f *firstFew) add(r replica.Request, cost int) (fits bool) {
+	if f.cost+cost > maxUnsorted {
+		return false
+	}
+	f.calls = append(f.calls, weighed{r, cost})
+	f.cost += cost
+	f.left += cost
+	return true
+}
+
+func (f *firstFew) next() weighed {
+	w := f.calls[f.taken]
+	f.taken++
+	if f.left -= w.cost; f.left == 0 {
+		clear(f.calls)
+		*f = firstFew{calls: f.calls[:0]}
+	}
+	return w
+}
+
+func (f *firstFew) waiting() []weighed { return f.calls[f.taken:] }
 
 type fair = backpressure.Fair[source, Arrival]
 
@@ -44,7 +83,7 @@ type source struct {
 	relay bool
 }
 
-func (c *classQueue) Cost() int { return c.replies.Cost() + c.calls.Cost() }
+func (c *classQueue) Cost() int { return c.replies.Cost() + c.first.left + c.calls.Cost() }
 
 func (c *classQueue) queues() [2]*fair { return [2]*fair{&c.replies, &c.calls} }
 
@@ -52,16 +91,23 @@ func (c *classQueue) next(wanted func(Arrival) bool) (a Arrival, cost int, ok bo
 	if c.replies.Cost() > 0 {
 		return c.replies.Next(wanted)
 	}
+	if c.first.left > 0 {
+		w := c.first.next()
+		return Arrival{Request: w.Request}, w.cost, true
+	}
 	return c.calls.Next(wanted)
 }
 
 // Put queues a caller's request, or refuses it.
 func (in *Inbox) Put(policy *backpressure.Policy, caller uint64, r replica.Request) *pb.Refusal {
 	kind := r.Call.Kind()
-	if refusal := policy.AtInbox(in.classes[kind.Class].calls.Cost()); refusal != nil {
+	class := &in.classes[kind.Class]
+	if refusal := policy.AtInbox(class.first.left + class.calls.Cost()); refusal != nil {
 		return refusal
 	}
-	in.classes[kind.Class].calls.Add(source{id: caller}, false, Arrival{Request: r}, kind.Weight)
+	if class.calls.Cost() > 0 || !class.first.add(r, kind.Weight) {
+		class.calls.Add(source{id: caller}, false, Arrival{Request: r}, kind.Weight)
+	}
 	return nil
 }
 
@@ -128,6 +174,9 @@ func (in *Inbox) Empty() bool {
 
 // Wait is for how long the oldest call of a class has waited.
 func (in *Inbox) Wait(now mono.Instant, class pb.Class) (longest time.Duration) {
+	if first := in.classes[class].first.waiting(); len(first) > 0 {
+		longest = max(0, now.Sub(first[0].Arrived))
+	}
 	for _, waiting := range in.classes[class].queues() {
 		for a := range waiting.Firsts {
 			longest = max(longest, now.Sub(a.Arrived))
@@ -139,6 +188,11 @@ func (in *Inbox) Wait(now mono.Instant, class pb.Class) (longest time.Duration) 
 // All yields everything that waits.
 func (in *Inbox) All(yield func(Arrival) bool) {
 	for class := range in.classes {
+		for _, w := range in.classes[class].first.waiting() {
+			if !yield(Arrival{Request: w.Request}) {
+				return
+			}
+		}
 		for _, waiting := range in.classes[class].queues() {
 			for a := range waiting.All {
 				if !yield(a) {

@@ -90,6 +90,14 @@ func TestStandsLeaveTheInboxFasterThanTheyAreApplied(t *testing.T) {
 	}
 }
 
+func TestALongTurnOfApplyingIsFollowedByAllTheMetadataThatCameMeanwhile(t *testing.T) {
+	var in Inbox
+	in.fill(1, pb.Metadata, 900)
+	if got := len(in.turn(0, 16_000)[pb.Metadata]); got < 900 {
+		t.Errorf("a turn takes %d of metadata", got)
+	}
+}
+
 func TestAClassSavesUpNoTurnsWhileItIsIdle(t *testing.T) {
 	var in Inbox
 	for in.fill(1, pb.Renewals, 30_000); !in.Empty(); in.turn(0, 0) {
@@ -177,6 +185,34 @@ func BenchmarkInbox(b *testing.B) {
 		if i%100 == 0 {
 			in.Take(0, policy.Turn, 0, &taken)
 			taken = Intake{taken[0][:0], nil, taken[2][:0]}
+		}
+	}
+}
+
+func TestACallersCallsKeepTheirOrderWhetherOrNotTheyAreSorted(t *testing.T) {
+	var in Inbox
+	var put, last [3]uint64
+	rng := rand.New(rand.NewPCG(1, 1))
+	for now := range mono.Instant(2000) {
+		for range rng.IntN(2 * maxUnsorted) {
+			caller := rng.Uint64N(3)
+			put[caller]++
+			in.Put(policy, caller, replica.Request{Session: caller, Arrived: now, Call: &pb.Call{Id: put[caller], Request: callOf[pb.Metadata].Request}})
+		}
+		var taken Intake
+		in.Take(now, rng.IntN(3*maxUnsorted), 0, &taken)
+		for _, a := range taken[pb.Metadata] {
+			if last[a.Session]++; a.Call.Id != last[a.Session] {
+				t.Fatalf("call %d of caller %d was taken in place of %d", a.Call.Id, a.Session, last[a.Session])
+			}
+		}
+		seen, oldest := last, now
+		for a := range in.All {
+			seen[a.Session]++
+			oldest = min(oldest, a.Arrived)
+		}
+		if wait := in.Wait(now, pb.Metadata); seen != put || wait != now.Sub(oldest) || in.Empty() != (last == put) {
+			t.Fatalf("of %v calls %v are taken and %v known; the wait is %v, and the oldest has waited %v", put, last, seen, wait, now.Sub(oldest))
 		}
 	}
 }

@@ -253,7 +253,7 @@ func (o *Office) heartbeat(room *codec.Room, now mono.Instant, n *Node, r *pb.He
 		return nil
 	}
 	if stale == nil && ending == nil && !r.KeepAll && r.Complete == nil {
-		return &pb.Answer{}
+		return room.Plain()
 	}
 	revoked, kept := n.mayKeep(r, o.revoking[n.Name])
 	answer := room.Kept()

@@ -132,6 +132,8 @@ func (s State) AsSpare(seen Sighting) (spare *pb.Server, whyNot string) {
 type Watch struct {
 	// For how long no server has heard from a voter.
 	Unheard func(id uint64) time.Duration
+	// For how long a server has fetched no byte of a snapshot, and stored no entry.
+	Idle func(id uint64) time.Duration
 	// What has lately answered at each named address.
 	Spares []Sighting
 }
@@ -157,13 +159,16 @@ func (s State) RethinkHealing(now mono.Instant, w Watch, health func(id uint64) 
 		return nil
 	}
 	heldUp := func(other *pb.Server) bool { return health(other.Id).MayVote(now.Add(-holdUpTime)) }
+	untried := slices.DeleteFunc(slices.Clone(w.Spares), func(seen Sighting) bool { return slices.Contains(c.Spares, seen.Address) })
+	tryAnother := func() *wire.Step { return s.bringIn(wire.Step_RETARGET, c.To, spare, dead.Zone, untried) }
 	switch h := health(spare.Id); {
 	case health(dead.Id).KeepingUp(): // It has come back.
 	case h.Silence >= abandonTime, !s.Named(lastTried(c)), slices.ContainsFunc(without(c.To, c.From), heldUp):
-		untried := slices.DeleteFunc(slices.Clone(w.Spares), func(seen Sighting) bool { return slices.Contains(c.Spares, seen.Address) })
-		if step := s.bringIn(wire.Step_RETARGET, c.To, spare, dead.Zone, untried); step != nil {
+		if step := tryAnother(); step != nil {
 			return step
 		}
+	case !h.KeepingUp() && w.Idle(spare.Id) >= holdUpTime:
+		return tryAnother() // The last is kept. The delay may be its sources', and a healing that is cancelled must rest.
 	default:
 		return nil
 	}

@@ -26,7 +26,11 @@ func afterADeath(spares ...Sighting) (State, Watch) {
 		request.Spares = append(request.Spares, seen.Address)
 	}
 	s, _ = s.WithSpares(request)
-	return s, Watch{func(id uint64) time.Duration { return map[uint64]time.Duration{3: pb.DefaultDeadAfter}[id] }, spares}
+	return s, Watch{
+		Unheard: func(id uint64) time.Duration { return map[uint64]time.Duration{3: pb.DefaultDeadAfter}[id] },
+		Idle:    func(uint64) time.Duration { return 0 },
+		Spares:  spares,
+	}
 }
 
 func TestASpareComesFromTheSameZoneOrElseTheEmptiest(t *testing.T) {

@@ -65,14 +65,6 @@ func (s State) Involved() []*pb.Server {
 	return servers
 }
 
-// Leavers returns the voters that a change is removing, from its joint configuration until its last barrier.
-func (s State) Leavers() []*pb.Server {
-	if c := s.Change(); c != nil && c.Phase != pb.Change_CATCHING_UP {
-		return without(c.From, c.To)
-	}
-	return nil
-}
-
 // Removed reports whether a server is out for good, given the newest configuration number that it
 // knows. A server knows no configuration from before it joined, so one that is missing from ours and
 // knows nothing newer has joined and left. One that knows more may be a newcomer, and must be heard.

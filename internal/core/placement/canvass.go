@@ -32,7 +32,7 @@ type vacancy struct {
 	obstacle obstacle     // Why its last canvass led to no invitation.
 	begunAt  mono.Instant // The present canvass. A decline may be as old as that.
 
-	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines, of which a canvass of two needs two.
+	room [3]bid // For the usual number of bids. With them a vacancy is three cache lines.
 
 	lastBids *[]bid // Those of the last canvass that led to no invitation. They are kept only to be shown.
 	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.

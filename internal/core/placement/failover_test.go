@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/pprof"
@@ -29,14 +30,17 @@ type failover struct {
 	office   *lease.Office
 	chooser  *Chooser
 	living   []*lease.Node
+	darkUpTo uint64 // Incarnations up to this one have lost power.
 	request  uint64
 	tickedAt mono.Instant
 
+	timeless   bool // The nodes keep no positions.
 	fixedTurns bool // Each takes a millisecond, however long the processor needs.
 
 	inbox   [][]byte // Calls, as they arrive.
 	notices []addressed
 	calls   int
+	bids    int
 	busy    time.Duration
 }
 
@@ -85,8 +89,9 @@ func newFailover(nodes, shards int) *failover {
 func (f *failover) runUntil(done func() bool) {
 	for beats := int(f.now.Sub(0) * time.Duration(len(f.living)) / time.Second); !done(); {
 		for ; time.Duration(beats)*time.Second/time.Duration(len(f.living)) < f.now.Sub(0); beats++ {
-			n := f.living[beats*7919%len(f.living)]
-			f.office.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
+			if n := f.living[beats*7919%len(f.living)]; n.Incarnation > f.darkUpTo {
+				f.office.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
+			}
 		}
 		before := f.busy
 		if f.now.Sub(f.tickedAt) >= tick {
@@ -144,32 +149,42 @@ func (f *failover) commit() {
 
 func (f *failover) serve(c *pb.Call) {
 	if bid := c.GetBid(); bid != nil {
+		f.bids += len(bid.Bids)
 		f.chooser.Bid(f.now, f.office.NodeNamed(bid.Node), bid.Bids)
+	} else if c.GetAccept() == nil {
+		f.office.Propose(command(c))
 	} else if !f.office.Repeats(c) {
 		permits := func(shards []lease.ShardID, n lease.NodeID) []bool { return f.chooser.PermitsEach(f.now, shards, n) }
 		f.office.Propose(command(pb.CallOf(f.office.Narrow(f.now, c.GetAccept(), permits))))
 	}
 }
 
+func (f *failover) send(request proto.Message) {
+	f.inbox = append(f.inbox, wire.Encode(pb.CallOf(request)))
+}
+
 func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
-	send := func(request proto.Message) { f.inbox = append(f.inbox, wire.Encode(pb.CallOf(request))) }
 	if len(notice.Invite) > 0 {
 		f.request++
-		send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
+		f.send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
 	}
 	bid := &pb.BidRequest{Node: n.Name}
 	for _, shard := range notice.Canvass {
-		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard, Position: 1, CanvassedAt: notice.Revision})
+		one := &pb.BidRequest_Bid{Shard: shard}
+		if !f.timeless {
+			one.Position, one.CanvassedAt = 1, notice.Revision
+		}
+		bid.Bids = append(bid.Bids, one)
 	}
 	if len(bid.Bids) > 0 {
-		send(bid)
+		f.send(bid)
 	}
 }
 
 // BenchmarkFailover times the leader's loop for each shard of a lost zone, from its expiry to its grant, and gives how long the last would
 // be unled if the loop had nothing else to do. The zone's leases run out over a second, or together as after an election. Use -benchtime 1x.
 func BenchmarkFailover(b *testing.B) {
-	hugepages.Use(1<<31 - 1) // As a server does.
+	hugepages.Use(min(4<<30, math.MaxInt)) // As a server does.
 	for _, size := range [][2]int{{3999, 120_000}, {19_998, 2_000_000}} {
 		for _, how := range []string{"spread", "together"} {
 			b.Run(fmt.Sprint(size[1], "/", how), func(b *testing.B) {
@@ -203,4 +218,50 @@ func (f *failover) loseZone(b *testing.B) {
 	b.ReportMetric(float64(lost)/float64(f.calls), "grants/call")
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/float64(lost), "B/shard")
 	b.ReportMetric(float64(before.HeapAlloc>>20), "MB-live")
+}
+
+// BenchmarkRestart times the leader's loop while a whole fleet comes back, over four seconds, to shards that are all vacant. Use -benchtime 1x.
+func BenchmarkRestart(b *testing.B) {
+	hugepages.Use(min(4<<30, math.MaxInt))
+	for _, how := range []string{"timeless", "positioned"} {
+		b.Run(how, func(b *testing.B) {
+			for b.Loop() {
+				f := newFailover(19_998, 2_000_000)
+				f.timeless = how == "timeless"
+				f.restartAll(b, 4*time.Second)
+			}
+		})
+	}
+}
+
+func (f *failover) restartAll(b *testing.B, over time.Duration) {
+	shards := f.office.Leases()
+	digests := make([]pb.CandidacyDigest, len(f.living))
+	for i, n := range f.living {
+		for _, id := range n.Stands {
+			digests[i].Add([]*pb.Candidacy{{Shard: f.office.Shard(id).Name}})
+		}
+	}
+	f.darkUpTo = f.office.Revision()
+	began := f.now.Add(10 * time.Second)
+	f.runUntil(func() bool { return f.now >= began })
+	runtime.GC()
+	f.busy = 0
+	place := func(i int) int { return i * 7919 % len(f.living) }
+	registered, stood := 0, 0
+	f.runUntil(func() bool {
+		for ; stood < registered && f.living[place(stood)].Unconfirmed; stood++ {
+			n := f.living[place(stood)]
+			f.send(&pb.StandRequest{Node: n.Name, Incarnation: n.Incarnation, RequestId: 1, AsBefore: &digests[place(stood)]})
+		}
+		for ; registered < len(f.living) && over*time.Duration(registered)/time.Duration(len(f.living)) < f.now.Sub(began); registered++ {
+			n := f.living[place(registered)]
+			f.send(&pb.RegisterRequest{Node: n.Name, IfNoneSince: new(uint64(math.MaxUint64)), HeartbeatInterval: durationpb.New(n.Interval())})
+		}
+		return f.office.Leases() == shards
+	})
+	b.ReportMetric(f.now.Sub(began).Seconds(), "s-unled")
+	b.ReportMetric(float64(f.busy.Nanoseconds())/float64(shards), "ns/shard")
+	b.ReportMetric(float64(f.bids)/float64(shards), "bids/shard")
+	b.ReportMetric(float64(shards)/float64(f.calls), "grants/call")
 }

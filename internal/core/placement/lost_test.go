@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 // A relay answers a call that it has lost after this long. Until then the node sends no other bid or accept.
@@ -57,6 +58,20 @@ func TestTheFurthestIsNotPassedOverForOneLostCall(t *testing.T) {
 		if got := f.play(bidders); got != "n1" {
 			t.Errorf("%s: the shard went to %s after %v", name, got, f.now.Sub(0))
 		}
+	}
+}
+
+// Until its next call comes, such a node cannot be told from one that renews and will never answer.
+func TestTheFurthestIsNotPassedOverWhileAllItsAnswersAreLost(t *testing.T) {
+	f := newFleet(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
+	bug := known.Bug(t, "lost-answers-lose-the-shard")
+	switch got := f.play([3]bidder{{position: 9, loses: []int{1, 2}}, {position: 8}, {position: 7}}); got {
+	case "n1":
+	case "n2":
+		bug.Errorf("the shard went to n2 after %v", f.now.Sub(0))
+	default:
+		t.Errorf("the shard went to %s", got)
 	}
 }
 

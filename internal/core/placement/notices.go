@@ -96,7 +96,7 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 		n.queued = false
 		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed)
 		if message := c.takeTurn(now, n); message != nil {
-			c.pace.spend(now, message)
+			c.pace.spend(now, message, c.hold)
 			send(n.id, message)
 		}
 		if len(n.due)+len(n.yield)+len(n.probe) > 0 {

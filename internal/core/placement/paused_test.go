@@ -55,3 +55,17 @@ func TestARetiredShardIsOfferedToNobodyUntilThatIsUndone(t *testing.T) {
 	f.run(gatherTime + 4*tick)
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
 }
+
+func TestADrainDoesNotWaitForARetiredShard(t *testing.T) {
+	f := held(t)
+	f.apply(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, KeepMetadata: true}))
+	f.release("a")
+	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n2"}))
+	if vacant := f.chooser.Unsettled(f.office.NodeNamed("n2")); vacant != 0 {
+		t.Errorf("the drain waits for %d shards", vacant)
+	}
+	f.apply(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Undo: true}))
+	if vacant := f.chooser.Unsettled(f.office.NodeNamed("n2")); vacant != 1 {
+		t.Errorf("once the retirement is undone, the drain waits for %d shards", vacant)
+	}
+}

@@ -58,6 +58,7 @@ type Chooser struct {
 	turns    queue[*node]
 	window   window
 	pace     pace
+	hold     time.Duration // See Credited.
 	reroutes queue[reroute]
 	walks    queue[*walk]
 	meter    meter
@@ -223,7 +224,7 @@ func (c *Chooser) continueWalks(now mono.Instant) {
 		w := c.walks.pop()
 		shards := c.office.Node(w.node.id).Stands
 		w.left = min(w.left, len(shards))
-		c.vacanciesOf(shards[max(0, w.left-budget):w.left])
+		c.prefetchWalk(shards[max(0, w.left-budget):w.left])
 		for ; w.left > 0 && budget > 0; budget-- {
 			w.left--
 			w.visit(c, now, w.node, shards[w.left])

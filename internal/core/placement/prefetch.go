@@ -19,14 +19,14 @@ type scratch struct {
 
 // vacanciesOf returns the vacancy of each shard, or nil. That is good until the next call.
 func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
-	found := c.scratch.found[:0]
-	for _, id := range shards {
-		found = append(found, c.vacancies.at(id))
+	found := slices.Grow(c.scratch.found[:0], len(shards))[:len(shards)]
+	for i, id := range shards {
+		found[i] = c.vacancies.at(id)
 	}
 	sum := 0
 	for _, v := range found {
 		if v != nil {
-			sum += len(v.bids) + int(v.room[0].position)
+			sum += len(v.bids) + int(v.room[0].position) + int(v.until)
 		}
 	}
 	c.scratch.found, c.scratch.sum = found, sum
@@ -58,6 +58,17 @@ func (c *Chooser) prefetchTouched(batch []lease.Touch) {
 		c.scratch.shards = append(c.scratch.shards, touch.Shard)
 	}
 	c.vacanciesOf(c.scratch.shards)
+	c.prefetchCandidates(c.scratch.shards)
+}
+
+// prefetchWalk fetches the vacancies, and the candidates of those that sleep.
+func (c *Chooser) prefetchWalk(shards []lease.ShardID) {
+	c.scratch.shards = c.scratch.shards[:0]
+	for _, v := range c.vacanciesOf(shards) {
+		if v != nil && len(v.bids) == 0 && c.asleep(v) {
+			c.scratch.shards = append(c.scratch.shards, v.shard)
+		}
+	}
 	c.prefetchCandidates(c.scratch.shards)
 }
 

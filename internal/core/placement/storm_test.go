@@ -331,3 +331,18 @@ func TestALongRoundTripWidensTheWindow(t *testing.T) {
 		t.Errorf("the shards took %v", took)
 	}
 }
+
+func TestSlowSyncsLetTheLogHoldMoreButNotEverything(t *testing.T) {
+	const shards = 300_000
+	for _, sync := range []time.Duration{100 * time.Millisecond, time.Second} {
+		s := newStorm(1000, shards)
+		s.perCall, s.perBid, s.perGrant, s.sync = 0, 0, 0, 2*sync
+		s.chooser.Syncing(sync)
+		for s.office.Leases() < shards {
+			s.turn()
+			if weight := s.office.Backlog().Weight; weight > (maxSyncWindows+2)*windowSize || s.now.Sub(0) > 5*s.sync {
+				t.Fatalf("with syncs of %v, %d shards are led at %v, and the log has a backlog of %d", sync, s.office.Leases(), s.now.Sub(0), weight)
+			}
+		}
+	}
+}

@@ -15,6 +15,9 @@ const (
 	windowSize = 4 << 10
 	// Over a long link, as much again is on its way for each of these in a round trip between the servers. A node's is about three of those.
 	windowTrip = 10 * time.Millisecond
+	// What waits for a disk is no queue for the loop, so the log may hold as much again for each of these in a sync. A commit takes up to
+	// two, which allows 320,000 grants a second. With the most, that is still within their share of the log (backpressure.Window).
+	windowSync, maxSyncWindows = 25 * time.Millisecond, 6
 	// A notice, its call and that call's answer cost this much, whatever they name.
 	messageWeight = 4
 	// With this much in the log, more may well be waiting to be taken in, and answers behind it.
@@ -25,6 +28,8 @@ const (
 	// callBurst ahead, and what falls vacant meanwhile gathers in the nodes that wait for their turns.
 	callTime  = 20 * time.Microsecond
 	callBurst = 1024 * callTime
+	// On a full link those calls would crowd out heartbeats. So each takes this part of the credit's hold more: 9,000 a second at the worst.
+	callsPerHold = 10_000
 )
 
 // weigh returns the weight of the calls that will answer a notice.
@@ -35,10 +40,13 @@ type pace mono.Instant
 
 func (p pace) allows(now mono.Instant) bool { return mono.Instant(p) < now.Add(callBurst) }
 
-func (p *pace) spend(now mono.Instant, n *pb.Notice) {
+func (p *pace) spend(now mono.Instant, n *pb.Notice, hold time.Duration) {
 	calls := min(len(n.Canvass), 1) + min(len(n.Invite), 1)
-	*p = pace(max(mono.Instant(*p), now).Add(time.Duration(calls) * callTime))
+	*p = pace(max(mono.Instant(*p), now).Add(time.Duration(calls) * (callTime + hold/callsPerHold)))
 }
+
+// Credited takes the credit that the leader gives at present.
+func (c *Chooser) Credited(credit *pb.Credit) { c.hold = credit.Hold() }
 
 // A noticeID counts notices from one. Zero is none.
 type noticeID uint64
@@ -61,6 +69,7 @@ type notice struct {
 // run against its node.
 type window struct {
 	roundTrip  time.Duration // The least that a majority has taken to answer, or zero.
+	syncing    int           // So much of the log's backlog is explained by the disks.
 	last       noticeID
 	flight     queue[*notice]
 	weight     int          // Of the flight.
@@ -75,11 +84,16 @@ func (c *Chooser) Confirmed(roundTrip time.Duration) {
 	}
 }
 
+// Syncing takes how long the disks that a commit needs take to sync at present. A storm's own flushes slow them.
+func (c *Chooser) Syncing(takes time.Duration) {
+	c.window.syncing = windowSize * int(min(takes/windowSync, maxSyncWindows))
+}
+
 func (w *window) nextID() noticeID { return w.last + 1 }
 
 // hasRoom counts the log's backlog as ours. Other calls share that, so they are not allowed to shut us out.
 func (w *window) hasRoom(log lease.Backlog) bool {
-	return w.weight+log.Weight < windowSize*int(1+w.roundTrip/windowTrip) || w.weight == 0 && !log.Grants
+	return w.weight+max(0, log.Weight-w.syncing) < windowSize*int(1+w.roundTrip/windowTrip) || w.weight == 0 && !log.Grants
 }
 
 // holdsUp reports whether the answers to the notices up to this one may well be waiting in our queues.

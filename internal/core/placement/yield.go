@@ -58,7 +58,7 @@ func (c *Chooser) Unsettled(n *lease.Node) (vacant int) {
 	}
 	vacant = n.Left()
 	for _, id := range n.Stands {
-		if s := c.office.Shard(id); s.Token == 0 && !s.Candidate(n.ID).Unfit {
+		if s := c.office.Shard(id); s.Vacant() && !s.Candidate(n.ID).Unfit {
 			vacant++
 		}
 	}

@@ -142,6 +142,32 @@ func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 	}
 }
 
+// As the story finished_census_costs_no_seat, but s5 hears of the census before it hears that it is over.
+func TestAVoterThatHearsLateOfACensusKeepsItsSeat(t *testing.T) {
+	bug, s := known.Bug(t, "census-crosses-a-seat"), &script{t: t}
+	s.playAll("found s1 s2 s3 s4 s5 strict", "drop kind=candidacy from=s2,s3,s4,s5", "isolate s5", "off s1", "start s1", "until answers s3",
+		"heal", "isolate s5", "drop to=s4 news=SEAT", "until leader s2", "run 50ms", "off s1 s2", "heal",
+		"drop to=s4 news=SEAT for=160ms", "drop to=s5 kind=tail for=160ms", "drop kind=candidacy from=s3,s4,s5 for=160ms")
+	if led := s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }); s.Err() != nil {
+		t.Error(s.Err())
+	} else if !led {
+		bug.Errorf("s5 awaits %v", s.Server("s5").Status().Description.Awaits)
+	}
+}
+
+// As the story abandoned_tail_outside_the_census, beside a learner. s1 and s2 go on undoing each other's censuses.
+func TestASickServersCensusesLeaveASoundRivalTimeToWin(t *testing.T) {
+	bug, s := known.Bug(t, "rival-censuses-race"), &script{t: t}
+	s.playAll("found s1 s2 s3 majority", "ask s1 reshape s1 s2 s3 s4", "run 500ms", "stall s4", "send s1 put j a", "run 2s", "holds n1",
+		"drop to=s3 kind=MsgApp,tail", "ask s1 put k a", "heal", "drop from=s1 kind=MsgApp,tail", "send s1 put k stuck", "run 10ms",
+		"drop from=s1 to=s2", "off s2 s3", "start s3", "run 5s", "start s2")
+	if led := s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }); s.Err() != nil {
+		t.Error(s.Err())
+	} else if !led {
+		bug.Errorf("nobody leads")
+	}
+}
+
 // s3 is down whenever the snapshot of s2 runs, and the two others that have heard of that are then removed.
 func TestADiskThatWasLeftBeforeAShrinkLosesNothing(t *testing.T) {
 	s := played(t, "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s", "run 1s", "kill s3", "move s2", "run 200ms", "kill s2", "start s3", "run 3s",

@@ -6,46 +6,95 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
+	"tenure/verify/known"
 )
 
-// A seed replays exactly, so a server that is frozen in a second world is an image of its memory in the first. In the first it goes on,
-// and confirms a renewal of which the third server hears nothing. The second world is what follows once it has been put back.
-func TestAServerThatIsResumedFromAnImageCutsNoLeaseShort(t *testing.T) {
-	const ttl, age = 3 * time.Second, 600 * time.Millisecond
-	for resumed, third := range map[string]string{"s2": "s3", "s3": "s2"} {
-		for _, clockLoses := range []time.Duration{0, age} {
-			t.Run(fmt.Sprintf("%s, whose clock loses %v", resumed, clockLoses), func(t *testing.T) {
-				play := func(s *script, lines ...string) {
-					for _, line := range lines {
-						s.play(parse(line))
-					}
-				}
-				forgotten, s := &script{t: t}, &script{t: t}
-				for _, each := range []*script{forgotten, s} {
-					play(each, "found s1 s2 s3", "holds n1 ttl=3s", "run 300ms", "drop to="+third)
-				}
-				forgotten.Run(age)
-				mayActUntil := forgotten.Now() + ttl
-				forgotten.wait(forgotten.send(parse("ask s1 renew"), func(a *pb.Answer) {
-					if a == nil || a.GetRefusal() != nil || len(a.GetHeartbeat().GetStale()) > 0 {
-						t.Fatalf("the renewal is answered with {%v}", a)
-					}
-				}))
+const imageTTL = 3 * time.Second
 
-				play(s, "pause "+resumed, "drop from=s1")
-				s.Run(age)
-				s.Server(resumed).SetClockBack(clockLoses)
-				play(s, "off s1", "heal", "drop kind=candidacy from=s3", "resume "+resumed, "until leader s2")
-				s.Run(mayActUntil - s.Now() - 50*time.Millisecond)
-				s.wait(s.send(parse("ask s2 holder"), func(a *pb.Answer) {
-					if a.GetLease().GetHolder() != "n1" {
-						t.Errorf("n1 may act for another %v, but the shard is {%v}", mayActUntil-s.Now(), a)
-					}
-				}))
-				if term := s.Leader().Term(); s.Err() != nil || term != forgotten.Leader().Term()+1 {
-					t.Errorf("the story ends in term %d, which may inherit nothing, with %v", term, s.Err())
+// A resumption is a story in two worlds. A seed replays exactly, so a server that is frozen in the second is an image of its memory in the
+// first. In the first it goes on, and helps s1 to answer a call. The second is what follows once it has been put back, and s1 is lost.
+type resumption struct {
+	resumed, third  string
+	age, clockLoses time.Duration
+	overheard       bool // The third server hears the first world. Otherwise it hears nothing meanwhile.
+}
+
+func (s *script) playAll(lines ...string) {
+	for _, line := range lines {
+		s.play(parse(line))
+	}
+}
+
+// holderAfter returns who has the shard by the word of the next leader, just before the ttl that n1 got from the call has run out.
+func (r resumption) holderAfter(t *testing.T, before, call string) (holder string) {
+	forgotten, s := &script{t: t}, &script{t: t}
+	for _, each := range []*script{forgotten, s} {
+		each.playAll("found s1 s2 s3", before, "run 300ms")
+	}
+	forgotten.playAll(map[bool]string{true: "copy", false: "drop"}[r.overheard] + " to=" + r.third)
+	s.playAll("pause "+r.resumed, "drop from=s1")
+	if r.overheard {
+		s.playAll("drop to=" + r.resumed)
+	}
+	var mayActUntil time.Duration
+	for step := range r.age / timing.Tick {
+		if sent := forgotten.Now(); step == r.age/timing.Tick-2 {
+			forgotten.send(parse(call), func(a *pb.Answer) {
+				if a != nil && a.GetRefusal() == nil && len(a.GetHeartbeat().GetStale()) == 0 {
+					mayActUntil = sent + imageTTL
 				}
 			})
 		}
+		forgotten.Run(timing.Tick)
+		s.Run(timing.Tick)
+		s.kept, forgotten.kept = forgotten.kept, nil
+		s.playAll("release")
+	}
+	if mayActUntil == 0 {
+		t.Fatalf("%q has not succeeded", call)
+	}
+
+	s.Server(r.resumed).SetClockBack(r.clockLoses)
+	s.playAll("off s1", "heal", "drop kind=candidacy from=s3", "resume "+r.resumed, "until leader s2")
+	s.Run(mayActUntil - s.Now() - 50*time.Millisecond)
+	s.wait(s.send(parse("ask s2 holder"), func(a *pb.Answer) {
+		if holder = a.GetLease().GetHolder(); a.GetLease() == nil {
+			t.Errorf("the look-up is answered with {%v}", a)
+		}
+	}))
+	if term := s.Leader().Term(); s.Err() != nil || term != forgotten.Leader().Term()+1 {
+		t.Errorf("the story ends in term %d, which may inherit nothing, with %v", term, s.Err())
+	}
+	return holder
+}
+
+func TestAServerThatIsResumedFromAnImageCutsNoLeaseShort(t *testing.T) {
+	for _, r := range []resumption{{age: 600 * time.Millisecond}, {age: 400 * time.Millisecond, overheard: true}, {age: 60 * time.Millisecond, overheard: true}} {
+		for r.resumed, r.third = range map[string]string{"s2": "s3", "s3": "s2"} {
+			for _, r.clockLoses = range []time.Duration{0, r.age} {
+				t.Run(fmt.Sprintf("%+v", r), func(t *testing.T) {
+					renew := "ask s1 renew"
+					if r.overheard { // A relay confirms it alone, so the third server is not told.
+						renew = "ask " + r.resumed + " renew via=session"
+					}
+					if holder := r.holderAfter(t, "holds n1 ttl=3s", renew); holder != "n1" {
+						t.Errorf("n1 may still act, but the holder is %q", holder)
+					}
+				})
+			}
+		}
+	}
+}
+
+// The second world is the same whether or not the first has happened. A grant is lost so too, whatever a new leader does about renewals.
+func TestAYoungImageThatNobodyOverheardCutsNoLeaseShort(t *testing.T) {
+	r := resumption{resumed: "s3", third: "s2", age: 80 * time.Millisecond}
+	for before, call := range map[string]string{"holds n1 ttl=3s": "ask s1 renew", "ask s1 register": "ask s1 acquire ttl=3s"} {
+		t.Run(call, func(t *testing.T) {
+			if bug, holder := known.Bug(t, "resumed-server-forgets-renewals"), r.holderAfter(t, before, call); holder != "n1" {
+				bug.Errorf("n1 may still act, but the holder is %q", holder)
+			}
+		})
 	}
 }

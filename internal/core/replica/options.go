@@ -23,13 +23,13 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// Settle for a bare majority's word after a restart, and so lose data if one of its disks is old. The default is strict.
 	//
-	// It gains service within 0.5 s where a strict server waits for the absent voters. Turn it on only where no disk can be rolled back. See
-	// journal/bug-old-disk-votes.md.
+	// It gains service within 0.5 s where a strict server waits for the absent voters. It is off because of that loss. Turn it on only where
+	// no disk can be rolled back. See journal/bug-old-disk-votes.md.
 	BareMajority bool
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	//
 	// It gains faults that land in phases which otherwise last milliseconds; how many more was not measured. It is off because it only slows
-	// a reshape. Turn it on in tests alone. It has no journal entry of its own; journal/faults.md has the faults that are aimed with it.
+	// a reshape. Turn it on in tests alone. See journal/switches.md.
 	Linger time.Duration
 	// A leader evicts dead nodes as if the table were full, so that a test need not fill it.
 	//
@@ -37,6 +37,9 @@ type Options struct {
 	// drain and have to register again. Turn it on in tests alone. See journal/bug-dead-nodes-use-the-limits.md.
 	Crowded bool
 	// The shortest ttl that is granted, so that a test can have leases end sooner than pb.MinTTL. Zero means that.
+	//
+	// It gains more leases that end in the midst of a fault, which was not measured. It is off because such a lease does not outlast the
+	// replacement of a stuck leader. Turn it on in tests alone. See journal/bug-ttl-too-short.md.
 	MinTTL time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int

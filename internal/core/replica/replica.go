@@ -120,7 +120,7 @@ func (r *Replica) Tick(now mono.Instant) {
 }
 
 func (r *Replica) tickRaft(gap time.Duration) {
-	r.disks.Tick(gap, r.lead.Wait())
+	r.disks.Tick(gap, r.lead.Wait(), r.requests.SlowStart())
 	r.reconsider = true
 	r.life.Verify()
 	if r.stillLeads() {
@@ -232,6 +232,7 @@ func (r *Replica) observeRole() {
 	}
 	r.requests.Follow(role, unserved)
 	if r.raft.Leads() {
+		r.raft.CatchUpVoters()
 		r.lead = r.post.Begin(role.Term)
 		r.requests.Lead(r.lead)
 	}

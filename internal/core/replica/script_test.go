@@ -270,6 +270,9 @@ func (s *script) condition(c command) func() bool {
 		return func() bool { return s.Server(rest[0]).Status().Description.AppliedIndex == s.Committed() }
 	case "unseated": // SERVER, as when it has answered a census.
 		return func() bool { return !s.Server(rest[0]).Seated() }
+	case "answers": // SERVER answers a census.
+		from, note := s.trace.Len(), regexp.MustCompile(" "+rest[0]+" +answered a census")
+		return func() bool { return note.MatchString(s.trace.String()[from:]) }
 	case "answered":
 		return func() bool { return s.open == 0 }
 	case "sent": // FILTER

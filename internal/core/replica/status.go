@@ -64,6 +64,14 @@ func (r *Replica) InOffice() uint64 {
 	return r.lead.Number()
 }
 
+// Won returns the term that Raft has this server lead, in office or not, or zero.
+func (r *Replica) Won() uint64 {
+	if !r.raft.Leads() {
+		return 0
+	}
+	return r.raft.Role().Term
+}
+
 func (r *Replica) Status() Status {
 	s := Status{
 		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall || r.disks.Hung(r.env.ID),
@@ -115,26 +123,4 @@ func (r *Replica) view() *pb.View {
 		}
 	}
 	return view
-}
-
-// News says how soon sessions should be told of a view.
-type News uint8
-
-const (
-	NoNews      News = iota
-	RoutineNews      // It can come with the next answer, or when the server gets round to it.
-	UrgentNews       // It changes where a node should send its calls.
-)
-
-// NewsIn compares a view with the one that sessions were last told, if any. Every difference is news, even in
-// the term alone. A node takes a leader for deposed if another server has told it of a later term, so a leader
-// that is elected again and does not say so would be suspected at every slow answer, for as long as it led.
-func NewsIn(view, told *pb.View) News {
-	switch {
-	case told == nil, view.Server != told.Server, view.Leader != told.Leader, view.Serving != told.Serving:
-		return UrgentNews
-	case !proto.Equal(view, told):
-		return RoutineNews
-	}
-	return NoNews
 }

@@ -30,11 +30,35 @@ func DecodeEnvelope(encoded []byte) (*Envelope, error) {
 			codec.Element(&f, &e.Calls).parse(f.Inner())
 		case 9<<3 | codec.Sized:
 			codec.Element(&f, &e.Replies).parse(f.Inner())
+		case 12<<3 | codec.Sized:
+			codec.Element(&f, &e.Renewals).parse(f.Inner())
+		case 13<<3 | codec.Sized:
+			codec.Element(&f, &e.Renewed).parse(f.Inner())
 		default:
 			f.Merge(e)
 		}
 	}
 	return e, f.Err()
+}
+
+func (r *Renewals) parse(f codec.Fields) {
+	for f.Next() {
+		if f.Tag == 5<<3|codec.Sized {
+			r.Calls = f.Bytes()
+		} else {
+			f.Merge(r)
+		}
+	}
+}
+
+func (r *Renewed) parse(f codec.Fields) {
+	for f.Next() {
+		if f.Tag == 5<<3|codec.Sized {
+			r.Answers = f.Bytes()
+		} else {
+			f.Merge(r)
+		}
+	}
 }
 
 func (r *Raft) parse(f codec.Fields) {

@@ -593,6 +593,8 @@ type Gossip struct {
 	// Where it serves etcd's API, if it does, and for how long a keep-alive may have been waiting there.
 	EtcdAddress     string `protobuf:"bytes,280,opt,name=etcd_address,json=etcdAddress,proto3" json:"etcd_address,omitempty"`
 	EtcdBehindNanos int64  `protobuf:"varint,281,opt,name=etcd_behind_nanos,json=etcdBehindNanos,proto3" json:"etcd_behind_nanos,omitempty"`
+	// By the envelope's clock, how long ago it last gossiped to the receiver. These add up, unless it has been resumed from an image.
+	IntervalNanos int64 `protobuf:"varint,91,opt,name=interval_nanos,json=intervalNanos,proto3" json:"interval_nanos,omitempty"`
 	// The rest comes only from a leader. How long its oldest work has waited, and how long a write usually takes:
 	WaitNanos        int64 `protobuf:"varint,44,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
 	UsualCommitNanos int64 `protobuf:"varint,31,opt,name=usual_commit_nanos,json=usualCommitNanos,proto3" json:"usual_commit_nanos,omitempty"`
@@ -918,6 +920,13 @@ func (x *Gossip) GetEtcdAddress() string {
 func (x *Gossip) GetEtcdBehindNanos() int64 {
 	if x != nil {
 		return x.EtcdBehindNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetIntervalNanos() int64 {
+	if x != nil {
+		return x.IntervalNanos
 	}
 	return 0
 }
@@ -1970,7 +1979,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xe5\x0f\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x8c\x10\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -2019,7 +2028,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12!\n" +
 	"\fbehind_nanos\x18x \x01(\x03R\vbehindNanos\x12\"\n" +
 	"\fetcd_address\x18\x98\x02 \x01(\tR\vetcdAddress\x12+\n" +
-	"\x11etcd_behind_nanos\x18\x99\x02 \x01(\x03R\x0fetcdBehindNanos\x12\x1d\n" +
+	"\x11etcd_behind_nanos\x18\x99\x02 \x01(\x03R\x0fetcdBehindNanos\x12%\n" +
+	"\x0einterval_nanos\x18[ \x01(\x03R\rintervalNanos\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18, \x01(\x03R\twaitNanos\x12,\n" +
 	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +

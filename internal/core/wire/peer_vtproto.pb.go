@@ -512,6 +512,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.IntervalNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntervalNanos))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.KeepsUp {
 		i--
 		if m.KeepsUp {
@@ -2267,6 +2274,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.KeepsUp {
 		n += 3
+	}
+	if m.IntervalNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntervalNanos))
 	}
 	if m.BehindNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BehindNanos))
@@ -4996,6 +5006,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsUp = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalNanos", wireType)
+			}
+			m.IntervalNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntervalNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BehindNanos", wireType)

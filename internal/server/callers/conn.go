@@ -11,6 +11,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
+	"tenure/internal/prefetch"
 )
 
 // A Conn is a connection that is charged to its caller. Read and Write pay for themselves, and wait to do so.
@@ -261,6 +262,8 @@ func (c *Conn) holding() int {
 	defer c.mu.Unlock()
 	return c.held
 }
+
+func (c *Conn) PrefetchAccount() { prefetch.Object(c.account.Load()) }
 
 // Caller is the same for all of a caller's connections, and for no other's.
 func (c *Conn) Caller() uint64 { return c.account.Load().number }

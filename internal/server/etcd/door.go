@@ -33,6 +33,7 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -173,22 +174,13 @@ func (d *Door) send(ctx context.Context, req *pb.KeyspaceRequest, deadline time.
 		}
 		waiting := &guestOf(ctx).waiting
 		waiting.RLock()
-		err := pause(ctx, wait)
+		err := sleep.For(ctx, wait)
 		waiting.RUnlock()
 		if err != nil {
-			return nil, err
+			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}
 	return nil, late
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
-	}
 }
 
 func (d *Door) note(r *pb.KeyspaceResponse) *pb.KeyspaceResponse {

@@ -15,6 +15,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/internal/sleep"
 )
 
 // A refuser gives every call one refusal, after holding it for a while.
@@ -33,7 +34,7 @@ func (r *refuser) View() *pb.View {
 }
 
 func (r *refuser) Submit(ctx context.Context, _ *pb.Call) <-chan *pb.Answer {
-	_ = pause(ctx, r.hold) // It refuses either way.
+	_ = sleep.For(ctx, r.hold) // It refuses either way.
 	return answered(pb.Refuse(r.reason, "").After(time.Second).Answer())
 }
 

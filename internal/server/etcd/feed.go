@@ -15,6 +15,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/keyspace"
 	"tenure/internal/mailbox"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -144,7 +145,7 @@ func (f *feed) run(ctx context.Context, read func(ctx context.Context, from int6
 		p, err := read(ctx, from, nil)
 		f.leaderless.Store(err != nil)
 		if err != nil {
-			_ = pause(ctx, retrySoon)
+			_ = sleep.For(ctx, retrySoon)
 			continue
 		}
 		f.add(p)

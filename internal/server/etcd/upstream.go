@@ -13,6 +13,7 @@ import (
 	"tenure/internal/core/bans"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/sleep"
 )
 
 // A server that is no member asks this often who is, so that it can outlast any number of reshapes.
@@ -143,7 +144,7 @@ func (u *upstream) passOver(turn uint64) {
 // follow keeps a server that has no log abreast of the members, and of the bans.
 func (u *upstream) follow(ctx context.Context) {
 	defer u.close()
-	for pause(ctx, followEvery) == nil {
+	for sleep.For(ctx, followEvery) == nil {
 		if u.configuration() == nil || u.host.View().GetServing() {
 			continue
 		}

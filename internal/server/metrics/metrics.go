@@ -3,7 +3,7 @@
 // Most figures are read at each scrape from the status that the server has last published, and cost
 // nothing in between. The rest are counted as they happen, without a lock: a scrape never holds up
 // the server's loop. Only the leader reports on the cluster as a whole. docs/operate/production.md lists the
-// figures, and deploy/alerts.yml says which are worth waking somebody for.
+// main figures, and deploy/alerts.yml says which are worth waking somebody for.
 package metrics
 
 import (
@@ -175,7 +175,7 @@ func (s scrape) server(r Reading) {
 
 func (s scrape) load(l replica.Load) {
 	s.gauge("credit_window", "How many reads, and how many writes, each node may have open. Zero means no limit.", float64(l.Credit.GetWindow()))
-	s.gauge("credit_gap_seconds", "How long nodes are asked to gather their calls before they send them.", l.Credit.Gap().Seconds())
+	s.gauge("credit_gap_seconds", "How long nodes are asked to gather their calls before they send them.", l.Credit.WholeGap().Seconds())
 	s.counter("calls_expired_total", "Calls that waited out their time at this server.", l.Expired)
 	s.counter("calls_served_late_total", "Answers that were ready only after their calls had been given up.", l.TooLate)
 	for class, name := range classNames {

@@ -206,7 +206,6 @@ func (r *reader) handleAll(ctx context.Context, now time.Time, ready []unix.Epol
 	clear(r.found)
 }
 
-// find looks at all the connections before any is read. Few are in a cache, and in short loops their misses overlap.
 func (r *reader) find(ready []unix.EpollEvent) []*connection {
 	r.found = r.found[:0]
 	r.mu.Lock()
@@ -214,9 +213,7 @@ func (r *reader) find(ready []unix.EpollEvent) []*connection {
 		r.found = append(r.found, r.connections[event.Fd])
 	}
 	r.mu.Unlock()
-	for _, c := range r.found {
-		c.socket.InDebt()
-	}
+	prefetchAll(r.found)
 	return r.found
 }
 

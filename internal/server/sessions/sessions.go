@@ -42,8 +42,13 @@ type Session interface {
 	Receive(payload []byte) error
 	// Next returns the next message to send, or nil. It is called once at first, and after each Wake.
 	Next() (proto.Message, error)
+	// Prefetch asks for the memory that those two will need, so many pointers away. It is called for each of Depths in turn.
+	Prefetch(depth int)
 	Close()
 }
+
+// Depths is how many pointers there are from a connection to the furthest of its session's memory.
+const Depths = 4
 
 // A Connection is what lies under a session. Its methods never block, and may be called at any time.
 type Connection interface {

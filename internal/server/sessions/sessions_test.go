@@ -145,6 +145,8 @@ func (e *echo) Receive(payload []byte) error {
 	return nil
 }
 
+func (e *echo) Prefetch(int) {}
+
 func (e *echo) Next() (proto.Message, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -45,6 +45,7 @@ func (w *writer) run(ctx context.Context) {
 		}
 		batch = w.woken.TakeAll(batch[:0])
 		w.behind.begin()
+		prefetchAll(batch)
 		for _, c := range batch {
 			c.sending.Lock()
 			c.woken.Store(false) // Before the session is asked, or a Wake in between would be lost.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -48,7 +49,8 @@ func (l *Links) serve(socket *callers.Conn) {
 	context.AfterFunc(ctx, func() { socket.Close() })
 
 	socket.SetDeadline(time.Now().Add(l.allow(greetingTimeout)))
-	conn, g, err := l.welcome(socket)
+	in := &inlet{Conn: socket}
+	conn, g, err := l.welcome(in)
 	socket.SetDeadline(time.Time{})
 	if err == nil {
 		socket.Trust()
@@ -61,6 +63,10 @@ func (l *Links) serve(socket *callers.Conn) {
 	case g.Snapshot:
 		l.opts.Snapshot(g.From, conn)
 	default:
+		if g.Lane != uint32(wire.Control) {
+			widenWindow(socket.Conn)
+		}
+		in.raw = rawOf(socket.Conn)
 		l.running.Go(func() {
 			changed := l.pulse(ctx, conn, g)
 			if changed {
@@ -68,6 +74,19 @@ func (l *Links) serve(socket *callers.Conn) {
 			}
 		})
 		l.receive(conn, g)
+	}
+}
+
+// widenWindow makes room for a new leader's first burst. Linux widens a receiver's window only after it has been filled a few times, which
+// across regions takes half a second. Asking to be woken for so much widens it at once. SO_RCVBUF would fix it for good, and often lower.
+func widenWindow(socket net.Conn) {
+	const burstBytes = 2 << 20
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
+		_ = raw.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, burstBytes)
+			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, 1)
+		})
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"tenure/internal/nowait"
 )
 
 // An outlet lies under a link's TLS, if any. Once it is eased, a write never waits: what the kernel has no room for is kept until drain.
@@ -17,11 +19,11 @@ type outlet struct {
 
 // ease reports false for a connection that is not the kernel's, whose writes go on waiting. Nobody else may be using it.
 func (o *outlet) ease() bool {
-	if tcp, ok := o.Conn.(*net.TCPConn); ok {
-		o.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
-	}
+	o.raw = rawOf(o.Conn)
 	return o.raw != nil
 }
+
+func (o *outlet) Read(b []byte) (int, error) { return read(o.Conn, o.raw, b) }
 
 // Write leaves any failure for drain to meet again.
 func (o *outlet) Write(b []byte) (int, error) {
@@ -32,7 +34,7 @@ func (o *outlet) Write(b []byte) (int, error) {
 	defer o.mu.Unlock()
 	sent := 0
 	if len(o.unsent) == 0 {
-		_ = o.raw.Control(func(fd uintptr) { sent, _ = syscall.Write(int(fd), b) })
+		_ = o.raw.Control(func(fd uintptr) { sent, _ = nowait.Send(fd, b) })
 	}
 	o.unsent = append(o.unsent, b[max(sent, 0):]...)
 	return len(b), nil

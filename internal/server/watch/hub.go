@@ -23,6 +23,7 @@ import (
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/budget"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -47,6 +48,8 @@ type Host struct {
 	Patience  func() time.Duration
 	Describe  func() *pb.Description
 	RetryHint func() time.Duration
+	// Credit is what the server gives its sessions.
+	Credit func() *pb.Credit
 }
 
 // A Hub has the watchers of one replica. It is safe for concurrent use.
@@ -111,7 +114,7 @@ func (h *Hub) sendBatch(ctx context.Context) {
 	began, used := time.Now(), h.Budget.Used(budget.News)
 	var packets time.Duration
 	h.feed.seal(func(b *batch) { packets += gatherPerWatcher * time.Duration(h.announce(b)) })
-	for wait := minGather - time.Since(began); sleep(ctx, wait); {
+	for wait := minGather - time.Since(began); sleep.For(ctx, wait) == nil; {
 		wait = min(max(2*(h.Budget.Used(budget.News)-used), packets), maxGather) - time.Since(began)
 		if wait <= 0 {
 			return
@@ -175,14 +178,4 @@ func (h *Hub) Watchers() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.count
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

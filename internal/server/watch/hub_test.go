@@ -301,3 +301,18 @@ func TestWatchersPayForLookingThroughChangesThatAreNotForThem(t *testing.T) {
 		}
 	})
 }
+
+func TestOnAFullLinkARouterIsToldAllInFewerMessages(t *testing.T) {
+	atAFollower(t, func(t *testing.T, c *watchtest.Cluster, s *watchtest.Server) {
+		s.Credit.Store(pb.NewCredit(0, pb.MaxGap+pb.MaxHold))
+		w := s.Watch(&pb.WatchRequest{AfterRevision: 1, Packed: true})
+		for range 900 {
+			c.Grant("a", "busy/1")
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(pb.MaxHold)
+		if revisions := w.Revisions(); len(revisions) < 20 || len(revisions) > 23 || slices.Max(revisions) < 900 {
+			t.Errorf("in 9.9 s it was told of the revisions %v", revisions)
+		}
+	})
+}

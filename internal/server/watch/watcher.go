@@ -10,6 +10,7 @@ import (
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/budget"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -49,6 +50,7 @@ type watcher struct {
 	owed     time.Duration // For encodings that it was the first to want.
 	vouched  *confirmation // The last by which it was told that it is current.
 	pulseAt  time.Time
+	toldAt   time.Time // When it was last sent news or a pulse.
 
 	sending   sync.Mutex // The rest are shared with keepAlive.
 	admitAt   time.Time
@@ -135,7 +137,7 @@ func (w *watcher) keepAlive() (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
-		for sleep(ctx, w.pulse()) && w.wait(ctx, budget.News, 0, nil) == nil {
+		for sleep.For(ctx, w.pulse()) == nil && w.wait(ctx, budget.News, 0, nil) == nil {
 			if err := w.send(nil, &pb.WatchResponse{}); err != nil {
 				w.end(err)
 			}
@@ -164,6 +166,10 @@ func (w *watcher) follow() error {
 			if err := w.wait(w.ctx, budget.News, lookCost, nil); err != nil {
 				return err
 			}
+			continue
+		}
+		// On a full link, heartbeats come first. Half of the longest hold is less than a router waits before it asks another server.
+		if wait := time.Until(w.toldAt.Add(w.hub.Credit().Hold() / 2)); wait > 0 && sleep.For(w.ctx, wait) == nil {
 			continue
 		}
 		confirmed := c.superseded
@@ -228,6 +234,7 @@ func (w *watcher) sendNews(pieces []piece, through uint64, c *confirmation) erro
 	case len(pieces) == 0:
 		return nil
 	}
+	w.toldAt = time.Now()
 	return w.send(pieces, &pb.WatchResponse{Revision: through, Unconfirmed: w.packed && !current})
 }
 

@@ -31,9 +31,23 @@ type choice struct {
 	// How many turns have ended in each way.
 	silences, unprepared, switches int
 
-	// What the current source has sent since it was last judged, and how long that was waited for.
-	bytes  uint64
+	// What the current source sent while it kept up with fairRate, and what it has sent since it fell behind.
+	sound, slow stretch
+}
+
+// A stretch is some of a source's bytes, and how long they were waited for.
+type stretch struct {
+	bytes  float64
 	waited time.Duration
+}
+
+func (s stretch) plus(t stretch) stretch { return stretch{s.bytes + t.bytes, s.waited + t.waited} }
+
+func (s stretch) rate() float64 { return s.bytes / s.waited.Seconds() }
+
+// lost is how much longer it took than it would have at fairRate.
+func (s stretch) lost() time.Duration {
+	return s.waited - time.Duration(s.bytes/fairRate*float64(time.Second))
 }
 
 func (c *choice) source() string { return c.sources[c.current] }
@@ -54,16 +68,21 @@ func (c *choice) listed() {
 // received records a chunk, and reports errOutpaced if the source should be left. Only the time spent waiting for
 // the source counts, and not the fetcher's own pace or disk.
 func (c *choice) received(bytes int, waited time.Duration, position, total uint64) error {
-	c.bytes += uint64(bytes)
-	c.waited += waited
-	if c.waited < patience<<c.switches {
+	c.slow = c.slow.plus(stretch{float64(bytes), waited})
+	if c.slow.lost() <= 0 {
+		c.sound, c.slow = c.sound.plus(c.slow), stretch{}
+		c.rates[c.source()] = c.sound.rate()
 		return nil
 	}
-	rate := float64(c.bytes) / c.waited.Seconds()
+	// To leave is to throw away what has come, and to crowd another newcomer's source. A dip is not worth that.
+	if c.slow.lost() < max(patience<<c.switches, c.sound.waited) {
+		return nil
+	}
+	rate := c.slow.rate()
 	c.rates[c.source()] = rate
-	c.bytes, c.waited = 0, 0
+	c.slow = stretch{}
 	secondsLeft := float64(total-position) / rate
-	if rate >= fairRate || secondsLeft <= nearlyDone.Seconds() {
+	if secondsLeft <= nearlyDone.Seconds() {
 		return nil
 	}
 	for i := 1; i < len(c.sources); i++ {
@@ -80,7 +99,7 @@ func (c *choice) received(bytes int, waited time.Duration, position, total uint6
 
 // leave ends a source's turn, for the trouble that it last gave.
 func (c *choice) leave(trouble error) {
-	c.bytes, c.waited = 0, 0
+	c.sound, c.slow = stretch{}, stretch{}
 	switch {
 	case errors.Is(trouble, errOutpaced):
 		return // The next has been chosen.

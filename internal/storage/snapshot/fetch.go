@@ -17,6 +17,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
+	"tenure/internal/sleep"
 	"tenure/internal/storage/disk"
 )
 
@@ -101,6 +102,7 @@ type transfer struct {
 	minIndex uint64
 	choice   choice
 	heardAt  time.Time // When the current source was turned to, or last sent a good chunk.
+	trouble  string    // What last went wrong, and with which source.
 	failed   error     // Our own disk's failure, which no source can cure.
 }
 
@@ -112,13 +114,12 @@ func (t *transfer) persist(ctx context.Context, source string) error {
 		if trouble == nil || t.failed != nil {
 			return t.failed
 		}
+		t.trouble = fmt.Sprintf("%s: %v", source, trouble)
 		progress := t.download()
-		progress.Trouble = fmt.Sprintf("%s: %v", source, trouble)
+		progress.Trouble = t.trouble
 		t.report(progress)
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(retryPause):
+		if err := sleep.For(ctx, retryPause); err != nil {
+			return err
 		}
 		if errors.Is(trouble, errUnreachable) && source != t.staged.checkpoint.GetSource() {
 			break // It has nothing that we could resume.
@@ -150,6 +151,9 @@ func (t *transfer) ask(ctx context.Context, source string) error {
 	}
 	t.choice.listed()
 	if c.Id != req.Checkpoint {
+		if req.Position > 0 {
+			t.disk.Log.Info("starting a snapshot again", "from", source, "dropped_bytes", req.Position, "because", t.trouble)
+		}
 		c.Source = source
 		t.failed = t.staged.begin(c)
 		if t.failed != nil {
@@ -216,12 +220,10 @@ func (t *transfer) receive(ctx context.Context, r io.Reader) error {
 func (f *Fetcher) await(ctx context.Context, bytes int) error {
 	for bytes > 0 {
 		n := int(max(1, min(float64(bytes), float64(f.pace.Limit())/20)))
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(f.pace.ReserveN(time.Now(), n).Delay()):
-			bytes -= n
+		if err := sleep.For(ctx, f.pace.ReserveN(time.Now(), n).Delay()); err != nil {
+			return err
 		}
+		bytes -= n
 	}
 	return nil
 }

@@ -53,15 +53,22 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 	return value, found, err
 }
 
-func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	if to != nil && bytes.Compare(from, to) >= 0 {
+// iterate hands over an iterator, to be used and closed, unless its bounds leave no room for a key.
+func (r reader) iterate(o *pebble.IterOptions, use func(*pebble.Iterator) error) error {
+	if o.UpperBound != nil && bytes.Compare(o.LowerBound, o.UpperBound) >= 0 {
 		return nil
 	}
 	return r.store.use(func() error {
-		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		it, err := r.from.NewIter(o)
 		if err != nil {
 			return err
 		}
+		return use(it)
+	})
+}
+
+func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return r.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: to}, func(it *pebble.Iterator) error {
 		for it.First(); it.Valid(); it.Next() {
 			if r.store.closing.Load() {
 				return errors.Join(ErrClosed, it.Close())

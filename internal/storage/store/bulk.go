@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -41,14 +40,7 @@ func (v bulkView) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 }
 
 func (r reader) scanInBulk(from, to []byte, visit func(key, value []byte) bool) error {
-	if to != nil && bytes.Compare(from, to) >= 0 {
-		return nil
-	}
-	return r.store.use(func() error {
-		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-		if err != nil {
-			return err
-		}
+	return r.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: to}, func(it *pebble.Iterator) (err error) {
 		it.First()
 		var visited, next window
 		filled := make(chan error)

@@ -57,28 +57,9 @@ func (s *Store) drainSoon(keys int) error {
 	}
 }
 
-// Paged is as Store.Paged.
-func (v *View) Paged(within time.Duration) state.Reader { return pagedView{v, within} }
-
-type pagedView struct {
-	*View
-	within time.Duration
-}
-
-func (v pagedView) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return v.use(func() error { return v.scanWithin(v.within, from, to, visit) })
-}
-
 func (r reader) scanWithin(within time.Duration, from, to []byte, visit func(key, value []byte) bool) error {
-	if bytes.Compare(from, to) >= 0 {
-		return nil
-	}
-	return r.store.use(func() error {
-		b := &budget{ends: time.Now().Add(within), limit: bytes.Clone(to)}
-		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to, SkipPoint: b.pass})
-		if err != nil {
-			return err
-		}
+	b := &budget{ends: time.Now().Add(within), limit: bytes.Clone(to)}
+	return r.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: to, SkipPoint: b.pass}, func(it *pebble.Iterator) error {
 		at := it.SeekGEWithLimit(from, b.limit)
 		for ; at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
 			value, err := it.ValueAndErr()

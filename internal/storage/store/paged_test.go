@@ -44,28 +44,25 @@ func TestPagesThatAreCutShortMissNothingAndRepeatNothing(t *testing.T) {
 		if round%2 == 0 {
 			must(t, s.Flush())
 		}
-		view := s.View()
-		for _, r := range []state.Reader{s.Paged(0), view.Paged(0)} {
-			for _, limit := range []uint32{0, 1, leastKeys - 1, leastKeys} {
-				expectPages(t, live, func(after string) (names []string, next string) {
-					a, err := state.Query(r, pb.CallOf(&pb.ListMetaRequest{Shard: "a", After: after, Limit: limit}))
-					must(t, err)
-					for _, item := range a.GetListMeta().Items {
-						names = append(names, item.Key)
-					}
-					return names, a.GetListMeta().Next
-				})
-				expectPages(t, live, func(after string) (names []string, next string) {
-					page, err := state.ListLeases(r, &pb.ListLeasesRequest{After: after, Limit: limit})
-					must(t, err)
-					for _, lease := range page.Leases {
-						names = append(names, lease.Shard)
-					}
-					return names, page.Next
-				})
-			}
+		r := s.Paged(0)
+		for _, limit := range []uint32{0, 1, leastKeys - 1, leastKeys} {
+			expectPages(t, live, func(after string) (names []string, next string) {
+				a, err := state.Query(r, pb.CallOf(&pb.ListMetaRequest{Shard: "a", After: after, Limit: limit}))
+				must(t, err)
+				for _, item := range a.GetListMeta().Items {
+					names = append(names, item.Key)
+				}
+				return names, a.GetListMeta().Next
+			})
+			expectPages(t, live, func(after string) (names []string, next string) {
+				page, err := state.ListLeases(r, &pb.ListLeasesRequest{After: after, Limit: limit})
+				must(t, err)
+				for _, lease := range page.Leases {
+					names = append(names, lease.Shard)
+				}
+				return names, page.Next
+			})
 		}
-		view.Close()
 	}
 }
 

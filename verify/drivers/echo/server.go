@@ -100,6 +100,8 @@ func (s *session) Receive(payload []byte) error {
 	return err
 }
 
+func (*session) Prefetch(int) {}
+
 func (s *session) Next() (m proto.Message, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -36,7 +36,11 @@ func (t *tenure) throughGate(dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return &gated{Conn: spool.Over(conn), gate: &t.gate, redial: connected.Swap(true) && t.authority != nil}, nil
+		c := &gated{Conn: spool.Over(conn), gate: &t.gate}
+		if t.authority != nil {
+			c.nextRead, c.redial = greeting, connected.Swap(true)
+		}
+		return c, nil
 	}
 }
 
@@ -59,9 +63,11 @@ type urgency int
 
 // A node waits before it starts, and not in its first dial. There it would blame the server, and dial all the others too.
 // One that has joined stands before others start, as it would on a machine of its own. The reverse would spare the servers until all had joined.
+// Nor do its notices wait behind other nodes' handshakes, since the answers to its heartbeats are behind those notices.
 const (
 	reading urgency = iota
 	standing
+	greeting
 	starting
 	redialing
 	urgencies
@@ -102,21 +108,23 @@ func (g *gate) leave() {
 	g.busy = false
 }
 
-// costlyBytes is less than a server's handshake, or a notice of a hundred shards. It is more than a view, which every session is sent
+// costlyBytes is less than a notice of a hundred shards. It is more than a view, which every session is sent
 // in a reshape, with renewals' answers behind it.
 const costlyBytes = 800
 
 type gated struct {
 	spool.Conn
-	gate   *gate
-	redial bool // It has yet to begin a handshake, which is not the node's first.
+	gate     *gate
+	nextRead urgency
+	redial   bool // It has yet to begin a handshake, which is not the node's first.
 }
 
 func (c *gated) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if n >= costlyBytes {
-		c.gate.pass(reading)
+	if n >= costlyBytes || n > 0 && c.nextRead == greeting { // TLS reads a handshake in small pieces.
+		c.gate.pass(c.nextRead)
 	}
+	c.nextRead = reading
 	return n, err
 }
 

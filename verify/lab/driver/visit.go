@@ -13,6 +13,7 @@ import (
 	"tenure/client"
 	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/sleep"
 )
 
 const (
@@ -114,7 +115,7 @@ func (t *tenure) dialOperator() (*operator.Operator, error) {
 
 func retry(ctx context.Context, what string, try func() error) error {
 	for err := try(); err != nil; err = try() {
-		if operator.Pause(ctx, retryEvery) != nil {
+		if sleep.For(ctx, retryEvery) != nil {
 			return fmt.Errorf("%s: %w", what, err)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 )
 
 var (
+	// It gains exhaustive searches of the larger models. It is off because CI has ten minutes. Turn it on after a change to the rule for
+	// restarts. See journal/restarts-model.md.
 	long  = flag.Bool("long", false, "also run the searches that take minutes, and up to 2 GB each")
 	walks = flag.Int("walks", 10_000, "how many random walks to take in each large model; a million need up to 1 GB")
 	seed  = flag.Uint64("seed", 1, "the seed of those walks")

@@ -31,3 +31,12 @@ func TestASoundMajorityServes(t *testing.T) {
 		t.Errorf("too few leaders had to be replaced: %v", replaced)
 	}
 }
+
+// A message from before a reboot comes after one from since. Any change to the core may redraw the seed.
+func TestOneRebootIsNotTakenForFlapping(t *testing.T) {
+	for _, result := range Run(9236, nil, false) {
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+	}
+}

@@ -155,6 +155,9 @@ func (l *Ledger) observe(h *host, fx *replica.Effects) {
 			l.appended(h, e)
 		}
 	}
+	if term := h.replica.Won(); term != 0 { // A second winner's first entry is the same as the first's, so it does not show above.
+		l.leads(h, term)
+	}
 	if identity := fx.Identity; identity != nil {
 		l.known(h, identity.Configuration)
 		if identity.Retired && l.needs(identity.Id) {

@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +27,10 @@ type Link struct {
 	NoEntries bool
 	// What each lane but Control can carry, unless it is zero. The rest queues.
 	BytesPerSecond int
+	// What each of those can carry in its first round trip, unless it is zero. As in TCP's slow start, all that it has carried adds to that.
+	FirstWindow int
 
+	carried           [wire.Lanes]int
 	freeAt, arrivesAt [wire.Lanes]Time
 }
 
@@ -39,11 +43,20 @@ func (l *Link) filters(m *Message) bool {
 
 // queue returns how long an envelope waits for those before it, and takes to cross.
 func (l *Link) queue(now Time, m *Message) time.Duration {
-	if l.BytesPerSecond == 0 || m.Lane == wire.Control {
+	if l.BytesPerSecond == 0 && l.FirstWindow == 0 || m.Lane == wire.Control {
 		return 0
 	}
-	l.freeAt[m.Lane] = max(now, l.freeAt[m.Lane]) + time.Duration(proto.Size(m.Envelope))*time.Second/time.Duration(l.BytesPerSecond)
+	l.freeAt[m.Lane] = max(now, l.freeAt[m.Lane]) + l.crossing(m.Lane, proto.Size(m.Envelope))
 	return l.freeAt[m.Lane] - now
+}
+
+func (l *Link) crossing(lane wire.Lane, bytes int) time.Duration {
+	if l.BytesPerSecond != 0 {
+		return time.Duration(bytes) * time.Second / time.Duration(l.BytesPerSecond)
+	}
+	roundTrips := math.Log2(1 + float64(bytes)/float64(l.FirstWindow+l.carried[lane]))
+	l.carried[lane] += bytes
+	return time.Duration(roundTrips * float64(2*l.Delay.Min))
 }
 
 // To returns the link from m to another machine.

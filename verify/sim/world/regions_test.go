@@ -9,6 +9,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+	"tenure/verify/known"
 )
 
 const east, west, far = 0, 1, 2
@@ -100,6 +102,61 @@ func TestCallsWaitForLittleButTheElectionWhenTheLeadersRegionIsLost(t *testing.T
 				}
 			})
 		}
+	}
+}
+
+// loseEastUnderWrites has the lanes between west and far start from a window. They have been idle, and get all the writes that have
+// waited for the election. That must be taken neither for a leader that gets nothing done, nor for an overload.
+func loseEastUnderWrites(t *testing.T, seed uint64, window int) (longestWait time.Duration) {
+	w := threeRegions(seed, 18)
+	w.Leader().Call(pb.CallOf(&pb.TransferRequest{Name: "s1"}), func(*pb.Answer) {})
+	w.Run(4 * time.Second)
+	term := w.Leader().Status().View.Term
+	for i, n := range w.Nodes {
+		if i%3 == east {
+			n.Kill()
+		} else {
+			keepWriting(w, n, 10*time.Millisecond, 1200, new(false)) // 1.5 MB a second in all, as in the workload.
+		}
+	}
+	w.Run(time.Second)
+	waits := watchWaits(w)
+	w.Servers[0].PowerOff()
+	w.Servers[1].PowerOff()
+	for _, s := range w.Servers[2:] { // What was on its way is lost, so the far voter lacks the most.
+		w.Cut(&w.Servers[0].Machine, &s.Machine)
+	}
+	for _, s := range w.Servers[2:4] {
+		s.To(&w.Servers[4].Machine).FirstWindow = window
+		w.Servers[4].To(&s.Machine).FirstWindow = window
+	}
+	if w.Run(5 * time.Second); w.Err() != nil {
+		t.Fatal(w.Err())
+	}
+	if elections := w.Leader().Status().View.Term - term; elections != 1 || waits.failed > 0 {
+		t.Errorf("seed %d has %d elections, and %d calls that are refused or given up", seed, elections, waits.failed)
+	}
+	return waits.longest
+}
+
+// Loopback starts from 64 KB.
+func TestOneElectionIsEnoughThoughTheNewLeadersLanesStartSlowly(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		if waited := loseEastUnderWrites(t, seed, 64<<10); waited > 1600*time.Millisecond {
+			t.Errorf("seed %d has a wait of %v", seed, waited)
+		}
+	}
+}
+
+// Ethernet starts from ten packets.
+func TestWritesKeepThePromiseThoughTheNewLeadersLanesStartFromTenPackets(t *testing.T) {
+	t.Parallel()
+	bug := known.Sometimes(t, "full-size-waits")
+	if waited := loseEastUnderWrites(t, 1, 14<<10); waited > 2500*time.Millisecond {
+		t.Errorf("a wait of %v is more than the slow start explains", waited)
+	} else if waited > timing.Promise {
+		bug.Errorf("a wait of %v", waited)
 	}
 }
 

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica"
-	"tenure/internal/core/replica/requests"
 )
 
 const (
@@ -85,7 +86,7 @@ func (s *Server) Relay(call *pb.Call, then func(*pb.Answer)) { s.call(call, fals
 // up on any other refusal, so it asks as much of the server as one call that is kept open would.
 func Follow(submit func(*pb.Call, func(*pb.Answer)), call *pb.Call, then func(*pb.Answer)) {
 	submit(call, func(a *pb.Answer) {
-		if a.GetRefusal().GetMessage() == requests.GoesOn {
+		if a.GetRefusal().GetMessage() == pb.GoesOn {
 			Follow(submit, call, then)
 		} else {
 			then(a)
@@ -225,7 +226,7 @@ func (h *host) publish() {
 		return
 	}
 	view := h.Status().View
-	if replica.NewsIn(view, h.view) == replica.NoNews {
+	if proto.Equal(view, h.view) {
 		return
 	}
 	h.view = view

@@ -43,7 +43,8 @@ func (b *retryBudget) age(now mono.Instant) {
 }
 
 // needsBudget reports whether the next copy of an Op must be paid for. Vital calls are few, and a node that
-// saved on them would lose its leases in an election. After OVERLOADED the hint sets the pace.
+// saved on them would lose its leases in an election. After OVERLOADED the hint sets the pace. A copy that takes up a call
+// which goes on costs the cluster nothing, and without it that call's answer would never be claimed.
 func (op *Op) needsBudget() bool {
-	return op.Copies > 0 && !op.class.Vital() && !op.turnedAway
+	return op.Copies > 0 && !op.class.Vital() && !op.turnedAway && !op.goesOn
 }

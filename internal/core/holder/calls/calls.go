@@ -234,6 +234,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	}
 
 	op.turnedAway = refusal.GetReason() == pb.Reason_OVERLOADED
+	op.goesOn = refusal.GetMessage() == pb.GoesOn
 	op.Unaccounted = op.Unaccounted || refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN
 	if op.turnedAway && op.class == Renewing { // One that was kept for longer than its hint has stayed away already.
 		t.hold(c.Sent, op.class, refusal)

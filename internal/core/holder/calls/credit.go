@@ -63,7 +63,7 @@ func (g *gate) finished(op *Op) {
 // They wait out no gap if a message is leaving in any case.
 func (t *Table) admit(now mono.Instant, leaving bool) {
 	waiting := t.gateOf(reading).waiting + t.gateOf(writing).waiting
-	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admittedAt.Add(t.credit.Gap())) {
+	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admitAt()) {
 		return
 	}
 	t.writes.slide()
@@ -80,6 +80,17 @@ func (t *Table) admit(now mono.Instant, leaving bool) {
 			t.admittedAt = now
 		}
 	}
+}
+
+// admitAt is when the calls that wait may have a message of their own.
+func (t *Table) admitAt() mono.Instant {
+	oldest := mono.Never
+	for i := range t.gates {
+		if q := t.gates[i].next(); q != nil {
+			oldest = min(oldest, q.first().Started)
+		}
+	}
+	return max(t.admittedAt.Add(t.credit.Gap()), oldest.Add(t.credit.Hold()))
 }
 
 func (t *Table) hasRoom(c Class) bool {

@@ -47,6 +47,7 @@ type Op struct {
 	done       bool
 	refusal    *pb.Refusal // The last transient one.
 	turnedAway bool        // The last copy was refused as OVERLOADED.
+	goesOn     bool        // Or it was told pb.GoesOn.
 }
 
 // NewOp returns an Op that the node makes for itself.

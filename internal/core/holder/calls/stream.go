@@ -118,6 +118,13 @@ func (t *Table) Hedge(s *Stream, l Lane) {
 	}
 }
 
+// SendAgain puts another copy of an Op on a stream at once, unless the stream owes one, the last met an overload, or the budget is spent.
+func (t *Table) SendAgain(now mono.Instant, s *Stream, op *Op) {
+	if op.on&s.bit == 0 && !op.turnedAway && t.budgetAllows(s, op) {
+		t.pack(&parcel{}, s, t.copyFor(now, s, op))
+	}
+}
+
 // Match takes from a stream the copy that has the id, if it is still unanswered. Give it to Answer.
 func (t *Table) Match(s *Stream, id uint64) (Copy, bool) {
 	copies := s.copies.all()
@@ -224,7 +231,7 @@ func (t *Table) countCopy(now mono.Instant, s *Stream, op *Op) {
 	if op.needsBudget() {
 		t.budgets[op.class].spend()
 	}
-	op.turnedAway = false
+	op.turnedAway, op.goesOn = false, false
 	op.on |= s.bit
 	op.Copies++
 	if op.Copies == 1 {

@@ -33,7 +33,7 @@ type Candidate struct {
 	canvassed map[string]uint64 // The application is finding its position, for the canvass of this revision.
 	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
 	bids    gathering[bid]
-	bidding bool
+	bidding *calls.Op
 	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
 	// Invitations gather in the same way.
 	invitations gathering[struct{}]
@@ -193,7 +193,7 @@ func (c *Candidate) decline(shard string, revision uint64) {
 
 // SendBids starts one call with the bids that have gathered, unless one is under way.
 func (c *Candidate) SendBids(now mono.Instant) {
-	if c.bidding || c.bids.empty() || c.calls.Incarnation() == 0 {
+	if c.bidding != nil || c.bids.empty() || c.calls.Incarnation() == 0 {
 		return
 	}
 	c.bidAt = cmp.Or(c.bidAt, now.Add(bidGather))
@@ -210,10 +210,23 @@ func (c *Candidate) SendBids(now mono.Instant) {
 			break
 		}
 	}
-	c.bidding = true
+	c.bidding = calls.NewOp(calls.ToBid, &pb.Call{Request: &pb.Call_Bid{Bid: request}})
 	c.bidAt = 0
-	c.calls.Start(now, calls.NewOp(calls.ToBid, &pb.Call{Request: &pb.Call_Bid{Bid: request}}))
+	c.calls.Start(now, c.bidding)
 }
 
 // BidsFinished notes that the call of SendBids has finished.
-func (c *Candidate) BidsFinished() { c.bidding = false }
+func (c *Candidate) BidsFinished() { c.bidding = nil }
+
+// Bidding returns the call of SendBids that is under way, if any.
+func (c *Candidate) Bidding() *calls.Op { return c.bidding }
+
+// HasBidFor reports whether the bid for any of the shards is in that call, or waits behind it.
+func (c *Candidate) HasBidFor(shards []string) bool {
+	return c.bids.hasAny(shards) || anyIn(c.bidding.Call.GetBid().Bids, (*pb.BidRequest_Bid).GetShard, shards)
+}
+
+// HasAccepted is HasBidFor, for invitations and the accept that is under way.
+func (c *Candidate) HasAccepted(shards []string, accept *calls.Op) bool {
+	return c.invitations.hasAny(shards) || anyIn(accept.Call.GetAccept().Shards, func(shard string) string { return shard }, shards)
+}

@@ -47,6 +47,19 @@ func (g *gathering[T]) tidy() {
 	g.tidied = len(g.items)
 }
 
+func (g *gathering[T]) hasAny(shards []string) bool {
+	g.tidy()
+	return anyIn(g.items, func(item gathered[T]) string { return item.shard }, shards)
+}
+
+// anyIn reports whether any of the shards has an item in a list that is in order of name.
+func anyIn[T any](items []T, name func(T) string, shards []string) bool {
+	return slices.ContainsFunc(shards, func(shard string) bool {
+		_, found := slices.BinarySearchFunc(items, shard, func(item T, shard string) int { return strings.Compare(name(item), shard) })
+		return found
+	})
+}
+
 // take yields the items in order of name, and forgets each that it has yielded.
 func (g *gathering[T]) take(yield func(shard string, item T) bool) {
 	g.tidy()

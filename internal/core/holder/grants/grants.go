@@ -37,7 +37,7 @@ type Broker struct {
 	waiting     map[*calls.Op]*acquisition
 	releases    map[leases.Token]*calls.Op // The latest of each token that has been surrendered, and is not known to be dead.
 	releasing   releasing
-	accepting   bool
+	accepting   *calls.Op
 	lastRequest uint64
 	// A shard may have been granted that is in no Book, or may yet be. Heartbeats find those, but only for as long as the node runs.
 	strays bool
@@ -104,12 +104,12 @@ func (b *Broker) ask(now mono.Instant, a *acquisition) {
 	b.calls.Start(now, a.call)
 }
 
-// Accepting reports whether an accept is under way. Invitations gather meanwhile.
-func (b *Broker) Accepting() bool { return b.accepting }
+// Accepting returns the accept that is under way, if any. Invitations gather meanwhile.
+func (b *Broker) Accepting() *calls.Op { return b.accepting }
 
 // Accept takes up as many invitations as fit in one call.
 func (b *Broker) Accept(now mono.Instant, invitations iter.Seq[string]) {
-	if b.accepting {
+	if b.accepting != nil {
 		panic("a second accept is begun")
 	}
 	var shards []string
@@ -137,7 +137,7 @@ func (b *Broker) Accept(now mono.Instant, invitations iter.Seq[string]) {
 	for _, shard := range shards {
 		b.acquiring[shard].call = call
 	}
-	b.accepting = true
+	b.accepting = call
 	b.calls.Start(now, call)
 }
 
@@ -181,7 +181,7 @@ func Won(call *pb.Call, answer *pb.Answer) iter.Seq2[string, uint64] {
 // Acquired takes an acquire or an accept that has finished, and asks again for what is still wanted.
 func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 	if calls.PurposeOf(call) == calls.ToAccept {
-		b.accepting = false
+		b.accepting = nil
 	}
 	if call.Answer != nil {
 		call.Sent = leases.CountedFrom(call.Call, call.FirstSent, call.Sent)

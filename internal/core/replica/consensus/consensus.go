@@ -63,7 +63,6 @@ type Node struct {
 	appends   []pendingAppend
 	requested *raftpb.HardState // The newest handed to the host.
 	synced    *raftpb.HardState
-	syncedEnd *wire.EntryID
 	fetchedAt mono.Instant // When a read of the log last ended, or began with none under way.
 
 	applied   uint64
@@ -80,7 +79,6 @@ type Node struct {
 type pendingAppend struct {
 	since     mono.Instant
 	hard      *raftpb.HardState
-	end       *wire.EntryID
 	responses []*raftpb.Message // Not to be delivered before it is on disk.
 }
 
@@ -102,7 +100,7 @@ func Start(env *effects.Env, others *peers.Table, disk Log, applied *wire.EntryI
 	}
 	return &Node{
 		env: env, peers: others, raft: node, log: l, logCache: cmp.Or(logCache, defaultLogCache),
-		requested: l.hard, synced: l.hard, syncedEnd: l.idAt(l.last), applied: applied.Index, streams: map[uint64]stream{},
+		requested: l.hard, synced: l.hard, applied: applied.Index, streams: map[uint64]stream{},
 	}
 }
 
@@ -110,7 +108,6 @@ func Start(env *effects.Env, others *peers.Table, disk Log, applied *wire.EntryI
 func (n *Node) Status() raft.BasicStatus  { return n.raft.BasicStatus() }
 func (n *Node) Hard() *raftpb.HardState   { return n.log.hard }
 func (n *Node) Synced() *raftpb.HardState { return n.synced }
-func (n *Node) SyncedEnd() *wire.EntryID  { return n.syncedEnd }
 
 // Role changes only in Observe, so that the other parts learn of a change together. A server with no log has none.
 func (n *Node) Role() Role {
@@ -185,7 +182,7 @@ func (n *Node) write(entries []*raftpb.Entry, responses []*raftpb.Message) {
 	case raft.MustSync(n.log.hard, n.requested, len(entries)):
 		n.log.append(entries)
 		n.requested = n.log.hard
-		n.appends = append(n.appends, pendingAppend{n.env.Now, n.log.hard, n.End(), responses})
+		n.appends = append(n.appends, pendingAppend{n.env.Now, n.log.hard, responses})
 		n.env.Out.Appends = append(n.env.Out.Appends, effects.Append{Hard: n.log.hard, Entries: entries})
 	case last >= 0:
 		n.appends[last].responses = appendMerged(n.appends[last].responses, responses)
@@ -213,7 +210,6 @@ func (n *Node) Appended(count int, member bool) {
 	}
 	for _, a := range n.appends[:count] {
 		n.synced = a.hard
-		n.syncedEnd = a.end
 		if member {
 			n.deliver(a.responses...)
 		}

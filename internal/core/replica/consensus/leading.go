@@ -14,6 +14,20 @@ import (
 
 // What follows is for a server that leads.
 
+// CatchUpVoters is for the moment of an election. The library takes every log to be as long as ours, and would learn otherwise from a
+// rejection, a round trip later. A voter's gossip has said as much already. If that is wrong, it is only sent entries that it has.
+func (n *Node) CatchUpVoters() {
+	probed := n.Progress(n.env.ID).Match
+	for _, p := range n.peers.All() {
+		if end := p.Gossip.GetLogEnd(); p.Gossip.GetTerm() == n.role.Term && end.GetIndex() < probed {
+			n.Step(&raftpb.Message{
+				Type: raftpb.MsgAppResp.Enum(), From: new(p.ID), To: new(n.env.ID), Term: new(n.role.Term),
+				Reject: new(true), Index: &probed, RejectHint: new(end.GetIndex()), LogTerm: new(end.GetTerm()),
+			})
+		}
+	}
+}
+
 // Tick sends heartbeats when they are due.
 func (n *Node) Tick() { n.raft.Tick() }
 

@@ -32,6 +32,11 @@ func (n *Node) Counts(id uint64) bool {
 // ByCensus reports whether the seats are those of a census, and have yet to be applied from the log.
 func (n *Node) ByCensus() bool { return !n.census.Over(n.peers.Members()) }
 
+// Ended reports whether a run has answered the last census that closed here.
+func (n *Node) Ended(id, run uint64) bool {
+	return n.census.GetAnswers()[id] != nil && n.census.Asked[id] == run
+}
+
 // CountBy takes a census that has closed, and takes it again as further answers come.
 func (n *Node) CountBy(census membership.Census, vouched map[uint64]bool) {
 	if n.census.Census == nil {

@@ -47,6 +47,8 @@ const (
 // Health is all that the decision knows of a server, this one included.
 type Health struct {
 	ID uint64
+	// Which of its processes we last heard.
+	Boot uint64
 	// For how long we have run without a sign of it, and how long that may be.
 	Silence, Timeout time.Duration
 	// It is a member that hears us. If it is also willing, its log and its disk allow it to vote for us, and that vote would count.

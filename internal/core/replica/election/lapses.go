@@ -12,8 +12,9 @@ const flapsWithin = 4
 type lapses map[uint64]lapse
 
 type lapse struct {
-	inTouch        bool
-	last, previous mono.Instant // Until when each counts against it.
+	inTouch          bool
+	last, previous   mono.Instant // Until when each counts against it.
+	boot, formerBoot uint64
 }
 
 func (ls *lapses) note(v View) {
@@ -22,7 +23,12 @@ func (ls *lapses) note(v View) {
 	}
 	for _, h := range v.Servers {
 		l := (*ls)[h.ID]
-		if l.inTouch && !h.InTouch {
+		// A restarted server's last message may come late, and put it in touch for a moment. That is still one restart.
+		metAgain := h.Boot != l.boot && h.Boot == l.formerBoot
+		if h.Boot != l.boot {
+			l.formerBoot, l.boot = l.boot, h.Boot
+		}
+		if l.inTouch && !h.InTouch && !metAgain {
 			l.previous = l.last
 			l.last = v.Now.Add(flapsWithin * v.Stall)
 		}
@@ -31,8 +37,8 @@ func (ls *lapses) note(v View) {
 	}
 }
 
-// singleOut reports whether a server flaps, while a majority does not. Otherwise the bad link may be ours, and each would prefer itself.
+// singleOut reports whether a server flaps, while a majority that can vote does not. Otherwise the bad link may be ours, and each would prefer itself.
 func (ls lapses) singleOut(v View, id uint64) bool {
 	flaps := func(id uint64) bool { return v.Now < ls[id].previous }
-	return flaps(id) && v.majority(func(h Health) bool { return !flaps(h.ID) })
+	return flaps(id) && v.majority(func(h Health) bool { return !flaps(h.ID) && !h.Refuses })
 }

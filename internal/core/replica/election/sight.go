@@ -12,14 +12,19 @@ import (
 // See journal/bug-stuttering-majority.md.
 
 // A sight follows whether we hear a majority.
-type sight struct{ ever, now bool }
+type sight struct {
+	now    bool
+	lapsed bool // It was last lost by silence. A closed connection is no sign that the limit was too short.
+}
 
-// regained reports whether we hear one again, for the first time since we lost it.
+// regained reports whether we hear one again, for the first time since it fell silent.
 func (s *sight) regained(v View) bool {
-	lost := s.ever && !s.now
+	had := s.now
 	s.now = membership.IsQuorum(v.Applied, func(id uint64) bool { return v.health(id).there() })
-	s.ever = s.ever || s.now
-	return lost && s.now
+	if had && !s.now {
+		s.lapsed = membership.IsQuorum(v.Applied, func(id uint64) bool { return v.health(id).Silence != membership.Forever })
+	}
+	return s.lapsed && !had && s.now
 }
 
 // wantsLongerTimeout is false while the others have a majority of their own, since we would only be slow to help replace their leader.

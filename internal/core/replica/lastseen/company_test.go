@@ -26,3 +26,27 @@ func TestDriftNeitherMakesAHoleNorHidesOne(t *testing.T) {
 		}
 	}
 }
+
+func TestGossipAddsUpInAnyOrderUnlessItIsLostOrRetold(t *testing.T) {
+	for name, c := range map[string]struct {
+		order []time.Duration
+		holes int
+	}{
+		"overtaken": {[]time.Duration{1, 3, 2, 4, 5}, 0},
+		"copied":    {[]time.Duration{1, 2, 2, 3, 4, 5}, 0},
+		"lost":      {[]time.Duration{1, 3, 4, 5}, 1},
+		"retold":    {[]time.Duration{1, 2, 3, 2, 3, 4, 5}, 1},
+	} {
+		var r rounds
+		var now mono.Instant
+		holes := 0
+		for _, round := range c.order {
+			if now = now.Add(timing.Gossip); r.hear(now, mono.Instant(round*timing.Gossip), timing.Gossip) {
+				holes++
+			}
+		}
+		if holes != c.holes || !r.even() {
+			t.Errorf("gossip that is %s makes %d holes, and leaves %+v", name, holes, r)
+		}
+	}
+}

@@ -182,7 +182,7 @@ func (r *Record) Report() {
 	}
 	r.reportedIn = role.Term
 	age := func(at mono.Instant) uint64 { return uint64(r.state.LeaseTime().Sub(at).Milliseconds()) } // Rounding down errs towards later.
-	anyone := max(r.seen.anyone, r.companyOf(role.Leader).since)
+	anyone := max(r.seen.anyone, r.companySince(role.Leader))
 	report := &wire.LastSeen{Term: role.Term, Run: r.env.Run, AnyoneMs: age(anyone), Incarnations: slices.Sorted(maps.Keys(r.seen.named))}
 	for _, incarnation := range report.Incarnations {
 		report.AgesMs = append(report.AgesMs, age(r.seen.named[incarnation]))
@@ -197,7 +197,7 @@ func (r *Record) TakeReport(from uint64, report *wire.LastSeen) {
 	}
 	ago := func(ms uint64) mono.Instant { return r.state.LeaseTime().Add(-time.Duration(ms) * time.Millisecond) }
 	r.tally.anyone = max(r.tally.anyone, ago(report.AnyoneMs))
-	r.tally.anyone = max(r.tally.anyone, r.companyOf(from).since)
+	r.tally.anyone = max(r.tally.anyone, r.companySince(from))
 	for i, incarnation := range report.Incarnations {
 		r.tally.add(incarnation, ago(report.AgesMs[i]))
 	}

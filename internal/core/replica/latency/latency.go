@@ -28,25 +28,27 @@ type Gauge struct {
 	raft  *consensus.Node // Nil, like state, until a state is installed.
 	state *applier.Applier
 
-	syncs       syncTimes
-	pauses      pauses
-	saves       saves
-	usualCommit time.Duration // As of our last tick as leader.
-	stopping    bool
+	syncs    syncTimes
+	pauses   pauses
+	saves    saves
+	stopping bool
+	// As of our last tick as leader.
+	usualCommit, slowStart time.Duration
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, syncTime time.Duration) *Gauge {
 	return &Gauge{env: env, peers: others, raft: raft, state: state, syncs: newSyncTimes(syncTime)}
 }
 
-// Tick takes the time since the last tick, and how long our oldest work as leader has waited.
-func (g *Gauge) Tick(gap, leaderWait time.Duration) {
+// Tick takes the time since the last tick. If we lead, it takes how long our oldest work has waited, and how long a burst may take to cross our links.
+func (g *Gauge) Tick(gap, leaderWait, slowStart time.Duration) {
 	g.pauses.note(g.env.Now, gap)
 	if g.raft.SyncWait() == 0 {
 		g.syncs.age(g.env.Now)
 	}
 	if g.raft.Leads() {
 		g.usualCommit = g.commitTime(leaderWait)
+		g.slowStart = slowStart
 	}
 }
 
@@ -160,20 +162,39 @@ func (g *Gauge) UsuallySlower(id uint64) bool {
 // quickest is how long the quickest majority of the seated runs in touch takes, by some measure.
 func (g *Gauge) quickest(takes func(id uint64) time.Duration) time.Duration {
 	return membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
-		if !g.peers.InTouch(id) || !g.raft.Counts(id) {
+		ahead := g.peers.Get(id).Gossip.GetApplied().GetIndex() > g.state.Applied.Index // A hung disk keeps us from applying its SEAT.
+		if !g.peers.InTouch(id) || !g.raft.Counts(id) && !ahead {
 			return membership.Forever
 		}
 		return takes(id)
 	})
 }
 
+// PresentSync is how long our log, and those of the quickest majority, take to sync just now. It is zero if there is no majority.
+func (g *Gauge) PresentSync() time.Duration {
+	takes := func(id uint64) time.Duration { return g.Delay(id) - g.StoreDelay(id) }
+	if majority := g.quickest(takes); majority != membership.Forever {
+		return max(majority, takes(g.env.ID))
+	}
+	return 0
+}
+
 // UsualCommit is how long a write usually waits for disks: the leader's, and those of a majority that it
-// reaches. It is zero if there is no such majority, since there is then no use in waiting.
+// reaches. It is zero unless we lead, and if there is no such majority, since there is then no use in waiting.
 func (g *Gauge) UsualCommit() time.Duration {
+	if !g.raft.Leads() {
+		return 0
+	}
+	return g.usualCommit
+}
+
+// LongCommit is what a call must be given time for, by the leader's word. It counts a burst's time on the links, and goes by a single
+// slow sync. The median takes five, and until then every write would be given up just before it committed.
+func (g *Gauge) LongCommit() time.Duration {
 	switch leader := g.raft.Role().Leader; {
-	case leader == g.env.ID:
-		return g.usualCommit
-	case leader == 0 || !g.peers.Live(leader):
+	case leader == g.env.ID && g.usualCommit > 0:
+		return max(g.usualCommit, g.syncs.latest(g.env.Now)) + g.slowStart
+	case leader == g.env.ID || leader == 0 || !g.peers.Live(leader):
 		return 0
 	default:
 		return time.Duration(g.peers.Get(leader).Gossip.GetUsualCommitNanos())
@@ -207,6 +228,6 @@ func (g *Gauge) Tell(gossip *wire.Gossip) {
 		gossip.PauseNanos = int64(g.pauses.likely(g.env.Now))
 	}
 	if g.raft.Leads() {
-		gossip.UsualCommitNanos = int64(g.UsualCommit())
+		gossip.UsualCommitNanos = int64(g.LongCommit())
 	}
 }

@@ -48,6 +48,14 @@ func (s *syncTimes) expected(now mono.Instant) time.Duration {
 	return s.usual
 }
 
+// latest is how long the last write took, until another as slow would long have ended. In a quiet cluster it may be the last for hours.
+func (s *syncTimes) latest(now mono.Instant) time.Duration {
+	if now.Sub(s.endedAt) > timing.Stall+2*s.recent[0] {
+		return 0
+	}
+	return s.recent[0]
+}
+
 // age lets the newest write speak for a disk that has had none for a while. Renewals need no sync, so a quiet cluster would
 // otherwise believe one slow sync at its start for ever, and allow a sick leader four times that.
 func (s *syncTimes) age(now mono.Instant) {

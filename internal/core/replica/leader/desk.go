@@ -75,6 +75,7 @@ func (d *desk) tick(slowLog bool) {
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
 	d.office.EndOverdue(d.now())
+	d.chooser.Syncing(d.Disks.PresentSync())
 	d.chooser.Tick(d.now())
 	d.pauser.Tick(d.now(), slowLog)
 	d.tally.tick(d.now(), d.office)

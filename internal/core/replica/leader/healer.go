@@ -25,6 +25,13 @@ type healer struct {
 	*Post
 	heardAt map[uint64]time.Duration // When some server last heard from each member.
 	looks   map[string]*look         // By named address.
+	headway map[uint64]headway       // Of each learner.
+}
+
+// headway is how far a learner had got at the last tick, and when it last got further.
+type headway struct {
+	fetched, stored uint64
+	at              time.Duration
 }
 
 type look struct {
@@ -56,6 +63,7 @@ func (h *healer) tick() {
 			h.heardAt[s.Id] = h.Peers.Ran()
 		}
 	}
+	h.followLearners()
 	maps.DeleteFunc(h.looks, func(address string, _ *look) bool { return !members.Named(address) })
 	for _, address := range members.Spares.GetAddresses() {
 		if h.looks[address] == nil {
@@ -66,6 +74,29 @@ func (h *healer) tick() {
 			h.Env.Out.Sights = append(h.Env.Out.Sights, address)
 		}
 	}
+}
+
+func (h *healer) followLearners() {
+	config := h.State.Members.Config()
+	maps.DeleteFunc(h.headway, func(id uint64, _ headway) bool { return config.Server(id).GetRole() != pb.Learner })
+	for _, s := range config.Servers {
+		if s.Role != pb.Learner {
+			continue
+		}
+		g := h.Peers.Get(s.Id).Gossip
+		next := headway{g.GetDownload().GetBytes(), g.GetStored(), h.Peers.Ran()}
+		if last, followed := h.headway[s.Id]; followed && next.fetched <= last.fetched && next.stored <= last.stored {
+			next.at = last.at
+		}
+		h.headway[s.Id] = next
+	}
+}
+
+func (h *healer) idle(id uint64) time.Duration {
+	if last, followed := h.headway[id]; followed {
+		return h.Peers.Ran() - last.at
+	}
+	return 0
 }
 
 // anyoneHears spares a voter that is only cut off from us. The fault may as well be ours.
@@ -92,6 +123,7 @@ func (t *Term) Sighted(seen membership.Sighting) {
 // watch also reports whether every spare has been looked at. Until then the best may be missing.
 func (h *healer) watch() (w membership.Watch, whole bool) {
 	w.Unheard = h.unheard
+	w.Idle = h.idle
 	named := h.State.Members.Spares.GetAddresses()
 	for _, address := range named {
 		if seen := h.seenAt(address); seen != nil {

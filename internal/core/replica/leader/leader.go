@@ -103,7 +103,7 @@ func (p *Post) Begin(term uint64) *Term {
 	t.proposals = proposals{Post: p, term: term}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}, deafSince: map[uint64]mono.Instant{}, uselessAt: map[link]mono.Instant{}, reseated: map[uint64]int{}}
 	t.transfer = transferrer{Post: p, followers: &t.followers, proposals: &t.proposals}
-	t.healer = healer{Post: p, heardAt: map[uint64]time.Duration{}, looks: map[string]*look{}}
+	t.healer = healer{Post: p, heardAt: map[uint64]time.Duration{}, looks: map[string]*look{}, headway: map[uint64]headway{}}
 	t.reshape = reshaper{Post: p, healer: &t.healer, followers: &t.followers, proposals: &t.proposals, transfer: &t.transfer}
 	return t
 }
@@ -120,7 +120,8 @@ func (t *Term) ElectedWithout(p *peers.Peer) bool {
 }
 
 // Wait is all that a leader is judged by: how long its oldest work has waited for a majority, or its disk has finished
-// nothing. What is committed and queues to be applied does not count, since a successor would have the same to do. The Term may be nil.
+// nothing. What is committed and queues to be applied does not count, since a successor would have the same to do. Nor does the
+// slow start of its lanes, which a successor would begin again, and which over Ethernet can take twice the usual time. The Term may be nil.
 func (t *Term) Wait() time.Duration {
 	switch {
 	case t == nil:
@@ -128,7 +129,7 @@ func (t *Term) Wait() time.Duration {
 	case !t.InOffice():
 		return t.Env.Since(t.interim.advancedAt)
 	}
-	return max(t.proposals.uncommittedFor(), t.readIndex.wait(), t.Disks.Stalled())
+	return max(t.proposals.uncommittedFor()-2*t.Requests.SlowStart(), t.readIndex.wait(), t.Disks.Stalled())
 }
 
 func (t *Term) takeOffice() {

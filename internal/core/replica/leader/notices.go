@@ -48,6 +48,7 @@ func (d *desk) reachable(n lease.NodeID) bool {
 }
 
 func (d *desk) sendNotices() {
+	d.chooser.Credited(d.Requests.Load().Credit)
 	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
 		switch r, known := d.routes[n]; {
 		case r.mailbox != nil:

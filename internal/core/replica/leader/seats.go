@@ -59,6 +59,7 @@ func (r *reshaper) lacksSuccessor() bool {
 func (r *reshaper) wantedRun(s *pb.Server) uint64 {
 	switch g := r.Peers.Get(s.Id).Gossip; {
 	case r.Peers.InTouch(s.Id) && r.Peers.Outdated(s.Id): // A census may have given it another run since, whose seat this would take.
+	case r.Peers.InTouch(s.Id) && r.Raft.Ended(s.Id, g.GetRun()): // Its answer has come by way of another server, ahead of its own gossip.
 	case r.Peers.Thawing() && r.asksUs(g.GetCensus()): // We answer it only once we have thawed, and this SEAT would cross it.
 	case s.Id != r.Env.ID && r.Peers.InTouch(s.Id) && g.HeardBoot == r.Env.Boot && r.hasLasted(s.Id):
 		return g.Run

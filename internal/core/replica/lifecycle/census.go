@@ -33,6 +33,9 @@ type opening struct {
 	dueSince    mono.Instant // Since when enough servers have, and a census could have closed.
 	attempts    int          // How many it has answered since one last closed.
 	closed      int          // How many have closed since it last had a seat and a leader.
+
+	lastSeat   *wire.EntryID // The last SEAT in its log...
+	lastSeatAt mono.Instant  // ...and since when it has known of that.
 }
 
 // Rival censuses end each other's runs. So servers take turns to open one, and the turns get longer until they fit the network.
@@ -52,6 +55,8 @@ func (l *Life) hearCensus(g *wire.Gossip) {
 	case !isAsked, l.state != nil && membership.Census{Census: heard}.Over(l.state.Members):
 	case l.seated() && asked == l.env.Run && (!slices.Contains(g.Hears, l.env.ID) || l.peers.Thawing() && l.disks.OwnPause() == 0):
 		// It was sent while we were frozen, and may have been over for long. If not it will come again.
+	case asked == l.env.Run && l.seated() && l.overElsewhere(heard):
+		// To answer would only cost us the seat.
 	case asked == l.env.Run:
 		s.question = heard
 		l.resigned() // At once, or a leader would seat the runs that have answered, in an entry that the census does not know.
@@ -60,6 +65,15 @@ func (l *Life) hearCensus(g *wire.Gossip) {
 	case maps.Equal(s.census.GetAsked(), heard.Asked) && proto.Equal(s.census.Basis, heard.Basis): // Several may open the same one.
 		l.addAnswers(heard, s.census.Answers)
 	}
+}
+
+// overElsewhere reports whether a run that has answered a census no longer passes any on, as when it has applied the SEAT that followed.
+// One that has applied nothing since its answer may only have restarted its process.
+func (l *Life) overElsewhere(c *wire.Census) bool {
+	return slices.ContainsFunc(l.peers.All(), func(p *peers.Peer) bool {
+		answer := c.Answers[p.ID]
+		return answer != nil && l.peers.InTouch(p.ID) && p.Gossip.Run == answer.Run && p.Gossip.Census == nil && answer.End.Before(p.Gossip.Applied)
+	})
 }
 
 // addAnswers makes a new value, since the one before may be in gossip.
@@ -140,6 +154,9 @@ func (l *Life) openCensus() {
 // are a majority, they get the time that their disks need to elect a leader and to commit a seat.
 func (l *Life) weighCensus() {
 	o, wanted := &l.opening, false
+	if last := l.raft.Outlook().Logged.Seated; o.lastSeat.Before(last) {
+		o.lastSeat, o.lastSeatAt = last, l.env.Now
+	}
 	knowsBetter := func(p *peers.Peer) bool {
 		applied := p.Gossip.GetApplied()
 		lacked := applied.GetIndex() > l.raft.Last() || l.raft.End().Before(applied) // A deposed leader's log may be as long.
@@ -200,15 +217,21 @@ func (l *Life) censusNeeded() bool {
 	if l.peers.Applied().Server(l.env.ID).GetRole() != pb.Voter { // Only voters have turns.
 		return false
 	}
-	wants := func(id uint64) bool {
-		return id == l.env.ID || l.peers.InTouch(id) && l.peers.Get(id).Gossip.GetWantsCensus()
+	wants := func(id uint64) bool { // A wish from before a SEAT may be for the very census that led to it.
+		p := l.peers.Get(id)
+		return id == l.env.ID || l.peers.InTouch(id) && p.Gossip.GetWantsCensus() && p.GossipAt > l.opening.lastSeatAt
 	}
 	return membership.IsQuorum(l.peers.Applied(), wants) || l.raft.Leads()
 }
 
 // turnToOpen orders the servers by log and by id. After one attempt, the first turn is for answers that are on their way.
+// If a census has closed and a voter will not vote for us, that turn is for a rival's election, which we would otherwise undo each time.
 func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
-	if l.opening.attempts > 0 {
+	refuses := func(p *peers.Peer) bool {
+		return l.peers.InTouch(p.ID) && p.Gossip.GetRefuses() && l.peers.Applied().Server(p.ID).GetRole() == pb.Voter
+	}
+	refused := l.opening.closed > 0 && slices.ContainsFunc(l.peers.All(), refuses)
+	if l.opening.attempts > 0 || refused {
 		// Servers that hear different voters may each take the same turn for theirs, so each has its own moment within it.
 		servers := l.peers.Applied().Servers
 		place := max(0, slices.Index(servers, l.peers.Applied().Server(l.env.ID)))
@@ -220,7 +243,11 @@ func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
 			wait += openingTurn
 		}
 	}
-	return wait << min(l.opening.attempts, maxDoublings)
+	doublings := l.opening.attempts
+	if refused { // On a slow network an election takes more than one turn.
+		doublings = max(doublings, l.opening.closed-1)
+	}
+	return wait << min(doublings, maxDoublings)
 }
 
 // expectedCensus is the one that we would open, with the answers that gossip leads us to expect.
@@ -240,7 +267,7 @@ func (l *Life) expectedCensus() membership.Census {
 
 func (l *Life) couldAnswer(id uint64) bool {
 	retired := l.peers.Get(id).Gossip.GetStage() == pb.Description_RETIRED
-	return l.peers.Linked(l.env.ID, id) && l.peers.Silence(id) <= l.peers.Timeout(id) && !retired
+	return l.peers.Linked(l.env.ID, id) && l.peers.Silence(id) <= l.peers.Timeout(id) && !l.peers.Outdated(id) && !retired
 }
 
 // hasAsked reports whether the census that we have answered has asked all that would answer another, or has had their answers.

@@ -83,9 +83,10 @@ func (l *Life) Trust() Trust {
 }
 
 type Options struct {
-	Self                    *pb.Server
-	BareMajority, Witnessed bool
-	Trust                   Trust
+	Self         *pb.Server
+	BareMajority bool // As in replica.Options.
+	Witnessed    bool
+	Trust        Trust
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, disks *latency.Gauge, identity *wire.Identity, opts Options) *Life {
@@ -106,6 +107,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		l.stage = pb.Description_RETIRED
 	case raft != nil:
 		l.stage = pb.Description_VERIFYING
+		l.opening.lastSeat, l.opening.lastSeatAt = raft.Outlook().Logged.Seated, env.Now
 		l.Learn(others.Applied())
 		if opts.Trust.verified {
 			l.takePart()

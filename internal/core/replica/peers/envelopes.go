@@ -5,12 +5,15 @@ import (
 	"slices"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
-const maxEnvelopeBytes = 2 << 20 // Beyond this, another is begun.
+// Beyond this, another envelope is begun. None is of use until all of it has come, and a lane that has been idle carries little in
+// its first round trips. In one piece, the calls that have waited longest for an election would wait for all the rest.
+const maxEnvelopeBytes = 32 << 10
 
 // Envelope returns one for a server that has room for about so many bytes more.
 func (t *Table) Envelope(to uint64, lane wire.Lane, bytes int) *wire.Envelope {
@@ -77,7 +80,10 @@ func (t *Table) Gossip(member bool, tell func(*Peer, *wire.Gossip)) bool {
 		g.Hears, g.Misses = hears, misses
 		g.Probes = member && t.Live(p.ID)
 		tell(p, g)
-		t.Envelope(p.ID, wire.Control, 0).Gossip = g
+		e := t.Envelope(p.ID, wire.Control, 0) // An event may have begun it, a moment before this flush.
+		e.Gossip = g
+		g.IntervalNanos = e.Clock - int64(p.toldAt)
+		p.toldAt = mono.Instant(e.Clock)
 		if g.Probes {
 			t.probe(p)
 		}

@@ -65,10 +65,11 @@ type Peer struct {
 	probedAt mono.Instant
 	unprobed time.Duration
 
-	gossipClock int64  // What its own clock read at its last gossip.
-	address     string // From its own gossip, for when no configuration of ours has it.
-	hungUp      bool   // It has closed its connection since it was last heard.
-	owed        bool   // It is owed gossip, whether or not it is a member.
+	toldAt      mono.Instant // When we last gossiped to it.
+	gossipClock int64        // What its own clock read at its last gossip.
+	address     string       // From its own gossip, for when no configuration of ours has it.
+	hungUp      bool         // It has closed its connection since it was last heard.
+	owed        bool         // It is owed gossip, whether or not it is a member.
 
 	stranger   *pb.Description
 	strangerAt mono.Instant

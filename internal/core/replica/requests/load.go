@@ -72,6 +72,10 @@ func (t *Table) UnqueuedCommit() time.Duration {
 	return t.disks.UsualCommit() + t.load.governor.RoundTrip()
 }
 
+// SlowStart is about how long one of a leader's lanes takes over a burst, if it has been idle: TCP widens its window only once in each
+// round trip. A new leader has just such lanes, and all that has waited for its election. See journal/regions.md.
+func (t *Table) SlowStart() time.Duration { return 4 * t.load.governor.RoundTrip() }
+
 // StillWanted refuses a call whose turn has come too late to be of use, and reports whether it is still open.
 func (t *Table) StillWanted(c *Call) bool {
 	if !c.Answered() && !c.retried() && t.tooOld(c) {

@@ -36,9 +36,6 @@ type outcome struct {
 	answer *pb.Answer
 }
 
-// GoesOn is the message for a caller whose call is left unattended.
-const GoesOn = "the call is waiting for slow disks; send it here again, with its request id, to learn its outcome"
-
 // An answer waits this long for a retry. That is several times the longest hint, which HTTP rounds up to a second.
 const unclaimedFor = 10 * time.Second
 
@@ -135,7 +132,7 @@ func (t *Table) dismiss(c *Call) {
 	case t.overdue(t.env.Since(c.Arrived)):
 		t.expire(c)
 	case t.keeps(c) && (c.identified() || c.InDoubt && !c.applied):
-		t.send(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, GoesOn).After(t.Policy.RetryHint()).Answer())
+		t.send(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, pb.GoesOn).After(t.Policy.RetryHint()).Answer())
 		c.unattended = new(fingerprintOf(c))
 		t.overtime.unattended[*c.unattended] = c
 	case c.from.via == 0: // Otherwise the relay has the caller.

@@ -152,6 +152,7 @@ func (t *Table) serveRelayed(c *Call, arrived mono.Instant) {
 }
 
 func (t *Table) countRelayed(c *Call, arrived mono.Instant) {
+	t.load.governor.Called()
 	t.load.Relayed[c.Kind.Class]++
 	t.load.RelayWait[c.Kind.Class] += max(0, t.env.Since(arrived))
 }

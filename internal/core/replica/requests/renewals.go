@@ -2,13 +2,13 @@ package requests
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
-	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/wire"
 )
@@ -111,7 +111,7 @@ func (t *Table) parseAhead(calls codec.Fields) []*pb.Call {
 func (t *Table) addRenewed(answers *wire.Renewed, c *Call, a *pb.Answer) *wire.Renewed {
 	t.countRelayed(c, c.Arrived)
 	t.succeeded(c)
-	e := t.replyEnvelope(c.from.via, wire.Relay, effects.Reply{Answer: a}.Size())
+	e := t.replyEnvelope(c.from.via, wire.Relay, a.SizeVT()+binary.MaxVarintLen64) // With its ticket.
 	if last := len(e.Renewed) - 1; last < 0 || e.Renewed[last] != answers {
 		answers = &wire.Renewed{Boot: c.from.boot, Revision: t.state.Leases.Revision(), Stamp: t.state.Stamp()}
 		e.Renewed = append(e.Renewed, answers)

@@ -56,6 +56,8 @@ const (
 )
 
 type Server struct {
+	Credit atomic.Pointer[pb.Credit] // What it gives its sessions.
+
 	Name string
 	// How many scans of the store it has begun, and how often it has asked the leader.
 	Scans, Confirms atomic.Int64
@@ -221,6 +223,7 @@ func (s *Server) Restart() {
 	s.ailment = Well
 	s.apply()
 	s.hub = watch.NewHub(watch.Host{
+		Credit: s.Credit.Load,
 		Budget: s.budget, Store: liveStore{server: s}, Confirm: s.confirm, Describe: s.describe,
 		OpenView:  func() watch.View { return view{read(s, &s.store), &s.Scans} },
 		Patience:  func() time.Duration { return timing.CallTimeout },

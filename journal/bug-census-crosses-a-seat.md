@@ -1,0 +1,16 @@
+# census-crosses-a-seat: a server that wakes opens a census on wishes that were already withdrawn
+
+**Not fixed.** Found by the simulator, in one of 1,300 seeds. No answer was wrong, and nothing was lost.
+
+**How it showed.** In seed 990216 the leader of five voters was dead, and another voter had rebooted. Every voter had just begun to run for only 25 ms in each 121.
+The three seated ones elected a leader, which proposed a SEAT and answered a census in the same instant. All then [waited for the dead voter](../docs/design/restarts.md#what-waits-for-an-operator), though they had not needed it.
+
+**Cause.** Each of the three woke, found that it had been without a leader for 240 ms, and gossiped a wish for a census. It then read of the election, and withdrew the wish at once.
+The rebooted server woke with both kinds of gossip waiting. It read the wishes, had the first turn, and opened a census before it read the rest. The new leader was frozen meanwhile, and proposed its SEAT before it read of the census.
+
+It is a case of what [leader-crosses-its-seat](bug-leader-crosses-its-seat.md) left. The seed also fails with the census and elections of `e5991674`.
+
+**What was tried.** Making even the first turn last one tick mends this seed, and passed 2,000 seeds of `TestEveryCensusEndsInALeader`.
+But two stories then fail, `abandoned_tail_outside_the_census` and `witness_of_a_disk_that_was_left`. We did not trace why, and did not keep the change.
+
+**Test.** `TestAWithdrawnWishOpensNoCensus` plays the seed. `TestAVoterThatHearsLateOfACensusKeepsItsSeat` plays [another way](bug-leader-crosses-its-seat.md#a-census-that-was-over-elsewhere) to the same wait.

@@ -146,6 +146,7 @@ func (k *link) carry(c *connection) error {
 	var echoes <-chan time.Time
 	if k.lane == wire.Control {
 		echoes = time.Tick(timing.Pulse)
+		k.links.keepLanesOpen(k.route)
 	}
 	err := writeOne(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
 	for err == nil {

@@ -12,7 +12,7 @@ const (
 	// maxQueuedBytes is over a second of the log at 20,000 writes of 1 KB a second, and two of the
 	// largest envelopes. Beyond it, new envelopes are dropped.
 	maxQueuedBytes = 32 << 20
-	// staleAfter is how long an envelope waits for a connection. By then its sender has timed out.
+	// staleAfter is how long Raft's messages and gossip wait for a connection. Both are said again.
 	staleAfter = 500 * time.Millisecond
 	// smallPacketBytes fit in the least packet that every path must carry.
 	smallPacketBytes = 512
@@ -30,10 +30,18 @@ type parcel struct {
 type queue struct {
 	*mailbox.Box[parcel] // Weighed in bytes.
 
-	usedAt time.Time // Guarded by the mutex of the Links.
+	patience time.Duration // How long a parcel waits for a connection.
+	usedAt   time.Time     // Guarded by the mutex of the Links.
 }
 
-func newQueue() *queue { return &queue{Box: mailbox.New[parcel]()} }
+// newQueue keeps relayed calls and their answers for as long as their callers may be waiting, since nothing sends those again.
+func newQueue(lane wire.Lane) *queue {
+	q := &queue{Box: mailbox.New[parcel](), patience: staleAfter}
+	if wire.Relay <= lane && lane <= wire.Bulk {
+		q.patience = timing.CallTimeout
+	}
+	return q
+}
 
 func (q *queue) add(p parcel) {
 	q.usedAt = p.queuedAt
@@ -42,7 +50,7 @@ func (q *queue) add(p parcel) {
 
 // dropStale drops the parcels that have waited too long for a connection.
 func (q *queue) dropStale() {
-	q.DropWhile(func(p parcel) bool { return time.Since(p.queuedAt) >= staleAfter })
+	q.DropWhile(func(p parcel) bool { return time.Since(p.queuedAt) >= q.patience })
 }
 
 // dropBacklog empties a queue that has waited for a round of gossip, which says everything again. Written together it would make large

@@ -86,10 +86,15 @@ type route struct {
 	lane    wire.Lane
 }
 
-// Start begins to accept connections.
-func Start(opts Options) *Links {
+func newLinks(opts Options) *Links {
 	l := &Links{opts: opts, outgoing: map[route]*link{}, controls: map[uint64]net.Conn{}, warnedAt: map[string]time.Time{}}
 	l.ctx, l.stop = context.WithCancel(context.Background())
+	return l
+}
+
+// Start begins to accept connections.
+func Start(opts Options) *Links {
+	l := newLinks(opts)
 	if opts.Dial == nil {
 		l.opts.Dial = lookup.System.DialFrom(opts.Listener.Addr())
 	}
@@ -157,7 +162,7 @@ func (l *Links) Write(to uint64, address string, lane wire.Lane, envelope *wire.
 func (l *Links) linkOn(r route) *link {
 	k := l.outgoing[r]
 	if k == nil {
-		k = &link{route: r, links: l, queue: newQueue(), wanted: make(chan struct{}, 1), congested: mailbox.NewBell()}
+		k = &link{route: r, links: l, queue: newQueue(r.lane), wanted: make(chan struct{}, 1), congested: mailbox.NewBell()}
 		l.outgoing[r] = k
 		l.running.Go(k.run)
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -227,7 +228,9 @@ func TestADeathIsReportedAndAGoodbyeIsNot(t *testing.T) {
 	await(t, b.delivered, "an envelope")
 
 	a.mu.Lock()
-	a.outgoing[route{2, b.address, wire.Control}].queue.usedAt = time.Now().Add(-idleAfter)
+	for _, k := range a.outgoing {
+		k.queue.usedAt = time.Now().Add(-idleAfter)
+	}
 	a.mu.Unlock()
 	never(t, b.closed, 2*maxSilence, "an idle link's end was taken for a death")
 	a.mu.Lock()
@@ -318,6 +321,78 @@ func TestANewControlConnectionBeginsWithNoBacklog(t *testing.T) {
 	if first := await(t, b.delivered, "an envelope"); first.Raft != nil {
 		t.Fatal("what was queued during the dial has been written all at once")
 	}
+}
+
+// startBehindAQueue starts links whose every dial takes so long, and returns what reaches the other end. It is for a synctest bubble.
+func startBehindAQueue(t *testing.T, dialTakes time.Duration) (*Links, <-chan *wire.Envelope) {
+	delivered := make(chan *wire.Envelope, 16)
+	start := func(id uint64, dial func(context.Context, string) (net.Conn, error)) *Links {
+		own := &pb.Description{Server: &pb.Server{Id: id}}
+		return newLinks(Options{
+			Dial:     dial,
+			Log:      slog.New(slog.DiscardHandler),
+			Describe: func() *pb.Description { return own },
+			Deliver:  func(e *wire.Envelope, _ bool) { delivered <- e },
+			Dropped:  func(uint64) {},
+			Closed:   func(uint64) {},
+		})
+	}
+	far := start(2, nil)
+	near := start(1, func(ctx context.Context, _ string) (net.Conn, error) {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(dialTakes):
+		}
+		ours, theirs := net.Pipe()
+		far.running.Go(func() {
+			if conn, g, err := far.welcome(theirs); err == nil {
+				far.running.Go(func() { // The real pulses go by a timer that is outside the bubble.
+					for writeOne(conn, pulseFrame, nil) == nil {
+						time.Sleep(pulseEvery)
+					}
+				})
+				far.receive(conn, g)
+			}
+		})
+		return ours, nil
+	})
+	t.Cleanup(func() {
+		near.stop()
+		near.running.Wait()
+		far.running.Wait()
+	})
+	return near, delivered
+}
+
+// Four round trips through a queue that a server's catching up has filled.
+const slowDial = 700 * time.Millisecond
+
+// Nothing sends a relayed call or its answer again, so its node would wait until the relay gave up.
+func TestCallsAndAnswersOutwaitASlowDial(t *testing.T) {
+	for lane := wire.Relay; lane <= wire.Bulk; lane++ {
+		synctest.Test(t, func(t *testing.T) {
+			links, delivered := startBehindAQueue(t, slowDial)
+			links.Send(2, "far", lane, &wire.Envelope{})
+			await(t, delivered, "the envelope that caused the dial")
+		})
+	}
+}
+
+func TestEveryLaneIsDialledAsSoonAsAServerIsReached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links, delivered := startBehindAQueue(t, slowDial)
+		links.Send(2, "far", wire.Control, &wire.Envelope{})
+		time.Sleep(2*slowDial + timing.Pulse)
+		for lane := wire.Entries; lane <= wire.Bulk; lane++ {
+			sent := time.Now()
+			links.Send(2, "far", lane, &wire.Envelope{})
+			await(t, delivered, "a lane's first envelope")
+			if took := time.Since(sent); took > timing.Pulse {
+				t.Errorf("the first envelope of lane %d took %v", lane, took)
+			}
+		}
+	})
 }
 
 func TestASlowLinkConnectsAndStaysUp(t *testing.T) {

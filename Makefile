@@ -63,8 +63,8 @@ failover:
 	$(call need,$(FAILOVER_PACKAGES))
 	go run ./verify/failover $(FLAGS)
 
-# Other projects' tests of etcd, against Tenure, and the same random requests to both: as root on Debian 12, in a quarter
-# of an hour. `compat-short` leaves out Patroni's ten minutes.
+# Other projects' tests of etcd, against Tenure, and the same random requests to both: as root on Debian 12, in up to
+# an hour. `compat-short` leaves out Patroni, and takes five minutes.
 COMPAT_PACKAGES := etcd-client etcd-server iproute2 openssl patroni postgresql-15 python3-behave python3-coverage python3-etcd python3-psycopg2
 compat-short:
 	$(call need,$(COMPAT_PACKAGES))

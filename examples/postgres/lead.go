@@ -39,8 +39,27 @@ func (n *node) hint(ctx context.Context) (uint64, error) {
 	if last, _ := promised(); last.Forked { // However long its WAL is, another's has the commits. A promotion reports any error.
 		return 0, nil
 	}
+	return hintAt(h, end), nil
+}
+
+// primaryHint is for rebalancing, which moves no shard whose holder gives no position.
+func (n *node) primaryHint(ctx context.Context) (uint64, error) {
+	h, err := n.knownHistory()
+	if err != nil {
+		return 0, err
+	}
+	var end lsn
+	asking, cancel := context.WithTimeout(ctx, hintTime)
+	defer cancel()
+	if err := ask(asking, n.Address, "select pg_current_wal_flush_lsn() - '0/0'", &end); err != nil {
+		return 0, err
+	}
+	return hintAt(h, end), nil
+}
+
+func hintAt(h history, end lsn) uint64 {
 	const lsnBits = 50 // A pebibyte of WAL.
-	return uint64(len(h.reached(end)))<<lsnBits + uint64(end), nil
+	return uint64(len(h.reached(end)))<<lsnBits + uint64(end)
 }
 
 // hintTime leaves most of the position hook's second for doing without the server.
@@ -59,7 +78,11 @@ func (n *node) printPosition(ctx context.Context) error {
 	if givingWay() {
 		return errGivingWay
 	}
-	hint, err := n.hint(ctx)
+	find := n.hint
+	if os.Getenv("TENURE_TOKEN") != "" {
+		find = n.primaryHint
+	}
+	hint, err := find(ctx)
 	if err == nil {
 		_, err = fmt.Println(hint)
 	}

@@ -36,7 +36,7 @@ type holdCommand struct {
 	// This hook and the two other optional ones are off because only whoever knows the database can write them. Position gains the
 	// promotion of the furthest replica, which was not measured. Turn it on if replicas can lag. See journal/placement.md and
 	// journal/hold.md.
-	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got, within a second. The furthest is promoted."`
+	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got. The furthest is promoted, so one that is slow is waited for."`
 	// MaxLag gains a bound on the writes that a failover loses. It is off because the shard may then stay unled, and only whoever knows the
 	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
 	MaxLag  *uint64 `placeholder:"N" help:"Promote no replica whose --position is more than this behind the last one known. --position is then also run each second while leading."`

@@ -195,7 +195,7 @@ class Agent:
         """To deregister alone would count as a death, and leave the cluster not knowing how far a successor must have got."""
         leases = self._leases.held()
         for lease in leases:
-            self._positions.ask(lease.shard, lease.token)
+            self._positions.ask_last(lease.shard, lease.token)
         shards, give_up_at = {lease.shard for lease in leases}, now() + self._leave_within
         await within(self._leave_within, self._call("node/stand", withdraw_all=True, request_id=next(self._ids)))
         while (self._bidding or not shards.isdisjoint(self._positions.open)) and now() < give_up_at:

@@ -21,8 +21,9 @@ class Positions:
         self._read, self._log = read, log
         self.open: set[str] = set()  # The shards that have a bid to come.
         self._asked: dict[str, int] = {}  # The revision of each one's latest canvass, until a reading begins.
+        self._stopped: dict[str, int] = {}  # The token of each shard on which the node has stopped acting for good.
         self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
-        self._done: collections.deque[tuple[str, int, int | None]] = collections.deque()  # ...and add to this.
+        self._done: collections.deque[tuple[str, int, bool, int | None]] = collections.deque()  # ...and add to this.
         self._readers: set[ThreadClock] = set()  # Each adds and removes its own.
         self._paid_at = 0.0  # When they will be back within their share.
         self._wanted, self._ready = asyncio.Event(), asyncio.Event()
@@ -34,6 +35,10 @@ class Positions:
             self._waiting.append(shard)
             self._wanted.set()
 
+    def ask_last(self, shard: str, token: int) -> None:
+        self._stopped[shard] = token
+        self.ask(shard, token)
+
     async def bids(self, limit: int) -> list[dict[str, Any]]:
         """Waits until there are some."""
         while not self._done:
@@ -41,8 +46,10 @@ class Positions:
             self._ready.clear()
         bids: list[dict[str, Any]] = []
         while self._done and len(bids) < limit:
-            shard, revision, position = self._done.popleft()
+            shard, revision, last, position = self._done.popleft()
             bids.append({"shard": shard, "canvassed_at": revision, "position": position or 0, "decline": position is None})
+            if last:
+                bids[-1] |= {"canvassed_at": self._stopped[shard], "last": True}
             self.open.remove(shard)
             if shard in self._asked:  # That may be for a later vacancy, for which this reading began too soon.
                 self.ask(shard, self._asked[shard])
@@ -82,7 +89,7 @@ class Positions:
             while True:
                 shard = self._waiting.popleft()
                 revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
-                self._done.append((shard, revision, self._position(shard)))
+                self._done.append((shard, revision, shard in self._stopped, self._position(shard)))
                 post(loop, self._ready.set)
         self._readers.remove(clock)
 

@@ -110,8 +110,10 @@ type Lease struct {
 	Promoting bool `protobuf:"varint,174,opt,name=promoting,proto3" json:"promoting,omitempty"`
 	// It is paused and unled, and its last holder may be about to take it back. To resume now would be to fail over.
 	HolderExpected bool `protobuf:"varint,175,opt,name=holder_expected,json=holderExpected,proto3" json:"holder_expected,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When asked to explain, in a cluster that was restored: how long ago that was, by the leader's wall clock. What had been written since the backup is lost.
+	RestoredAgo   *durationpb.Duration `protobuf:"bytes,176,opt,name=restored_ago,json=restoredAgo,proto3" json:"restored_ago,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -261,6 +263,13 @@ func (x *Lease) GetHolderExpected() bool {
 		return x.HolderExpected
 	}
 	return false
+}
+
+func (x *Lease) GetRestoredAgo() *durationpb.Duration {
+	if x != nil {
+		return x.RestoredAgo
+	}
+	return nil
 }
 
 type AcquireRequest struct {
@@ -1791,7 +1800,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\"\xc6\x05\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\"\x85\x06\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1813,7 +1822,8 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\aretired\x18\xac\x01 \x01(\bR\aretired\x12\x19\n" +
 	"\aunknown\x18\xad\x01 \x01(\bR\aunknown\x12\x1d\n" +
 	"\tpromoting\x18\xae\x01 \x01(\bR\tpromoting\x12(\n" +
-	"\x0fholder_expected\x18\xaf\x01 \x01(\bR\x0eholderExpected\x1a}\n" +
+	"\x0fholder_expected\x18\xaf\x01 \x01(\bR\x0eholderExpected\x12=\n" +
+	"\frestored_ago\x18\xb0\x01 \x01(\v2\x19.google.protobuf.DurationR\vrestoredAgo\x1a}\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1f\n" +
@@ -1999,56 +2009,57 @@ var file_tenure_v1_lease_proto_depIdxs = []int32{
 	28, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
 	25, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
 	29, // 2: tenure.v1.Lease.failover:type_name -> tenure.v1.Failover
-	28, // 3: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	28, // 4: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	26, // 5: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 6: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	0,  // 7: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	1,  // 8: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 9: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 10: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	27, // 11: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	30, // 12: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
-	1,  // 13: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 14: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 15: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 16: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 17: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 18: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
-	12, // 19: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	13, // 20: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	15, // 21: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	17, // 22: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
-	31, // 23: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
-	32, // 24: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
-	33, // 25: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
-	34, // 26: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
-	19, // 27: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	21, // 28: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	35, // 29: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
-	23, // 30: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 31: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 32: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 33: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 34: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	11, // 35: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
-	1,  // 36: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	14, // 37: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	16, // 38: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	18, // 39: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
-	36, // 40: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
-	37, // 41: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
-	38, // 42: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
-	39, // 43: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
-	20, // 44: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	22, // 45: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	40, // 46: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
-	24, // 47: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	31, // [31:48] is the sub-list for method output_type
-	14, // [14:31] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	28, // 3: tenure.v1.Lease.restored_ago:type_name -> google.protobuf.Duration
+	28, // 4: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	28, // 5: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 6: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	0,  // 7: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	0,  // 8: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	1,  // 9: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 10: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 11: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	27, // 12: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	30, // 13: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	1,  // 14: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 15: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 16: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 17: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 18: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 19: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
+	12, // 20: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	13, // 21: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	15, // 22: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	17, // 23: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
+	31, // 24: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
+	32, // 25: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
+	33, // 26: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
+	34, // 27: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
+	19, // 28: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	21, // 29: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	35, // 30: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	23, // 31: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 32: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 33: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 34: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 35: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	11, // 36: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
+	1,  // 37: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	14, // 38: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	16, // 39: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	18, // 40: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
+	36, // 41: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
+	37, // 42: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
+	38, // 43: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
+	39, // 44: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
+	20, // 45: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	22, // 46: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	40, // 47: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	24, // 48: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	32, // [32:49] is the sub-list for method output_type
+	15, // [15:32] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }

@@ -110,6 +110,18 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredAgo != nil {
+		size, err := (*durationpb.Duration)(m.RestoredAgo).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.HolderExpected {
 		i--
 		if m.HolderExpected {
@@ -1678,6 +1690,10 @@ func (m *Lease) SizeVT() (n int) {
 	if m.HolderExpected {
 		n += 3
 	}
+	if m.RestoredAgo != nil {
+		l = (*durationpb.Duration)(m.RestoredAgo).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2812,6 +2828,42 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HolderExpected = bool(v != 0)
+		case 176:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredAgo", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RestoredAgo == nil {
+				m.RestoredAgo = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.RestoredAgo).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,11 +37,16 @@ type intents struct {
 	// theirs is one that is being waited out. A lease that lapses and resumes does not begin the wait again.
 	theirs      uint64
 	theirsUntil client.Instant
+	// lostUntil is when any that a restore has lost will be over. It is zero until the cluster has been asked.
+	lostUntil client.Instant
 }
 
 // declare returns once no other database can come to lead, and later holders have been warned that this one may.
 func (k *keeper) declare(ctx context.Context, db database, lease *client.Lease) error {
 	if err := k.heedIntent(ctx, db, lease); err != nil {
+		return err
+	}
+	if err := k.heedRestore(ctx, db, lease); err != nil {
 		return err
 	}
 	if db.StopIsFinal {
@@ -50,7 +55,7 @@ func (k *keeper) declare(ctx context.Context, db database, lease *client.Lease) 
 	value, _ := json.Marshal(intent{ // It is a plain struct.
 		Node: db.Node, Database: db.identity(),
 		Within: max(db.PromoteTime, client.Instant(k.doubtUntil.Load()).Sub(client.Now())),
-		Undo:   checkEvery + checkTries*db.DemoteTime + db.StopTime, // The next keepDown, at its slowest.
+		Undo:   db.undoTime(),
 	})
 	return insist(ctx, lease, "record the promotion", func() error {
 		revision, err := lease.Put(lease.Context(), pb.IntentKey, value)
@@ -89,13 +94,52 @@ func (k *keeper) heedIntent(ctx context.Context, db database, lease *client.Leas
 		k.intents.theirsUntil = client.Now().Add(mono.AtLeast(found.Within + found.Undo))
 	}
 	db.log().Warn("waiting: an earlier holder's promotion may yet take effect", "node", found.Node, "for", max(0, k.intents.theirsUntil.Sub(client.Now())))
-	for client.Now() < k.intents.theirsUntil {
+	if err := k.waitOut(ctx, lease, k.intents.theirsUntil); err != nil {
+		return err
+	}
+	k.intents.ours = item.Revision
+	return nil
+}
+
+// undoTime is until the next keepDown has ended, at its slowest.
+func (db database) undoTime() time.Duration {
+	return checkEvery + checkTries*db.DemoteTime + db.StopTime
+}
+
+// heedRestore waits out an intent that a backup may be too old to have. Its times are lost with it, so they are taken to be ours.
+func (k *keeper) heedRestore(ctx context.Context, db database, lease *client.Lease) error {
+	if k.intents.lostUntil == 0 && !db.StopIsFinal {
+		var answer *pb.Answer
+		err := insist(ctx, lease, "ask whether the cluster was restored", func() (err error) {
+			answer, err = k.node.Do(lease.Context(), pb.CallOf(&pb.GetLeaseRequest{Shard: db.Shard, Explain: true}))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		left := db.lostIntentLasts(answer.GetLease())
+		k.intents.lostUntil = client.Now().Add(left)
+		if left > 0 {
+			db.log().Warn("waiting: a promotion from before the cluster was restored may yet take effect", "for", left)
+		}
+	}
+	return k.waitOut(ctx, lease, k.intents.lostUntil)
+}
+
+func (db database) lostIntentLasts(explained *pb.Lease) time.Duration {
+	if explained.GetRestoredAgo() == nil {
+		return 0
+	}
+	return max(0, mono.AtLeast(db.PromoteTime+db.undoTime())-explained.RestoredAgo.AsDuration())
+}
+
+func (k *keeper) waitOut(ctx context.Context, lease *client.Lease, until client.Instant) error {
+	for client.Now() < until {
 		k.keepDown()
 		if err := rest(ctx, lease, checkEvery); err != nil {
 			return err
 		}
 	}
-	k.intents.ours = item.Revision
 	return nil
 }
 

@@ -23,8 +23,8 @@ type keeper struct {
 	parting atomic.Bool
 	// bounded means that we ask for a max_lag. Another candidate may do so too.
 	bounded bool
-	// ledUnder is the last token under which the database has led. It is used with the turn.
-	ledUnder uint64
+	// ledUnder is the last token under which the database has led.
+	ledUnder atomic.Uint64
 	// unmeasured counts the failures in a row to give a position while serving. Each second that the hook takes is one too.
 	unmeasured atomic.Int32
 
@@ -164,6 +164,9 @@ func (k *keeper) position(ctx context.Context) (uint64, error) {
 
 // measure runs the position hook, and counts the seconds that this takes while the database serves.
 func (k *keeper) measure(ctx context.Context) (uint64, error) {
+	if !k.serving.Load() {
+		return k.db.position(ctx)
+	}
 	var counting sync.WaitGroup
 	defer counting.Wait()
 	running, done := context.WithCancel(ctx)
@@ -173,7 +176,7 @@ func (k *keeper) measure(ctx context.Context) (uint64, error) {
 			k.unmeasured.Add(1)
 		}
 	})
-	return k.db.position(ctx)
+	return k.db.under(k.ledUnder.Load()).position(ctx)
 }
 
 // breaksBound reports whether the database keeps failing to give its position while a max_lag applies. Rebalancing and drains ask
@@ -226,7 +229,7 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 		if !k.inDoubt() {
 			k.withdraw(lease.Context(), lease)
 		}
-		k.parting.Store(errors.Is(why, errLeaving) && k.ledUnder == lease.Token())
+		k.parting.Store(errors.Is(why, errLeaving) && k.ledUnder.Load() == lease.Token())
 		k.endTurn()
 	}
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
@@ -320,14 +323,14 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		withdrawing.Go(func() { k.withdrawWhenSettled(settling, lease, promoter) })
 		monitored, killMonitor := db.startMonitor(lease)
 		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
-		k.ledUnder = lease.Token()
+		k.ledUnder.Store(lease.Token())
 		k.unmeasured.Store(0)
 		k.serving.Store(true)
 		why = k.serve(ctx, monitored, db, lease, dog, stirred)
 		k.serving.Store(false)
 		enough()
 		withdrawing.Wait()
-	} else if k.ledUnder != lease.Token() { // Otherwise the lease has resumed after a lapse.
+	} else if k.ledUnder.Load() != lease.Token() { // Otherwise the lease has resumed after a lapse.
 		why = failedPromotion{why}
 	}
 	db.log().Info("stepping down", "because", why)

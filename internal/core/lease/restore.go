@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
@@ -42,6 +44,14 @@ func (t *Table) Reissuing() bool { return t.restored.reissuing() }
 
 // Embargoed reports whether leases of an earlier cluster may still be running.
 func (t *Table) Embargoed() bool { return t.restored.embargo }
+
+// RestoredAgo returns how long ago the cluster was restored, or nil if it never was. Its first revision is a reading of the wall clock.
+func (t *Table) RestoredAgo(wall time.Time) *durationpb.Duration {
+	if t.restored.takenAtUnix == 0 {
+		return nil
+	}
+	return durationpb.New(max(0, wall.Sub(time.UnixMicro(int64(t.restored.firstRevision)))))
+}
 
 // RevisionAfter returns where a cluster that is restored from a backup starts to count: at the wall clock
 // in microseconds. No earlier cluster has got that far, since each started at or below the clock and took

@@ -88,6 +88,9 @@ func toErase(from Reader, shards []string, after string) (*pb.RetireResponse, er
 				return false
 			}
 			page.Next = string(key[len(shard):])
+			if page.Next == pb.IntentKey { // The retirement may be undone while that promotion can still take effect.
+				return true
+			}
 			found.Keys = append(found.Keys, page.Next)
 			keys++
 			bytes += keyWeight*len(page.Next) + len(record)

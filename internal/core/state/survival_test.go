@@ -23,6 +23,7 @@ func withEveryRecord(t *testing.T) *server {
 	s, lag := newServer(t), new(uint64(7))
 	s.do(
 		s.put("k", "v", &pb.PutRequest{}),
+		s.put(pb.IntentKey, "v", &pb.PutRequest{}),
 		pb.CallOf(&pb.StandRequest{Node: "n1", Incarnation: s.incarnation, Candidacies: []*pb.Candidacy{{Shard: "a", MaxLag: lag}}}),
 		pb.CallOf(&pb.PauseRequest{Prefix: "a", Duration: durationpb.New(time.Hour)}),
 		pb.CallOf(&pb.DrainRequest{Node: "n1"}),
@@ -53,7 +54,8 @@ func TestWhatEachKindOfRecordSurvives(t *testing.T) {
 		"position": func(s *server) bool {
 			return s.Leases.Bound(s.Leases.ShardNamed("a")) == lease.Bound{Set: true, MaxLag: 7, Position: 100}
 		},
-		"metadata":   func(s *server) bool { return s.keysOf("a") == 1 },
+		"metadata":   func(s *server) bool { return s.disk[string(appendMetaKey(nil, "a", "k"))] != "" },
+		"promotion":  func(s *server) bool { return s.disk[string(appendMetaKey(nil, "a", pb.IntentKey))] != "" },
 		"retirement": func(s *server) bool { return s.Leases.Retired("old") },
 		"pause":      func(s *server) bool { return len(s.Leases.Pauses(0)) == 1 },
 		"pin":        func(s *server) bool { return s.Leases.PinnedTo(s.Leases.Shard(s.Leases.ShardNamed("a"))) != 0 },

@@ -363,7 +363,7 @@ func withoutExplanation(l *pb.Lease) *pb.Lease {
 	if l = proto.CloneOf(l); l != nil {
 		l.Candidates, l.WhyUnled, l.MaxLag, l.KnownPosition = nil, "", nil, 0
 		l.LastHolder, l.Failover, l.Unknown = "", nil, false
-		l.Promoting, l.HolderExpected = false, false
+		l.Promoting, l.HolderExpected, l.RestoredAgo = false, false, nil
 	}
 	return l
 }

@@ -321,7 +321,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Revoke:
 		d.revoke(c, req.Revoke)
 	case *pb.Call_GetLease:
-		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.chooser.Explain(d.now(), req.GetLease)}})
+		d.Requests.Answer(c, d.getLease(req.GetLease))
 	case *pb.Call_Check:
 		d.Requests.Answer(c, d.State.LookUp(c.Call))
 	case *pb.Call_Confirm: // It has no revision, since ours may be short of the index.

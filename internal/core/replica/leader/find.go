@@ -78,3 +78,11 @@ func (d *desk) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesR
 func (d *desk) failovers(req *pb.FailoversRequest) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Failovers{Failovers: d.office.Failovers(req, state.PageSize(req.Limit))}}
 }
+
+func (d *desk) getLease(req *pb.GetLeaseRequest) *pb.Answer {
+	l := d.chooser.Explain(d.now(), req)
+	if req.Explain {
+		l.RestoredAgo = d.office.RestoredAgo(d.Wall())
+	}
+	return &pb.Answer{Response: &pb.Answer_Lease{Lease: l}}
+}

@@ -79,3 +79,18 @@ func TestCloseTellsTheLastPosition(t *testing.T) {
 	check(t, primary.Close(patient(t)))
 	standby.awaitKnown(t, 200)
 }
+
+func TestAReleaseForADrainIsRecordedAsAHandoverThoughItGivesNoReason(t *testing.T) {
+	c, leaders := loneCluster(t), make(chan string, 9)
+	lease := acquire(t, c.join(t, client.Config{Name: "primary", TTL: time.Minute}), "orders")
+	c.replica(t, "standby", 100, nil, leaders)
+	_, err := c.Nodes.Drain(patient(t), &pb.DrainRequest{Node: "primary"})
+	check(t, err)
+	receive(t, lease.Yield())
+	check(t, lease.Release(patient(t)))
+	ends, err := c.Leases.Failovers(patient(t), &pb.FailoversRequest{Shard: "orders"})
+	check(t, err)
+	if len(ends.Failovers) != 1 || ends.Failovers[0].Cause != pb.Failover_HANDED_OVER {
+		t.Error(ends)
+	}
+}

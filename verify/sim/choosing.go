@@ -45,6 +45,10 @@ var mishaps = []mishap{
 	{"some-fail", (*trial).failSome, nil},
 	{"all-fail", (*trial).failAll, nil},
 	{"only-laggards-left", (*trial).leaveLaggards, new(uint64(50))},
+	{"handover-to-a-laggard", (*trial).handOver, nil},
+	{"slow-position", (*trial).slowDown, nil},
+	{"paused-primary-returns-empty", (*trial).emptyPausedPrimary, nil},
+	{"operator-tidies-up", (*trial).tidyUp, new(uint64(50))},
 }
 
 func try(seed uint64, m mishap, trace io.Writer, verbose bool) error {

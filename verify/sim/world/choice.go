@@ -46,6 +46,8 @@ type Replica struct {
 	Mute       bool
 	// Rest is for how long it declines after each failure.
 	Rest time.Duration
+	// Slowness is how long it takes to find its position.
+	Slowness time.Duration
 
 	sick             bool
 	grants, failures []Time

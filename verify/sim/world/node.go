@@ -115,7 +115,12 @@ func (n *Node) flush() {
 	n.checkNoFalseAlarm(fx.Troubles)
 	n.transmit(fx)
 	for _, shard := range fx.Canvass {
-		n.soon(func(h *holder.Node, _ mono.Instant) { n.bid(h, shard) })
+		bid := func(h *holder.Node, _ mono.Instant) { n.bid(h, shard) }
+		if n.replica != nil && n.replica.Slowness > 0 {
+			n.w.After(n.replica.Slowness, func() { n.Do(bid) })
+		} else {
+			n.soon(bid)
+		}
 	}
 	if fx.Save != nil {
 		n.known = fx.Save

@@ -65,7 +65,7 @@ func (n *Node) awaitStopped(ctx context.Context, leases []*Lease) error {
 			case <-n.Done():
 				return nil
 			case <-ctx.Done():
-				return context.Cause(ctx)
+				return whyEnded(ctx)
 			}
 		}
 	}

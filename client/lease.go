@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -62,7 +63,7 @@ func (n *Node) Acquire(ctx context.Context, shard string) (*Lease, error) {
 		case <-ctx.Done():
 		}
 	}
-	return nil, context.Cause(ctx)
+	return nil, whyEnded(ctx)
 }
 
 // Shard is the shard that the lease is for.
@@ -210,7 +211,7 @@ func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 	case err := <-released:
 		return err
 	case <-ctx.Done():
-		return uncertain(context.Cause(ctx))
+		return uncertain(whyEnded(ctx))
 	}
 }
 
@@ -261,6 +262,9 @@ func (l *Lease) write(ctx context.Context, call *pb.Call, ifRevision **uint64, o
 		return 0, cmp.Or(l.Err(), ErrLapsed)
 	}
 	answer, err := l.node.do(ctx, call)
+	if errors.Is(err, context.Canceled) && context.Cause(ctx) == l.Err() { // This cause is true of this lease.
+		err = fmt.Errorf("%w (%w)", err, l.Err())
+	}
 	return answer.GetWrite().GetRevision(), err
 }
 

@@ -92,7 +92,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 		}
 		poll := newPoll(cfg.Cluster, (*Cluster).claimBySession)
 		if cfg.Cluster.ID, known = poll.run(ctx, true); cfg.Cluster.ID == "" {
-			return nil, fmt.Errorf("join as %s: %w", cfg.Name, withHint(withTrouble(context.Cause(ctx), poll.trouble()), false))
+			return nil, fmt.Errorf("join as %s: %w", cfg.Name, withHint(withTrouble(whyEnded(ctx), poll.trouble()), false))
 		} else if known != nil {
 			file.save(known)
 		}
@@ -125,7 +125,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil {
-		err = withHint(withTrouble(context.Cause(ctx), n.trouble), n.core.MayHaveRegistered())
+		err = withHint(withTrouble(whyEnded(ctx), n.trouble), n.core.MayHaveRegistered())
 		err = fmt.Errorf("join as %s: %w", cfg.Name, err)
 	}
 	if n.core.MayHaveRegistered() {
@@ -269,7 +269,7 @@ func await(ctx context.Context, done <-chan struct{}) error {
 	case <-done:
 		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return whyEnded(ctx)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 // lopsided is a fleet in which a holds so many shards, and b and c stand for them all.
@@ -160,6 +161,21 @@ func TestAReplicaIsGivenNothingUntilItHasCaughtUp(t *testing.T) {
 	f.nodes["c"].lag = 0
 	f.rebalance()
 	f.expect(f.releases, 10, 10, 10)
+}
+
+func TestAReplicaThatNeverCatchesUpLeavesTheOthersEven(t *testing.T) {
+	bug := known.Bug(t, "laggard-keeps-its-share")
+	f := newFleet(t, "a", "b", "c")
+	f.add(30, "a", "b", "c")
+	f.nodes["c"].lag = time.Minute
+	f.rebalance()
+	a, b := len(f.office.NodeNamed("a").Held), len(f.office.NodeNamed("b").Held)
+	if a+b != 30 || b == 0 {
+		t.Fatalf("a and b hold %d and %d, and should share all 30", a, b)
+	}
+	if a != b {
+		bug.Errorf("a holds %d, and b %d", a, b)
+	}
 }
 
 func TestTheAutomaticModeRetriesWhatHasFailed(t *testing.T) {

@@ -153,6 +153,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
+| [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
 | [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
@@ -202,6 +204,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [accept-loss-promotes-laggards](bug-accept-loss-promotes-laggards.md) | a shard went to whichever barred node came back first | fixed |
 | [accept-risk-reaches-another-cluster](bug-accept-risk-reaches-another-cluster.md) | one cluster's operator accepted a risk for another | fixed |
 | [backup-to-a-pipe](bug-backup-to-a-pipe.md) | a backup reported success, and went nowhere | fixed |
 | [certs-overwrites-keys](bug-certs-overwrites-keys.md) | a bare `tenure certs` replaced the keys in use | fixed |

@@ -55,15 +55,21 @@ func positionAt(h history, end lsn) position {
 }
 
 // contradicts reports whether this node's WAL, which has reached all of h and ends there, has other bytes at a position of its last reign.
-//
-// A node that no longer has the segment is believed if it was sent that WAL, as a new clone was. The reign's own primary is not:
-// pg_resetwal removes every segment, and goes on beyond them without their commits.
 func contradicts(h history, end lsn, p position) bool {
 	if p.Reign != h.last().Token || p.End > end || p.Sum == 0 {
 		return false
 	}
 	ours := positionAt(h, p.End).Sum
-	return ours != p.Sum && (ours != 0 || isOwnReign(h))
+	return ours != 0 && ours != p.Sum
+}
+
+// missesMark is for a node that has sealed, and reports whether its WAL may have got past the mark without the commits under it.
+//
+// A node that no longer has the segment is believed if it was sent that WAL, as a new clone was. The reign's own primary is not:
+// pg_resetwal removes every segment, and goes on beyond them.
+func missesMark(h history, end lsn, mark position) bool {
+	passedIt := mark.Reign == h.last().Token && mark.End <= end
+	return contradicts(h, end, mark) || passedIt && isOwnReign(h) && positionAt(h, mark.End).Sum == 0
 }
 
 // hasLost is for a primary, and reports whether it lacks WAL that was marked in its own reign.

@@ -89,7 +89,7 @@ type promise struct {
 	InDoubt bool `json:"in_doubt,omitzero"`
 	// Mark is what Tenure says has been committed. The node itself may rightly have less.
 	Mark position `json:"mark,omitzero"`
-	// Forked means that the node's WAL goes as far as the mark, and is not the WAL that was marked.
+	// Forked means that the node's WAL goes as far as the mark, and is not the WAL that was marked, or cannot show that it is: see missesMark.
 	Forked bool `json:"forked,omitzero"`
 	position
 

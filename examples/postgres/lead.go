@@ -121,7 +121,7 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		}
 		var theirs []promise
 		hear := func(p promise) {
-			ours.Forked = ours.Forked || contradicts(h, ours.End, p.Mark)
+			ours.Forked = ours.Forked || missesMark(h, ours.End, p.Mark)
 			p.contradicted = contradicts(h, ours.End, p.position)
 			theirs = append(theirs, p)
 		}

@@ -56,7 +56,7 @@ func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 	if err != nil {
 		return nil, promise{}, err
 	}
-	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), Mark: mark, Forked: contradicts(h, end, mark), position: positionAt(h, end)}
+	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), Mark: mark, Forked: missesMark(h, end, mark), position: positionAt(h, end)}
 	if word.Forked {
 		slog.Warn("this node's WAL is not what was committed, as when a primary has been resumed from an old image of its memory")
 	}

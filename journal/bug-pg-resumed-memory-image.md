@@ -1,6 +1,6 @@
 # pg-resumed-memory-image: a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL
 
-**Fixed, as far as it can be.** One node that is resumed from an image, however fresh, no longer costs a row, even if it is the primary. What no node can prevent is at the end of this page.
+**Open in part: a resumed primary answers stale reads.** One node that is resumed from an image, however fresh, no longer costs a row, even if it is the primary. What is left is under [What remains](#what-remains).
 
 **How it showed.** One standby is down. The other's machine is imaged while it runs, and then acknowledges a commit. The primary is lost, that machine is resumed from the image, and the first standby starts. One of the two is promoted without the row.
 
@@ -71,7 +71,7 @@ The test first read its mark's bytes before they were flushed. All three nodes t
 
 **The cost** is one more login for each connection of a standby's, and reading two pages for each mark. No query or commit waits for anything new.
 
-## What remains impossible
+## What remains
 
 - A resumed node cannot know that it is one, since all that it could consult on its machine is in the image. The expected failure that asked for that has been replaced by the tests above, which ask that no row is lost.
 - So a resumed primary answers stale reads until a standby or the mark tells on it, or its own clock ends its lease. Only asking another machine before each answer would cure that, which was the first trial.
@@ -80,6 +80,21 @@ The test first read its mark's bytes before they were flushed. All three nodes t
 One gap was reasoned and not run. A TCP connection that outlasts the resume drops the primary's bytes as duplicates, but might accept those beyond what it has had. TLS rejects such a splice.
 
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.
+
+## A second trial against the stale reads
+
+A commit within the same reign may be on all three nodes and not yet under the mark, so to ask Tenure alone is not enough. A commit asks everybody who could know. In this trial the server's parent held each answer to an application
+until an empty commit, begun after the answer was ready, had been confirmed. One commit served all the answers that were waiting.
+
+It cured the stale read in `TestAcceptancePostgresAnswersNoStaleReadWhenItIsResumed`, in the one run that was made. These are one client's `select 1` a second, in three runs of 2 s each, on three overloaded cores with the data in memory.
+
+| as it is | with the trial |
+|---|---|
+| 3,205, 5,748 and 10,114 | 525, 548 and 756 |
+
+It was not kept, and the speed was the lesser reason. A primary that cannot commit then answers nothing, not even a login, and `TestAcceptancePostgresCommitsWaitForTenureOnlyWhileAStandbyIsMissing` failed.
+That holds the example to its promise that reads go on while a standby is down and Tenure is electing. No design can keep both: a primary that reaches one standby and nobody else cannot tell that case from one in which
+it was resumed, and the other standby and the mark have later commits. The promise for the ordinary fault was kept, and the test of the stale read is marked as expected to fail.
 
 ## A stall that probably was none
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 // resume leaves a primary as if it had been resumed from an image of its memory. It is frozen, a copy of it commits rows with the standbys
@@ -142,6 +143,21 @@ func TestAcceptancePostgresPromotesTheBranchThatHasTheMark(t *testing.T) {
 	eventually(t, "the new branch to reach "+misled.name, misled.showsOnce)
 	primary.signalBelow(syscall.SIGCONT, monitor)
 	d.start(marked)
+	d.commit(d.nodes...)
+	d.allAgree()
+}
+
+// Neither a standby nor the mark has told on it yet.
+func TestAcceptancePostgresAnswersNoStaleReadWhenItIsResumed(t *testing.T) {
+	bug := known.Sometimes(t, "pg-resumed-memory-image")
+	d, primary := idle(t, "TENURE_TTL=60s")
+	session := must(primary.connectApplication(t.Context()))
+	defer session.PgConn().Conn().Close()
+	_, reconnect := d.resume(primary, d.others(primary)...)
+	if d.readsStale(session, func() {}) {
+		bug.Errorf("the resumed primary has answered without a row that was committed")
+	}
+	reconnect()
 	d.commit(d.nodes...)
 	d.allAgree()
 }

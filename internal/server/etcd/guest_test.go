@@ -164,7 +164,7 @@ func TestACallerThatWaitsBehindItselfKeepsItsOwnLeasesAndPutsOffNobodyElses(t *t
 func TestLargeAnswersAreMadeNoFasterThanTheyAreSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := openOn(t, &leader{}, 64)
-		ctx, link := calling(t, d), time.Tick(10*time.Millisecond)
+		ctx, link := calling(t, d), make(chan struct{}, 1)
 		account := guestOf(ctx).account
 		var reads sync.WaitGroup
 		for range 600 {
@@ -176,6 +176,8 @@ func TestLargeAnswersAreMadeNoFasterThanTheyAreSent(t *testing.T) {
 				if unsent := account.Unsent(); unsent > 2*answerRoom {
 					t.Errorf("%d MiB are unsent", unsent>>20)
 				}
+				link <- struct{}{}
+				time.Sleep(10 * time.Millisecond)
 				<-link
 			})
 		}
@@ -185,7 +187,8 @@ func TestLargeAnswersAreMadeNoFasterThanTheyAreSent(t *testing.T) {
 
 func TestCallsThatWaitForRoomAreToldInTimeThatThereIsNoLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := openOn(t, &refuser{reason: pb.Reason_NO_QUORUM}, 64)
+		// With no hold, timers that are already due would fire on several goroutines at once. In a bubble that crashes the race detector.
+		d := openOn(t, &refuser{reason: pb.Reason_NO_QUORUM, hold: retrySoon}, 64)
 		ctx, began := calling(t, d), time.Now()
 		var reads sync.WaitGroup
 		for range 100 {

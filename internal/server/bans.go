@@ -75,10 +75,13 @@ func (k *knownBans) tell(e *wire.Envelope) {
 	}
 }
 
-// enforce puts a list in force, if it is news. No connection slips through: each shows the ledger its certificate before
+// enforce puts another server's list in force, if it is news.
+func (s *server) enforce(cluster string, list bans.List) { s.expelIf(s.bans.learn(cluster, list)) }
+
+// expelIf closes the connections that a new list bans. None slips through: each shows the ledger its certificate before
 // that is checked against the list, and the list changes before the ledger is searched.
-func (s *server) enforce(cluster string, list bans.List) {
-	if s.bans.learn(cluster, list) {
+func (s *server) expelIf(changed bool) {
+	if changed {
 		go s.callers.Expel(s.bans.covers)
 	}
 }

@@ -275,9 +275,7 @@ func (h *host) carryOut(out replica.Effects) {
 
 func (h *host) publish() {
 	status := h.replica.Status()
-	if h.bans.apply(status.View.Configuration.GetClusterId(), status.Bans, status.Description.Revision) {
-		go h.callers.Expel(h.bans.covers)
-	}
+	h.expelIf(h.bans.apply(status.View.Configuration.GetClusterId(), status.Bans, status.Description.Revision))
 	h.status.Store(&status)
 	h.sessions.show(status.View)
 	h.publishedAt = h.now()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/verify/sim/spec"
 )
@@ -56,6 +57,14 @@ func (w *World) FollowAgain() bool {
 	}
 	w.forked = false
 	return true
+}
+
+func (l *Ledger) checkNobodyParts(h *host, fx *replica.Effects) {
+	for _, send := range fx.Sends {
+		if send.Envelope.Gossip.GetPartedBoot() != 0 && l.fork.epoch == 0 {
+			l.world.Violate(honestDisk, "%s takes %s for a server with another history", h, send.Address)
+		}
+	}
 }
 
 func (n *Node) checkNoFalseAlarm(troubles []error) {

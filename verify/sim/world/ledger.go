@@ -160,6 +160,7 @@ func (l *Ledger) observe(h *host, fx *replica.Effects) {
 	if term := h.replica.Won(); term != 0 { // A second winner's first entry is the same as the first's, so it does not show above.
 		l.leads(h, term)
 	}
+	l.checkNobodyParts(h, fx)
 	if identity := fx.Identity; identity != nil {
 		l.known(h, identity.Configuration)
 		if identity.Retired && l.needs(identity.Id) && !l.fork.lost[identity.Id] {

@@ -6,7 +6,7 @@
 
 **Cause.** There were two rules. The status knew of bad links, deaf servers and stalled disks. Readiness asked only whether a server was behind.
 
-**Fix.** The leader tells each server what the status says of it (`Term.CountsOn`), and goes by that for itself. Its word counts only while it is heard. The count of failures that may be borne now leaves out a deaf server too.
+**Fix.** The leader tells each server whether it counts on it, by the tests with which it counts the failures that may be borne (`Term.CountsOn`), and goes by that for itself. Its word counts only while it is heard. The count of failures that may be borne now leaves out a deaf server too.
 
 Both ends of a bad link are unready. With one end alone, which is how failures are counted, a rolling restart that had just restarted the other end would go on to the leader.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Data with no identity is taken for a voter's only if it is of the present configuration. Its number was guessed by counting the configuration entries in its log, and a `SEAT` is such an entry but takes no number.
 
-**Fix.** The steps are applied to the stored membership, as a server would apply them. That covers every step which makes no configuration, and costs nothing.
+**Fix.** The number is taken from the last step in the log, which names the configuration that it starts from. To replay the steps [was wrong](bug-nameless-aside-still-awaited.md). It costs nothing.
 
-**Test.** `TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged` now has a `SEAT`, a `RESTED` and a step that applies to nothing.
+**Test.** `TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged` now has a `SEAT` and a `RESTED`.

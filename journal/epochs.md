@@ -12,10 +12,10 @@ The code is `replica/lifecycle/histories.go` and `membership/epoch.go`.
 
 Whichever of two servers has applied more can check the other's stamp, and tells it if they have parted. No history's revision falls, so after an acceptance the cluster can also judge a lost history that is longer than its own.
 
-A server that has parted stays as it is, and the status names it. It sets its data aside only on the word of a leader in office with a later configuration. After an acceptance that is always so.
+A server that has parted stays as it is, and the status names it. It sets its data aside only on the word of a leader that has a later configuration, and [is still followed](bug-lost-leader-wakes.md). After an acceptance that is always so.
 It also ends an old majority that serves beside the real cluster, which two sides that merely ignored each other would not.
 
-The epoch is a step of the membership that follows the acceptance. It gives the configuration the acceptance's revision for its number, and every server that hears of it enters that term. Nodes, retired servers and
+The epoch is a step of the membership that follows the acceptance. It gives the configuration a number just above the acceptance's revision, and every server that hears of it enters that term. Nodes, retired servers and
 `--if-config` then need no new rule: higher still means newer. An envelope from a server that has not heard of the epoch is only answered.
 
 | other ways | why not |

@@ -90,8 +90,8 @@ func (s *Snapshot) Revision() int64 { return s.revision }
 func (s *Snapshot) Bytes() int64 { return s.bytes }
 
 // Term is the one that callers are told of. A restored cluster counts Raft's from 1 again, and its first revision is
-// a number that no earlier cluster has reached by any count.
-func (s *Snapshot) Term(rafts uint64) uint64 { return s.first + rafts }
+// a number that no earlier cluster has reached by any count. Soon after an accepted loss, Raft's own is beyond that.
+func (s *Snapshot) Term(rafts uint64) uint64 { return max(rafts, s.first+min(rafts, wire.EpochLead)) }
 
 // lease finds only those that a caller of that scope may use.
 func (s *Snapshot) lease(id int64, scope []byte) (l lease, found bool) {

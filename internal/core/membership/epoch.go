@@ -6,17 +6,18 @@ import (
 )
 
 // Servers and nodes take the configuration with the highest number, and the leader of the highest term. A lost history may have got
-// further in both than the cluster has. So when its loss is accepted, both go on from the revision at which that was done, which
+// further in both than the cluster has. So when its loss is accepted, both go on from just above the revision at which that was done, which
 // no history has reached by any count (lease.RevisionAfter). That number is the epoch.
 
 // NextEpoch returns the step that begins the epoch of the last loss to be accepted, or nil if that is not due. A change that is past
 // its point of no return ends first.
 func (s State) NextEpoch(acceptedAt uint64) *wire.Step {
-	if !s.mayBeginEpoch(acceptedAt) {
+	epoch := acceptedAt + wire.EpochLead
+	if acceptedAt == 0 || !s.mayBeginEpoch(epoch) {
 		return nil
 	}
 	step := s.Step(wire.Step_EPOCH)
-	step.Epoch = acceptedAt
+	step.Epoch = epoch
 	return step
 }
 

@@ -137,6 +137,14 @@ func (s State) Apply(step *wire.Step) (next State, ok bool) {
 	return s, false
 }
 
+// NumberAfter is that of the configuration once a step has taken effect. Its leader had applied every step before it.
+func NumberAfter(step *wire.Step) uint64 {
+	if step.Kind == wire.Step_SEAT || step.Kind == wire.Step_RESTED || step.Kind == wire.Step_BARRIER {
+		return step.Config
+	}
+	return max(step.Config+1, step.Epoch)
+}
+
 // At returns the state with the configuration entry that it has just applied.
 func (s State) At(entry *wire.EntryID) State {
 	return State{&wire.Membership{Configurations: s.Configurations, Changes: s.Changes, Entry: entry, Seats: s.Seats, Seated: s.Seated, Spares: s.Spares, Resting: s.Resting}}

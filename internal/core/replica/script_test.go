@@ -273,6 +273,10 @@ func (s *script) condition(c command) func() bool {
 	case "answers": // SERVER answers a census.
 		from, note := s.trace.Len(), regexp.MustCompile(" "+rest[0]+" +answered a census")
 		return func() bool { return note.MatchString(s.trace.String()[from:]) }
+	case "ready": // Every server is.
+		return func() bool {
+			return !slices.ContainsFunc(s.Servers, func(server *world.Server) bool { return !server.Status().Ready })
+		}
 	case "answered":
 		return func() bool { return s.open == 0 }
 	case "sent": // FILTER

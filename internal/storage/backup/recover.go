@@ -71,11 +71,12 @@ func Recover(d disk.Disk, dir, from string, w io.Writer, now time.Time) (r Recov
 		} else if err != nil {
 			return fmt.Errorf("read the log: %w", err)
 		}
-		if err := replay(remains.Store, log.Entries); err != nil {
+		r = reach(head.Applied, log)
+		committed := len(log.Entries) - int(r.Unconfirmed)
+		if err := replay(remains.Store, log.Entries[:committed]); err != nil {
 			return err
 		}
-		r = reach(head.Applied, log)
-		if err := r.markHistory(remains.Store); err != nil {
+		if err := errors.Join(r.markHistory(remains.Store), replay(remains.Store, log.Entries[committed:])); err != nil {
 			return err
 		}
 		if log.Short != "" {
@@ -110,7 +111,7 @@ func reach(applied *wire.EntryID, log raftlog.Salvaged) (r Recovery) {
 	return r
 }
 
-// markHistory goes by the numbers that leaders draw, since two histories can have the same terms and indexes.
+// markHistory takes a state that has only what is known to be committed. It goes by the numbers that leaders draw, since two histories can have the same terms and indexes.
 func (r *Recovery) markHistory(s *store.Store) error {
 	const maxMarks = 16
 	proposals, err := state.Proposals(s)
@@ -118,9 +119,7 @@ func (r *Recovery) markHistory(s *store.Store) error {
 		return err
 	}
 	for _, p := range proposals {
-		if p.Term <= r.Committed.Term {
-			r.Marks = append(r.Marks, fmt.Sprintf("%d:%08x", p.Term, uint32(p.Proposer)))
-		}
+		r.Marks = append(r.Marks, fmt.Sprintf("%d:%08x", p.Term, uint32(p.Proposer)))
 	}
 	r.Marks = r.Marks[max(0, len(r.Marks)-maxMarks):]
 	head, err := s.Head()

@@ -14,15 +14,19 @@ import (
 )
 
 func TestRecoveriesOfTwoHistoriesCanBeToldApart(t *testing.T) {
-	recovery := func(batch *wire.Batch) Recovery {
+	recovery := func(batch *wire.Batch, commit uint64) Recovery {
 		mem := vfs.NewCrashableMem()
 		dir, entry := found(t, disktest.On(mem), "old", "old-cluster"), &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(2)), Data: wire.Encode(batch)}
-		must(t, errors.Join(dir.Log().Append(&raftpb.HardState{Term: entry.Term, Commit: entry.Index}, []*raftpb.Entry{entry}, true), dir.Close()))
+		must(t, errors.Join(dir.Log().Append(&raftpb.HardState{Term: entry.Term, Commit: &commit}, []*raftpb.Entry{entry}, true), dir.Close()))
 		r, _ := recovered(t, mem)
 		return r
 	}
 	accept := &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1000}}}
-	lost, kept := recovery(&wire.Batch{Proposer: 1}), recovery(&wire.Batch{Proposer: 3, Commands: []*wire.Command{accept}})
+	accepting := &wire.Batch{Proposer: 3, Commands: []*wire.Command{accept}}
+	if unsure := recovery(accepting, 1); unsure.LossAcceptedAt != 0 || unsure.Marks != nil {
+		t.Errorf("an acceptance that may never have committed is recovered as %+v", unsure)
+	}
+	lost, kept := recovery(&wire.Batch{Proposer: 1}, 2), recovery(accepting, 2)
 	if len(lost.Marks) != 1 || slices.Equal(lost.Marks, kept.Marks) || lost.LossAcceptedAt != 0 || kept.LossAcceptedAt != 1000 {
 		t.Errorf("recovered %+v and %+v", lost, kept)
 	}

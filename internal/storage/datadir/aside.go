@@ -27,8 +27,6 @@ type aside struct {
 	last *wire.Proposal
 	// Without this, last is no bound on what could be got out of it.
 	surveyed bool
-	// As in its state, if that can be read.
-	members membership.State
 	// Why the system would not read its identity, and the rest. Unlike damage, that may pass.
 	identityRefused, refused error
 }
@@ -250,7 +248,7 @@ func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
 	if err != nil {
 		return 0
 	}
-	members := a.members
+	var number uint64
 	for _, e := range unapplied.Entries {
 		if e.GetType() != raftpb.EntryConfChangeV2 {
 			continue
@@ -259,9 +257,9 @@ func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
 		if err != nil {
 			return 0
 		}
-		members, _ = members.Apply(step)
+		number = membership.NumberAfter(step)
 	}
-	return max(members.Config().Number, a.Config) // A damaged log may open without its end, of which a note or a salvage knows more.
+	return max(number, a.Config) // A damaged log may open without its end, of which a note or a salvage knows more.
 }
 
 func (d *Dir) surveyState(a *aside) error {
@@ -284,14 +282,13 @@ func (d *Dir) surveyState(a *aside) error {
 	if err != nil {
 		return err
 	}
-	members, err := state.Members(s)
+	config, err := state.Config(s)
 	if err != nil {
 		return err
 	}
 	a.last = last
-	a.members = members
-	a.ClusterId = members.Config().ClusterId
-	a.Config = max(a.Config, members.Config().Number)
+	a.ClusterId = config.ClusterId
+	a.Config = max(a.Config, config.Number)
 	a.Term = head.Applied.GetTerm()
 	a.Index = head.Applied.GetIndex()
 	return nil

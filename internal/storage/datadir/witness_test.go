@@ -8,12 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/membership"
-	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
@@ -146,22 +143,23 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 
 // The other servers go by this, to tell a voter that has lost its data from one that was removed.
 func TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged(t *testing.T) {
-	for step, want := range map[*wire.Step]uint64{
-		{Kind: wire.Step_BEGIN, Config: 1, To: []*pb.Server{{Id: 1}, {Id: 2}, {Id: 3}}}: 2,
-		{Kind: wire.Step_SEAT, Config: 1}:                                               1,
-		{Kind: wire.Step_RESTED, Config: 1}:                                             1,
-		{Kind: wire.Step_CANCEL, Config: 1}:                                             1, // There is nothing to cancel.
+	for name, c := range map[string]struct {
+		log  []*raftpb.Entry
+		want uint64
+	}{
+		"the start of a reshape": {reshape(11)[:1], 2},
+		"a whole reshape":        {reshape(11), 4},
+		"a seat":                 {[]*raftpb.Entry{stepAt(11, wire.Step_SEAT, 1)}, 1},
+		"a reshape and a rest":   {append(reshape(11), stepAt(14, wire.Step_RESTED, 4)), 4},
 	} {
 		v := &volume{t: t, fs: vfs.NewCrashableMem()}
 		dir := member(t, v.disk(), "dir")
-		change, _ := proto.Marshal(state.ConfChange(step))
-		entry := &raftpb.Entry{Index: new(uint64(11)), Term: new(uint64(1)), Type: raftpb.EntryConfChangeV2.Enum(), Data: change}
-		must(t, errors.Join(dir.Log().Append(nil, []*raftpb.Entry{entry}, true), dir.Close()))
+		must(t, errors.Join(dir.Log().Append(nil, c.log, true), dir.Close()))
 		must(t, v.disk().WriteMessage("dir/data/identity", &wire.IdentityFile{}))
 		dir = open(t, v.disk(), "dir")
 		must(t, dir.SetAside(dir.Quarantined()))
-		if a := dir.Asides()[0]; a.ServerId != 0 || a.ClusterId != "ours" || a.Config != want {
-			t.Errorf("after a %v it is described as %v", step.Kind, a)
+		if a := dir.Asides()[0]; a.ServerId != 0 || a.ClusterId != "ours" || a.Config != c.want {
+			t.Errorf("after %s it is described as %v", name, a)
 		}
 		must(t, dir.Close())
 	}

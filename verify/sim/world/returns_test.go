@@ -156,6 +156,35 @@ func TestAServerWithALostHistoryTakesNoPartAndKeepsItsData(t *testing.T) {
 	}
 }
 
+func TestALostLeaderThatWakesSetsNobodyAside(t *testing.T) {
+	for seed := range *forkSeeds {
+		s := newForkStory(t, seed)
+		keepers := s.lose(func(s *forkStory) []string {
+			s.settle("s1", "s2", "s3", "s4")
+			s.insist(pb.CallOf(&pb.TransferRequest{Name: "s2"}))
+			return []string{"s2"}
+		})
+		token := s.acquire(s.join("new", nil), "new")
+		s.bringBack(keepers, time.Second)
+		s.keeps("new", token)
+	}
+}
+
+func TestAServerThatMissedAnEpochHearsOfItFromRetiredOnes(t *testing.T) {
+	s := newForkStory(t, 1)
+	s.lose(losses["a growth"])
+	absent := s.Server("s3")
+	absent.PowerOff()
+	s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+	if !s.FollowAgain() {
+		t.Fatal("no epoch has begun")
+	}
+	s.settle("s6", "s7", "s8")
+	s.Run(time.Second)
+	absent.Start()
+	s.await("it to retire", Promptly, func() bool { return absent.Status().Description.Stage == pb.Description_RETIRED })
+}
+
 func TestARetiredServerOfALostHistoryStopsNothingBeforeTheLossIsAccepted(t *testing.T) {
 	s := newForkStory(t, 1)
 	bug, retired, id := known.Bug(t, "lost-history-is-remembered"), s.lose(losses["a retirement"])[0], s.Server("s1").ID()

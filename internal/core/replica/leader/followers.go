@@ -215,7 +215,7 @@ func (f *followers) useless(a, b uint64) bool { return f.missing(a, b) || f.Peer
 func (f *followers) tolerated() int {
 	config, failed := f.State.Members.Config(), map[uint64]bool{}
 	for _, s := range config.Servers {
-		failed[s.Id] = f.Disks.Hung(s.Id) || f.deaf(s.Id) // While nothing is written, its lag would not show that.
+		failed[s.Id] = !f.sound(s.Id)
 	}
 	bad := func(s *pb.Server) int {
 		return len(f.badLinks(s.Id, func(a, b uint64) bool { return !failed[a] && !failed[b] && f.useless(a, b) }))
@@ -223,17 +223,24 @@ func (f *followers) tolerated() int {
 	for {
 		worst := slices.MaxFunc(config.Servers, func(a, b *pb.Server) int { return bad(a) - bad(b) })
 		if bad(worst) == 0 {
-			return max(0, membership.Margin(func(id uint64) bool { return f.keepsUp(id) && !failed[id] }, membership.Deciders(config)...))
+			return max(0, membership.Margin(func(id uint64) bool { return !failed[id] }, membership.Deciders(config)...))
 		}
 		failed[worst.Id] = true
 	}
 }
 
-// CountsOn is the rule of readiness: the status has nothing against the server. The status names a bad link during a change
-// only if it holds that up, but any such link may be needed once a server has been stopped.
+// sound is what both readiness and the count of failures ask of a server, beside its links. While nothing is written, its lag would not
+// show that it is deaf, or that its disk has hung.
+func (f *followers) sound(id uint64) bool { return f.keepsUp(id) && !f.deaf(id) && !f.Disks.Hung(id) }
+
+// CountsOn is the rule of readiness. A bad link counts against both its ends, unless one of them has no good link, and so is as good as down.
 func (t *Term) CountsOn(id uint64) bool {
-	f, s := &t.followers, t.State.Members.Config().Server(id)
-	return s != nil && f.progress(s).Ready && f.badLinks(id, f.useless) == nil
+	f := &t.followers
+	linked := func(s *pb.Server) bool {
+		return f.badLinks(s.Id, func(a, b uint64) bool { return a != b && !f.useless(a, b) }) != nil
+	}
+	cutFrom := f.badLinks(id, f.useless)
+	return f.sound(id) && (cutFrom == nil || linked(t.State.Members.Config().Server(id)) && !slices.ContainsFunc(cutFrom, linked))
 }
 
 func (f *followers) takesPart(id uint64) bool { return f.Peers.Live(id) && !f.deaf(id) }

@@ -26,7 +26,7 @@ func (l *Life) Heeds(e *wire.Envelope) bool {
 	}
 	switch {
 	case p.PartedBoot == e.Boot && e.Boot != 0:
-		l.giveWay(e)
+		l.giveWay(p, e)
 	case e.Config < l.peers.Known().Epoch: // What it remembers of other servers may be from the lost history, until it hears of the epoch.
 	default:
 		return true
@@ -44,9 +44,9 @@ func (l *Life) relation(e *wire.Envelope) lineage.Relation {
 
 // giveWay sets our data aside if the other history has a leader and a later configuration. Then our history's loss has been accepted,
 // or else we may be part of an old majority that serves beside the cluster.
-func (l *Life) giveWay(e *wire.Envelope) {
+func (l *Life) giveWay(p *peers.Peer, e *wire.Envelope) {
 	stamp := lineage.Stamp(e.Stamp)
-	if e.Gossip.GetLeaderTerm() == 0 || l.state == nil || !stamp.IsOf(e.ClusterId) {
+	if !p.LedSinceParting(e) || l.state == nil || !stamp.IsOf(e.ClusterId) {
 		return
 	}
 	if e.Config > l.peers.Applied().Number && !l.state.Leases.LossAccepted(stamp.Revision()) {

@@ -3,6 +3,7 @@ package peers
 import (
 	"cmp"
 
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -10,15 +11,23 @@ import (
 func (t *Table) Part(e *wire.Envelope) {
 	p := t.Get(e.From)
 	p.PartedBoot = e.Boot
+	p.partedClock = e.Clock
 	p.Heard = false
 	t.GossipNow()
+}
+
+// LedSinceParting reports whether an envelope is from a leader that a majority has followed since then. One that wakes from
+// a pause says that it leads too, but its work only goes on waiting.
+func (p *Peer) LedSinceParting(e *wire.Envelope) bool {
+	doneAsOf := e.Clock - e.Gossip.GetWaitNanos()
+	return e.Gossip.GetLeaderTerm() != 0 && doneAsOf-p.partedClock > int64(timing.Stall)
 }
 
 // Shun is Hear for an envelope of which nothing may be used. Its sender counts as silent, but is answered, so that it learns why.
 func (t *Table) Shun(e *wire.Envelope) {
 	p := t.Get(e.From)
 	p.address = cmp.Or(e.Gossip.GetRaftAddress(), p.address)
-	p.owed = p.owed || t.known.Server(t.env.ID) != nil
+	p.owed = p.owed || t.known.Server(t.env.ID) != nil || e.Config < t.known.Number
 	p.shunnedAt = t.env.Now
 }
 

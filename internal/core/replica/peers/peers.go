@@ -57,8 +57,9 @@ type Peer struct {
 	boots []uint64 // Its last few replicas, in the order in which each was first heard.
 
 	// The last of those that was found to have another history, and when an envelope last went unheeded.
-	PartedBoot uint64
-	shunnedAt  mono.Instant
+	PartedBoot  uint64
+	partedClock int64 // What its clock read then.
+	shunnedAt   mono.Instant
 
 	Heard bool
 	// When its last envelope came, and its last gossip.

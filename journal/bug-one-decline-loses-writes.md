@@ -10,3 +10,5 @@
 Waiting 2 s, as for a releaser, would cover longer hiccups, but every failover beside a broken standby would pay it.
 
 **Tests.** `TestAStandbyThatDeclinesIsAskedOnceMore`.
+
+**Later.** A standby that declines is now asked for 5 s, and a hook that is only slow no longer declines. `TestAStandbyThatDeclinesCountsAsDownOnlyAfterSomeSeconds` and `TestAReplicaThatIsSlowToFindItsPositionIsWaitedFor` show it. See [the five rules](five-rules-of-choosing.md).

@@ -20,3 +20,5 @@
 **Wrong guesses.** Sleeping vacancies, the pace of notices, glances and kept candidacies were all new, and were suspected. None had a part in it.
 
 **What is left.** A node that loses two calls in one canvass is passed over. Only a `max_lag` bounds the loss then.
+
+**Later.** A live candidate that may be further is now waited for however many of its calls are lost. `TestTheFurthestIsNotPassedOverForLostCalls` shows it. See [the five rules](five-rules-of-choosing.md).

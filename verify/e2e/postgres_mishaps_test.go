@@ -912,6 +912,7 @@ func TestAcceptancePostgresFollowsNoOutsider(t *testing.T) {
 	}()
 	hold := d.tenure("hold", "postgres", "--fenced", "--node", "outsider", "--address", outsider.Addr().String(), "--promote", "true", "--demote", "true", "--stop", "true")
 	hold.prints("standing")
+	d.tenure("lease", "revoke", "postgres", "--no-wait").succeeds() // It has no position, so the move must accept a loss.
 	d.tenure("lease", "move", "postgres", "outsider").succeeds()
 	for _, n := range d.nodes {
 		eventually(t, n.name+" to hear of it", func() bool {

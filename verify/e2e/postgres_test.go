@@ -705,8 +705,13 @@ func TestAcceptancePostgresCountsNoPromiseThatWasMadeToAnother(t *testing.T) {
 	holder, peer := d.others(first.node)[0], d.others(first.node)[1]
 	first.node.signal(syscall.SIGSTOP) // So neither seals.
 	peer.signal(syscall.SIGSTOP)
-	d.tenure("lease", "move", "postgres", holder.name).succeeds()
-	token := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{}).Token
+	d.tenure("lease", "move", "postgres", holder.name, "--no-wait").succeeds()
+	var token uint64
+	eventually(t, "the target to be granted the shard", func() bool {
+		lease := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{})
+		token = lease.Token
+		return lease.Holder == holder.name
+	})
 	check(t, os.WriteFile(d.path(peer, "promise"), fmt.Appendf(nil, `{"token": %d, "to": %q}`, token, peer.address), 0o600))
 	time.Sleep(2 * time.Second) // Long enough for it to be promoted, if it were going to be.
 	equal(t, holder.column("select pg_is_in_recovery()::int"), []int64{1})

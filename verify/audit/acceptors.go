@@ -31,6 +31,8 @@ var (
 // An acceptor is a node on gRPC sessions, which takes its shards by Accept. Each copy of a request may go
 // through another server.
 type acceptor struct {
+	// A level node always bids position zero, so it is ahead of nobody.
+	level bool
 	caller
 	incarnation, lastID atomic.Uint64
 	wonBy               sync.Map // From a shard to the Accept that last won it.
@@ -79,7 +81,11 @@ func (a *acceptor) bid(n *pb.Notice, shards []string, decline bool) {
 	}
 	time.Sleep(rand.N(20 * time.Millisecond))
 	a.once(&pb.BidRequest{Node: a.name, Incarnation: a.incarnation.Load(), Bids: each(shards, func(shard string) *pb.BidRequest_Bid {
-		return &pb.BidRequest_Bid{Shard: shard, Position: rand.Uint64N(1000), Decline: decline, CanvassedAt: n.Revision}
+		b := &pb.BidRequest_Bid{Shard: shard, Decline: decline, CanvassedAt: n.Revision}
+		if !a.level {
+			b.Position = rand.Uint64N(1000)
+		}
+		return b
 	})})
 }
 
@@ -206,18 +212,22 @@ func (a *acceptor) sweep(ctx context.Context) {
 	}
 }
 
+// declinedShards have a candidate that always declines.
+var declinedShards = offeredShards[len(offeredShards)/2:]
+
 // intruders returns the work of nodes that keep asking for shards, and must never win, each for its own reason.
 func intruders(operator caller) []func(context.Context) {
 	named := func(reason string) *acceptor { return newOnlooker(operator.cluster, intruder+reason) }
 	stranger, unfit, declining, drained, ahead := named("stranger"), named("unfit"), named("declining"), named("drained"), named("ahead")
 	unfit.standFor(offeredShards, true)
 	declining.heard = func(n *pb.Notice) { go declining.bid(n, slices.Concat(n.Canvass, n.Invite), true) }
-	declining.standFor(offeredShards, false)
+	declining.standFor(declinedShards, false)
+	drained.level = true // Otherwise it would rightly win whenever it was the furthest.
 	operator.persist(&pb.DrainRequest{Node: drained.name})
 	drained.standFor(offeredShards, false)
 	ahead.seenRevision = 1 << 60
 	return []func(context.Context){unfit.beat, declining.beat, drained.beat, stranger.intrude(offeredShards), unfit.intrude(offeredShards),
-		declining.intrude(offeredShards), drained.intrude(slices.Concat(offeredShards, openShards)), ahead.intrude(openShards)}
+		declining.intrude(declinedShards), drained.intrude(slices.Concat(offeredShards, openShards)), ahead.intrude(openShards)}
 }
 
 func (a *acceptor) intrude(shards []string) func(context.Context) {

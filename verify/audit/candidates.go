@@ -71,10 +71,17 @@ func (e *evidence) vacancies(shards []string) (all []vacancy) {
 // so this allows a ttl and the time limit.
 func vacanciesFilled(e *evidence, t *tally) { e.expectFilled(offeredShards, t) }
 
+// declinerWait is how long docs/operate/choosing.md has a shard wait for a candidate that declines it.
+const declinerWait = 5 * time.Second
+
 func (e *evidence) expectFilled(shards []string, t *tally) {
 	var longest time.Duration
 	for _, v := range e.vacancies(shards) {
-		t.expect(e.charged(v.span) <= shortTTL+timeLimit, v.shard, "was vacant", v.span)
+		limit := shortTTL + timeLimit
+		if slices.Contains(declinedShards, v.shard) {
+			limit += declinerWait
+		}
+		t.expect(e.charged(v.span) <= limit, v.shard, "was vacant", v.span)
 		longest = max(longest, e.charged(v.span))
 	}
 	t.remark = fmt.Sprint("longest ", longest.Round(time.Millisecond))

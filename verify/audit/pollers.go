@@ -27,6 +27,7 @@ type poller struct {
 
 func newPoller(c *cluster, number int) *poller {
 	a := &acceptor{caller: newCaller(c, "node", fmt.Sprint("poller", number), []way{byJSON, byGRPC}[number%2])}
+	a.level = true // Its shards are moved, and a move waits for a target that is behind.
 	a.register()
 	a.standFor(postedShards, false)
 	return &poller{acceptor: a, deadlines: map[claim]instant{}}

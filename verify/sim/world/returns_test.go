@@ -180,6 +180,7 @@ func TestAServerThatMissedAnEpochHearsOfItFromRetiredOnes(t *testing.T) {
 		t.Fatal("no epoch has begun")
 	}
 	s.settle("s6", "s7", "s8")
+	s.settle("s6", "s7", "s9")
 	s.Run(time.Second)
 	absent.Start()
 	s.await("it to retire", Promptly, func() bool { return absent.Status().Description.Stage == pb.Description_RETIRED })

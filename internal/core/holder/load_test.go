@@ -80,6 +80,29 @@ func TestAGapLeavesOnlyTheHeartbeats(t *testing.T) {
 	}
 }
 
+// A starved server may not get to ask for a gap for most of a second.
+func TestWritesBehindALateOneShareMessagesUnasked(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	messages := 0
+	w.tap = func(out *Effects) { messages += len(out.Sends) }
+	var writes []*Op
+	for i := range 100 {
+		writes = append(writes, put(fmt.Sprint("k", i), 1))
+		w.node.Submit(w.now, writes[i])
+		w.advance(7 * time.Millisecond)
+	}
+	read := &Op{Call: pb.CallOf(&pb.GetMetaRequest{Shard: "a", Key: "k"})}
+	w.node.Submit(w.now, read)
+	if w.quiesce(); read.Copies == 0 || messages > len(writes)/3 {
+		t.Errorf("%d writes took %d messages, and the read after them was sent %d times", len(writes), messages, read.Copies)
+	}
+	for i, op := range writes {
+		if held := op.FirstSent.Sub(op.Started); op.Copies == 0 || held > 50*time.Millisecond {
+			t.Errorf("write %d was held for %v, and sent %d times", i, held, op.Copies)
+		}
+	}
+}
+
 // Another session would cost a busy cluster a handshake from every node, and be no quicker.
 func TestAFollowerThatIsOnlySlowIsNoReasonToDial(t *testing.T) {
 	w := warmedUp(t, 1, Config{})

@@ -63,10 +63,10 @@ func (g *gate) finished(op *Op) {
 // They wait out no gap if a message is leaving in any case.
 func (t *Table) admit(now mono.Instant, leaving bool) {
 	waiting := t.gateOf(reading).waiting + t.gateOf(writing).waiting
-	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admittedAt.Add(t.credit.Gap())) {
+	t.writes.slide()
+	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admittedAt.Add(t.gap(now))) {
 		return
 	}
-	t.writes.slide()
 	for c := reading; c < classes; c++ {
 		g := t.gateOf(c)
 		for q := g.next(); q != nil && t.hasRoom(c); q = g.next() {
@@ -80,6 +80,15 @@ func (t *Table) admit(now mono.Instant, leaving bool) {
 			t.admittedAt = now
 		}
 	}
+}
+
+// gap is the server's, if it has asked for one. A starved server is slow to ask, and meanwhile its node sends pings and hedges on top
+// of all else. So writes that follow a late one, and would only wait behind it, share messages unasked. A read may yet be prompt.
+func (t *Table) gap(now mono.Instant) time.Duration {
+	if t.gateOf(reading).waiting == 0 && t.writes.late(now) {
+		return max(t.credit.Gap(), lateWrite)
+	}
+	return t.credit.Gap()
 }
 
 func (t *Table) hasRoom(c Class) bool {

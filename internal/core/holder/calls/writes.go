@@ -1,10 +1,16 @@
 package calls
 
-import pb "tenure/api/tenure/v1"
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
 
 // MaxWriteBytes is about how much a renewal queues behind on its stream. That is 8 ms at a gigabit, but most
 // of a second at a saturated server, which reads 64 KB from each node in turn.
 const MaxWriteBytes = pb.MaxValueBytes
+
+// A write is late after this long. Unlike a renewal, it has disks to wait for.
+const lateWrite = 2 * prompt
 
 // A writeWindow gives writes their request ids. The server remembers the outcomes of just the window's
 // span, so it can always tell a second copy from a first.
@@ -22,6 +28,11 @@ func (w *writeWindow) slide() {
 		w.bytes -= len(op.Call.GetPut().GetValue())
 		w.retired++
 	}
+}
+
+// late is for a window that has slid.
+func (w *writeWindow) late(now mono.Instant) bool {
+	return w.numbered.len() > 0 && w.numbered.first().Copies > 0 && now.Sub(w.numbered.first().FirstSent) > lateWrite
 }
 
 func (w *writeWindow) hasRoom() bool {

@@ -912,8 +912,12 @@ func TestAcceptancePostgresFollowsNoOutsider(t *testing.T) {
 	}()
 	hold := d.tenure("hold", "postgres", "--fenced", "--node", "outsider", "--address", outsider.Addr().String(), "--promote", "true", "--demote", "true", "--stop", "true")
 	hold.prints("standing")
-	d.tenure("lease", "revoke", "postgres", "--no-wait").succeeds() // It has no position, so the move must accept a loss.
-	d.tenure("lease", "move", "postgres", "outsider").succeeds()
+	// It has no position, so the move must accept a loss. The holder is kept from releasing until that is logged, or a standby might come first.
+	primary.signalBelow(syscall.SIGSTOP, "tenure hold")
+	d.tenure("lease", "revoke", "postgres", "--no-wait").succeeds()
+	d.tenure("lease", "move", "postgres", "outsider", "--no-wait").succeeds()
+	primary.signalBelow(syscall.SIGCONT, "tenure hold")
+	hold.prints("msg=leading")
 	for _, n := range d.nodes {
 		eventually(t, n.name+" to hear of it", func() bool {
 			return visited.Load() || strings.Contains(n.stderr.String(), "the holder is not a member")

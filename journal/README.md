@@ -204,6 +204,42 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [absent-server-never-retires](bug-absent-server-never-retires.md) | retired servers did not answer one that had missed an epoch | fixed |
+| [close-outruns-max-lag](bug-close-outruns-max-lag.md) | a closing node gave no position | fixed |
+| [crash-after-a-move-drops-max-lag](bug-crash-after-a-move-drops-max-lag.md) | a new process lowered the known position | fixed |
+| [drain-fails-beside-a-retired-shard](bug-drain-fails-beside-a-retired-shard.md) | a drain waited for a shard that nobody may have | fixed |
+| [drain-is-a-failover](bug-drain-is-a-failover.md) | a release that had been asked for was recorded as unasked | fixed |
+| [drain-succeeds-unled](bug-drain-succeeds-unled.md) | a grant was taken for a reign | fixed |
+| [forget-drops-max-lag](bug-forget-drops-max-lag.md) | forgetting a node lifted its shards' bounds | fixed |
+| [forget-stops-new-databases](bug-forget-stops-new-databases.md) | once any node had been forgotten, no new PostgreSQL database got a primary | fixed |
+| [full-mailbox-promotes-laggards](bug-full-mailbox-promotes-laggards.md) | the leader held its own losses against a node | fixed |
+| [late-accept-overrides-a-move](bug-late-accept-overrides-a-move.md) | an old invitation beat a confirmed move | fixed |
+| [lost-leader-wakes](bug-lost-leader-wakes.md) | a paused leader of a lost history had every working server set its data aside | fixed |
+| [move-outlives-a-crashed-database](bug-move-outlives-a-crashed-database.md) | a move was carried out though nothing was handed over | fixed |
+| [nameless-aside-still-awaited](bug-nameless-aside-still-awaited.md) | data with no identity was one configuration short | fixed |
+| [one-sick-server-makes-all-unready](bug-one-sick-server-makes-all-unready.md) | one bad machine had every `/readyz` say no | fixed |
+| [orderly-restarts-are-failures](bug-orderly-restarts-are-failures.md) | closing counted as dying | fixed |
+| [orderly-stop-drops-max-lag](bug-orderly-stop-drops-max-lag.md) | a bound was lost while its nodes were closing | fixed |
+| [pause-keeps-a-failed-target](bug-pause-keeps-a-failed-target.md) | a pause kept a shard for a node that never led | fixed |
+| [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | fixed |
+| [pg-damaged-node-never-rejoins](bug-pg-damaged-node-never-rejoins.md) | a node whose server could not start was never cloned | fixed |
+| [pg-damaged-wal-keeps-dead-pages](bug-pg-damaged-wal-keeps-dead-pages.md) | a node with damaged WAL rejoined with pages from records that it had lost | fixed |
+| [pg-logical-decoding-shows-a-lost-row](bug-pg-logical-decoding-shows-a-lost-row.md) | a logical consumer was told of a commit that was then lost | fixed |
+| [pg-new-addresses-stop-the-database](bug-pg-new-addresses-stop-the-database.md) | after a change of address, the last primary disowned its reign | fixed |
+| [pg-reset-primary-wins](bug-pg-reset-primary-wins.md) | a primary whose WAL had been reset was promoted, and the sound standbys cloned it | fixed |
+| [raft-term-falls-after-a-restore](bug-raft-term-falls-after-a-restore.md) | etcd's term halved | fixed |
+| [rebalance-deposes-a-primary](bug-rebalance-deposes-a-primary.md) | `hold` stepped down for a bound that nobody had set | fixed |
+| [rebalance-picks-a-laggard](bug-rebalance-picks-a-laggard.md) | standbys that lagged alike counted as caught up | fixed |
+| [rebalance-unleads-a-splitting-shard](bug-rebalance-unleads-a-splitting-shard.md) | rebalancing took a retired shard from its holder | fixed |
+| [recover-forgets-max-lag](bug-recover-forgets-max-lag.md) | a restored cluster had no known positions | fixed |
+| [recover-trusts-a-failed-acceptance](bug-recover-trusts-a-failed-acceptance.md) | `recover` advised a deposed leader's file | fixed |
+| [restarted-holder-ends-the-wait](bug-restarted-holder-ends-the-wait.md) | an empty disk passed for the last holder | fixed |
+| [restarted-together-not-waited-for](bug-restarted-together-not-waited-for.md) | a standby restarted too quickly to count | fixed |
+| [restore-forgets-a-promotion](bug-restore-forgets-a-promotion.md) | a restore made two primaries | fixed |
+| [resume-as-typed-fails-over](bug-resume-as-typed-fails-over.md) | `resume` ended a pause before the holder was back | fixed |
+| [retire-drops-max-lag](bug-retire-drops-max-lag.md) | a retirement that was undone lifted the bound | fixed |
+| [retire-drops-the-promotion-record](bug-retire-drops-the-promotion-record.md) | a retirement and its undo made two primaries | fixed |
+| [undo-loses-the-charter](bug-undo-loses-the-charter.md) | a PostgreSQL database whose retirement was undone could not fail over | fixed |
 | [accept-loss-promotes-laggards](bug-accept-loss-promotes-laggards.md) | a shard went to whichever barred node came back first | fixed |
 | [accept-risk-reaches-another-cluster](bug-accept-risk-reaches-another-cluster.md) | one cluster's operator accepted a risk for another | fixed |
 | [backup-to-a-pipe](bug-backup-to-a-pipe.md) | a backup reported success, and went nowhere | fixed |

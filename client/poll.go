@@ -45,13 +45,17 @@ func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Co
 	defer cancel()
 	p.began = time.Now()
 	defer time.AfterFunc(leaderGrace, p.news.Ring).Stop()
+	var agreed string
 	var agreedAt time.Time
+	complain := time.After(2 * connectTimeout)
 	for {
 		var doubtEnds <-chan time.Time
 		if config, doubt, outdated := p.review(ctx, needsAlive); config == nil {
-			agreedAt = time.Time{}
+			agreed = ""
 		} else {
-			agreedAt = cmp.Or(agreedAt, time.Now())
+			if agreed != config.ClusterId {
+				agreed, agreedAt = config.ClusterId, time.Now()
+			}
 			switch left := doubt - time.Since(agreedAt); {
 			case left > 0:
 				doubtEnds = time.After(left)
@@ -64,6 +68,11 @@ func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Co
 		select {
 		case <-p.news:
 		case <-doubtEnds:
+		case <-complain:
+			complain = time.After(logEvery)
+			if needsAlive { // A Conn's calls return the trouble, but a node may wait for ever.
+				go p.cluster.log().Warn("trouble with the coordinator", "error", p.trouble())
+			}
 		case <-ctx.Done():
 			return "", nil
 		}
@@ -107,11 +116,11 @@ func (p *poll) note(ctx context.Context, change func(*claims)) {
 	}
 }
 
-// askAll begins to ask each address that is new, and gives up those that nobody names any more.
+// askAll begins to ask each address that is new, and gives up those that have made no claim, and that nobody names any more.
 func (p *poll) askAll(ctx context.Context) {
 	wanted := p.claims.worthAsking()
 	for address, stop := range p.asking {
-		if !slices.Contains(wanted, address) {
+		if !slices.Contains(wanted, address) && p.claims.clusterAt(address) == "" {
 			stop()
 			delete(p.asking, address)
 			delete(p.claims.of, address)
@@ -132,7 +141,10 @@ func (p *poll) keepAsking(ctx context.Context, address string) {
 		attempt, cancel := context.WithTimeout(ctx, routing.OpenTimeout)
 		said := p.ask(&p.cluster, attempt, address)
 		cancel()
-		p.note(ctx, func(c *claims) { c.of[address] = said })
+		p.note(ctx, func(c *claims) {
+			said.config = cmp.Or(said.config, c.of[address].config) // Or a dispute would end when one side restarted.
+			c.of[address] = said
+		})
 		if said.err == nil {
 			pause(ctx, routing.StrangerBackoff)
 		} else {

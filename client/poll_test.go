@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -95,6 +96,25 @@ func TestALoneStrangerDoesNotCaptureANode(t *testing.T) {
 		defer cancel()
 		if id, _ := p.run(ctx, true); id == "other" {
 			bug.Errorf("it joined the other cluster while its own was restarting")
+		}
+	})
+}
+
+func TestADisputeIsLoggedAndOutlastsARestartOfOneSide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		began, cluster := time.Now(), Cluster{Servers: []string{"ours", "other"}, Log: slog.New(slog.NewTextHandler(&log, nil))}
+		p := newPoll(cluster, func(_ *Cluster, _ context.Context, address string) claim {
+			if address == "ours" && time.Since(began) > time.Second {
+				return claim{err: errors.New("refused")}
+			}
+			return claim{config: &pb.Configuration{ClusterId: address}, led: true}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		id, _ := p.run(ctx, true)
+		if synctest.Wait(); id != "" || !strings.Contains(log.String(), "different clusters") {
+			t.Errorf("it chose %q, and logged %q", id, log.String())
 		}
 	})
 }

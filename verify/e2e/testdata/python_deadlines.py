@@ -13,6 +13,9 @@ async def one_late_grant_and_one_heartbeat(w: World, arrives: float, answer: Any
         await asyncio.sleep(began + time - w.clock.time)
 
     async def accept(_: Any) -> Any:
+        if w.clock.time < began + 2:
+            await until(2)
+            raise ConnectionResetError
         await until(3)
         return {"tokens": [TOKEN]}
 

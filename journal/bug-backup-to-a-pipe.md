@@ -10,4 +10,6 @@
 
 **Tests.** `TestOnlyPlainFilesAreReplaced` in `internal/plainfile`, and `TestABackupFollowsALinkAndRefusesAPipe` in `verify/e2e`.
 
-**Cost.** A link that leads nowhere is now refused, where it used to be replaced.
+**Cost.** None was found.
+
+**Wrong step.** A link to a file that was yet to be made was at first refused. A tester found that a node with such a state file ran on and saved nothing. The target is now made.

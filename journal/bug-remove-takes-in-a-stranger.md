@@ -11,3 +11,5 @@
 **Test.** `TestAnEditTakesInNoSpareThatNobodyNamed` in `verify/e2e`.
 
 **Cost.** An edit that keeps a dead voter begins a second later.
+
+A tester of the fix found that a restored spare was still taken if it had the dead voter's name. One with a restored state is now refused whatever its name.

@@ -12,3 +12,5 @@ Unlike bare names, as in `--servers alpha beta orders`, still cannot be told fro
 **Test.** `TestAWordThatWasMeantForAFlagIsNotTakenForAShard` in `internal/cli`.
 
 **Cost.** A few command lines that were right now need `--`.
+
+A tester of the fix added `--fenced 0 orders`, and a host with port 7400 after a list. Both are now refused.

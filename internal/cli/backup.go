@@ -67,7 +67,7 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 		return err
 	}
 	kept := series{c.File, status.ClusterId}
-	release, err := reserve(kept.unfinished(), "a backup of this cluster to "+c.File)
+	release, err := reserve(kept.lock(), kept.unfinished(), "a backup of this cluster to "+c.File)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (p *program) replaceBackup(path string, write func(io.Writer) error) (backu
 	if err != nil {
 		return backup.Summary{}, err
 	}
-	release, err := reserve(path+".next", path)
+	release, err := reserve(path+".next.lock", path+".next", path)
 	if err != nil {
 		return backup.Summary{}, err
 	}

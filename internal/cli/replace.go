@@ -7,16 +7,18 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // replaceFile gives the path a new, private file, filled by write. A failure or a crash leaves the old one.
 // The caller must have reserved next, which is what the file is called meanwhile.
 func (p *program) replaceFile(path, next string, write func(*os.File) error) error {
-	f, err := os.OpenFile(next, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	f, err := claimFile(next)
 	if err != nil {
-		return err
+		return explainLock(err, path)
 	}
-	defer f.Close()
+	defer f.Close() // Only now, since it holds the lock.
 	if err = write(f); err == nil {
 		err = f.Sync()
 	}
@@ -29,16 +31,14 @@ func (p *program) replaceFile(path, next string, write func(*os.File) error) err
 	return p.disk().SyncDir(filepath.Dir(path))
 }
 
-// reserve keeps a name for this process, and removes whatever one that was killed has left under it.
+// reserve keeps a name for this process, and removes what another user's killed one has left under it.
 //
 // If two writers both went on, the one that began first could finish last, and put older contents in the place of
 // those that the other had reported.
-func reserve(next, what string) (release func(), err error) {
-	lock, err := claimFile(next + ".lock")
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, fmt.Errorf("another process is writing %s: wait for it, or stop it, before you take another backup", what)
-	} else if err != nil {
-		return nil, err
+func reserve(lockPath, next, what string) (release func(), err error) {
+	lock, err := claimFile(lockPath)
+	if err != nil {
+		return nil, explainLock(err, what)
 	}
 	release = func() {
 		os.Remove(lock.Name())
@@ -48,11 +48,17 @@ func reserve(next, what string) (release func(), err error) {
 	if folder, err := os.Stat(filepath.Dir(next)); err == nil {
 		_ = lock.Chown(int(folder.Sys().(*syscall.Stat_t).Uid), -1)
 	}
-	if err := os.Remove(next); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		release()
-		return nil, err
+	if errors.Is(unix.Access(next, unix.R_OK|unix.W_OK), fs.ErrPermission) {
+		_ = os.Remove(next) // If it stays, claimFile says so.
 	}
 	return release, nil
+}
+
+func explainLock(err error, what string) error {
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another process is writing %s: wait for it, or stop it, before you take another backup", what)
+	}
+	return err
 }
 
 // claimFile creates a file and locks it. Only the holder of that lock may rename or remove the name, and one

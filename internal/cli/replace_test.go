@@ -14,7 +14,7 @@ func TestOverlappingWritersLeaveOneWholeFile(t *testing.T) {
 	p, dir := &program{stderr: io.Discard}, t.TempDir()
 	path := filepath.Join(dir, "nightly.backup")
 	replace := func(write func(*os.File) error) error {
-		release, err := reserve(path+".next", path)
+		release, err := reserve(path+".next.lock", path+".next", path)
 		if err != nil {
 			return err
 		}
@@ -50,4 +50,13 @@ func TestOverlappingWritersLeaveOneWholeFile(t *testing.T) {
 		t.Errorf("a writer that failed was told %v", err)
 	}
 	expect("first")
+
+	unreserved, err := claimFile(path + ".next") // As a build of version 8 does.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unreserved.Close()
+	if err := replace(func(*os.File) error { return nil }); !strings.Contains(fmt.Sprint(err), "another process is writing") {
+		t.Errorf("beside a file that is being written, a writer was told %v", err)
+	}
 }

@@ -27,6 +27,8 @@ func (s series) pathAt(t time.Time) string {
 // unfinished is where a backup is written before it gets its name. One that is killed leaves only this, for the next to replace.
 func (s series) unfinished() string { return filepath.Join(s.dir, s.prefix()+"next") }
 
+func (s series) lock() string { return filepath.Join(s.dir, s.prefix()+"lock") }
+
 // A datedBackup is one file of a series.
 type datedBackup struct {
 	name     string
@@ -49,7 +51,7 @@ func (s series) prune(keep int, written string, warn func(error)) error {
 		if date.Before(time.Now()) {
 			m.date = date
 		}
-		if err := readFile(m.name, func(f *os.File) error { m.revision = backup.RevisionOf(f); return nil }); err != nil {
+		if err := readFile(m.name, func(f *os.File) (err error) { m.revision, err = backup.RevisionOf(f); return err }); err != nil {
 			warn(err)
 			continue
 		}

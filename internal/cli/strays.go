@@ -21,7 +21,7 @@ func refuseStrays(parsed *kong.Context) error {
 	for i := 1; i < len(args); i++ {
 		before, word := args[i-1], args[i]
 		isSwitch := func(f *kong.Flag) bool { return f.IsBool() && before == "--"+f.Name }
-		if slices.ContainsFunc(parsed.Flags(), isSwitch) && slices.Contains([]string{"true", "false", "yes", "no", "on", "off"}, strings.ToLower(word)) {
+		if slices.ContainsFunc(parsed.Flags(), isSwitch) && beginsWithATruth(args[i:]) {
 			return fmt.Errorf("%s takes no separate value, so %q would be an argument; write %[1]s=true or %[1]s=false, or put -- before the arguments", before, word)
 		}
 		list, joined := strings.CutPrefix(before, "--servers=")
@@ -32,11 +32,19 @@ func refuseStrays(parsed *kong.Context) error {
 	return nil
 }
 
-// continuesList reports whether a word looks like one more server. It does if it follows a comma or is an IP address. After
+// beginsWithATruth takes 0 or 1 for one only if a name follows, since shards may be numbered.
+func beginsWithATruth(words []string) bool {
+	if words[0] == "0" || words[0] == "1" {
+		return len(words) > 1 && !strings.HasPrefix(words[1], "-") && strings.Trim(words[1], "0123456789") != ""
+	}
+	return slices.Contains([]string{"true", "false", "yes", "no", "on", "off"}, strings.ToLower(words[0]))
+}
+
+// continuesList reports whether a word looks like one more server. It does if it follows a comma, is an IP address or has the usual port. After
 // a lone server, it does if it has the same domain and port, or differs only in a final number.
 func continuesList(word, list string) bool {
 	address, _ := hostport.Parse(word)
-	if _, err := netip.ParseAddrPort(address); err == nil || strings.HasSuffix(list, ",") {
+	if _, err := netip.ParseAddrPort(address); err == nil || strings.HasSuffix(list, ",") || strings.HasSuffix(word, ":7400") {
 		return true
 	}
 	family := func(server string) string {

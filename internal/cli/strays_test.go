@@ -19,7 +19,7 @@ func complaint(t *testing.T, line string) string {
 
 func TestAWordThatWasMeantForAFlagIsNotTakenForAShard(t *testing.T) {
 	for line, stray := range map[string]bool{
-		"--fenced true orders": true, "--fenced --stop-is-final False orders": true,
+		"--fenced true orders": true, "--fenced 0 orders": true, "--fenced --servers a,b c:7400 orders": true, "--fenced --stop-is-final False orders": true,
 		"--fenced --servers 127.0.0.1 127.0.0.2 orders": true, "--fenced --servers=a:7400 b:7400 orders": true,
 		"--fenced --servers a.test b.test orders": true, "--fenced --servers s1 s2 orders": true, "--fenced --servers alpha, beta orders": true,
 

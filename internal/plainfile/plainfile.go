@@ -18,8 +18,19 @@ func Resolve(path string) (string, error) {
 	}
 	info, err := os.Stat(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return "", fmt.Errorf("%s is a link that leads nowhere; name the file itself", path)
+	case errors.Is(err, fs.ErrNotExist): // A link to a file that is yet to be made.
+		target, err := os.Readlink(path)
+		if err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(target) {
+			dir, err := filepath.EvalSymlinks(filepath.Dir(path))
+			if err != nil {
+				return "", err
+			}
+			target = filepath.Join(dir, target)
+		}
+		return Resolve(target)
 	case err != nil:
 		return "", err
 	case !info.Mode().IsRegular():

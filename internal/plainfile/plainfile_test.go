@@ -13,7 +13,7 @@ func TestOnlyPlainFilesAreReplaced(t *testing.T) {
 		os.Symlink("target", "link"), os.Symlink("pipe", "link to a pipe"), os.Symlink("nothing", "broken link")); err != nil {
 		t.Fatal(err)
 	}
-	for path, lands := range map[string]string{"new": "new", "file": "file", "link": "target", "folder": "", "pipe": "", "link to a pipe": "", "broken link": ""} {
+	for path, lands := range map[string]string{"new": "new", "file": "file", "link": "target", "folder": "", "pipe": "", "link to a pipe": "", "broken link": "nothing"} {
 		before, _ := os.Lstat(path)
 		err := Write(path, []byte(path), 0o600)
 		if after, _ := os.Lstat(path); (err == nil) != (lands != "") || before != nil && after.Mode() != before.Mode() {

@@ -1,17 +1,23 @@
 package backup
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
 )
 
 // RevisionOf reads only the start of a file. It returns the revision that the backup claims, or zero if it is no backup.
-func RevisionOf(file io.Reader) uint64 {
+func RevisionOf(file io.Reader) (uint64, error) {
 	line, header := make([]byte, len(firstLine)), new(wire.BackupHeader)
-	if _, err := io.ReadFull(file, line); err != nil || string(line) != firstLine || frame.ReadMessage(file, header) != nil {
-		return 0
+	_, err := io.ReadFull(file, line)
+	if err == nil && string(line) == firstLine {
+		err = frame.ReadMessage(file, header)
 	}
-	return header.Revision
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+		return 0, err
+	}
+	return header.Revision, nil
 }

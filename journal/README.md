@@ -204,6 +204,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [dispute-is-forgotten](bug-dispute-is-forgotten.md) | a node that had heard of two clusters joined the wrong one when its own server restarted | fixed |
+| [two-builds-empty-a-backup](bug-two-builds-empty-a-backup.md) | overlapping backups by two builds left an empty file | fixed |
 | [absent-server-never-retires](bug-absent-server-never-retires.md) | retired servers did not answer one that had missed an epoch | fixed |
 | [close-outruns-max-lag](bug-close-outruns-max-lag.md) | a closing node gave no position | fixed |
 | [crash-after-a-move-drops-max-lag](bug-crash-after-a-move-drops-max-lag.md) | a new process lowered the known position | fixed |

@@ -125,7 +125,7 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 	}
 	switch {
 	case recorded == seen.Address, s.sight(ctx, recorded).Found.GetServer().GetId() == found.Id:
-		if member != nil {
+		if member != nil || !seen.Found.Build.Knows(config.VersionInForce()) { // The plan refuses the second, and says more.
 			return nil
 		}
 		return s.vetHTTP(ctx, found.ReachedAt(seen.Address))

@@ -23,11 +23,11 @@ var (
 	harmless = []string{
 		"tenure/api", "go.etcd.io/raft/v3", "google.golang.org/protobuf",
 		"go.etcd.io/etcd/api/v3/etcdserverpb", "go.etcd.io/etcd/api/v3/mvccpb", "github.com/RaduBerinde/btreemap",
-		"bytes", "cmp", "container", "encoding", "errors", "fmt", "hash/crc32", "iter", "maps", "math", "slices", "sort", "strconv", "strings", "unicode",
+		"bytes", "cmp", "container", "encoding", "errors", "fmt", "hash/crc32", "hash/fnv", "iter", "maps", "math", "slices", "sort", "strconv", "strings", "unicode",
 	}
 	// Of these they may use only the names given, none of which reads a clock, draws or writes by itself.
 	inPart = map[string][]string{
-		"time":          {"Duration", "Time", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
+		"time":          {"Duration", "Time", "UnixMicro", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 		"math/rand/v2":  {"Rand"},
 		"log/slog":      {"Level", "LevelDebug", "LevelInfo", "LevelWarn", "LevelError"},
 		"log":           {"New"},

@@ -16,6 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/lookup"
 )
 
 // Init founds a cluster on the spares at the operator's addresses, and returns once it has a leader.
@@ -79,7 +80,9 @@ func (o *Operator) checkAdvertised(ctx context.Context, founders []Finding) erro
 
 // checkHTTP goes only by a refused connection, since the operator's machine need not be allowed to reach that port.
 func checkHTTP(ctx context.Context, founder *pb.Server) error {
-	conn, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, "tcp", founder.HttpAddress)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	conn, err := lookup.System.Dial(ctx, founder.HttpAddress)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return membership.RefuseHTTPAddress(founder, err)
 	} else if err == nil {

@@ -113,7 +113,9 @@ func (o *Operator) RefuseSquatters(ctx context.Context, e Edit, within time.Dura
 	}
 	kept := slices.DeleteFunc(slices.Clone(status.Servers), e.removes)
 	for _, f := range o.describe(ctx, Addresses(kept), within) {
-		known := func(s *pb.Server) bool { return s.Address == f.Address && s.Name == f.Server.GetName() && f.Backup == "" }
+		known := func(s *pb.Server) bool {
+			return s.Address == f.Address && s.Name == f.Server.GetName() && f.Backup == ""
+		}
 		if f.Err == nil && f.Stage == pb.Description_SPARE && !slices.ContainsFunc(kept, known) {
 			return fmt.Errorf("nothing was done: a spare named %s is at %s, which is a voter's address; remove or replace that voter too, or stop the spare", f.Server.GetName(), f.Address)
 		}

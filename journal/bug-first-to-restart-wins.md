@@ -1,13 +1,11 @@
-# first-to-restart-wins: when all of a shard's nodes were restarted, the first to start won
+# first-to-restart-wins: a node that is slow to restart counts as dead
 
-**Fixed.**
+**Open for a restart of over 5 s.** Found by a model that read e5991674.
 
-**How it showed.** The three `hold`s of replicas at 1000, 900 and 5 were stopped, and started 0.6 s apart with the furthest last. After SIGTERM position 5 was promoted, and after SIGKILL position 900, whether they had been down for no time or for 15 s.
+**How it showed.** To restart only the holder's `hold` was a failover at any lag, a laggard won if the furthest node started 4.5 s after it, and a drained or revoked node came after laggards.
 
-**Cause.** The choice waited only for candidates that the table still had, and a node that stops or is proven dead is none. Nor was a quick restart an absence.
+**Cause.** A node that has stopped cannot be told from one that will never start.
 
-**Fix** (`placement/returning.go`). A restart since the shard fell vacant counts as a return. Each server notes the most candidates that any shard of a node has had, and the choice waits until there are as many again, for up to 4.5 s. All four runs now promote position 1000.
-To remember each shard's former candidates would be exact, but costs memory for every shard. To wait whenever any node has left would slow each rolling restart of a large fleet.
-The cost is those 4.5 s when a shard has fewer replicas than it had, or than another on its nodes, or when the servers have restarted too. To restart only the holder is still a failover.
+**What was done.** Position now comes before a drain and a revocation. A stopping holder gives its position, and is waited for for 5 s if the others are behind that. A tester found that a slow or failing hook, or an election, skipped that wait, so `hold` now reads the position before the demotion too, and a new leader waits anyway. We did not wait without end: to shut a primary down would then leave its shard unled, which is what a `max_lag` of 0 asks for.
 
-**Tests.** `TestAfterAllCandidatesHaveStoppedTheFirstToStartDoesNotWin`, and `TestARollingRestartWaitsForNobody` for the cost.
+**Test.** `TestAHolderThatIsSlowToRestartLosesNoWrites` is expected to fail, in `internal/core/placement`.

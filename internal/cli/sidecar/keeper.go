@@ -327,6 +327,9 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		k.unmeasured.Store(0)
 		k.serving.Store(true)
 		why = k.serve(ctx, monitored, db, lease, dog, stirred)
+		if releaseReason(why) == client.Planned {
+			k.tellPosition(monitored, db, lease)
+		}
 		k.serving.Store(false)
 		enough()
 		withdrawing.Wait()
@@ -336,6 +339,17 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	db.log().Info("stepping down", "because", why)
 	k.stepDown(db, lease, promoter)
 	return why
+}
+
+// tellPosition comes before a planned demotion, after which the database may give no position for long. The cluster then
+// knows at least which replicas are behind. If this fails, it only knows less.
+func (k *keeper) tellPosition(leading context.Context, db database, lease *client.Lease) {
+	ctx, cancel := context.WithTimeout(leading, checkTries*checkTime)
+	defer cancel()
+	if position, err := db.askPosition(ctx); err == nil && position > 0 {
+		bids := []*pb.BidRequest_Bid{{Shard: db.Shard, Position: position, CanvassedAt: lease.Token()}}
+		_, _ = k.node.Do(ctx, pb.CallOf(&pb.BidRequest{Node: db.Node, Incarnation: k.node.Incarnation(), Bids: bids}))
+	}
 }
 
 // stepDown returns once the database does not lead, and either no promotion can change that or the lease has ended.

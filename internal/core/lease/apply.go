@@ -147,6 +147,12 @@ func tooLate(of string, alreadySo bool) *pb.Refusal {
 	return pb.Refuse(pb.Reason_TOO_OLD, "%s has changed since the revision given; ask again with a later one", of)
 }
 
+// RepeatsHandover reports whether a move would turn the planned one for which the shard has been released into one that accepts a loss.
+func (t *Table) RepeatsHandover(r *pb.MoveRequest) bool {
+	s := t.Shard(t.ShardNamed(r.Shard))
+	return s.Successor != 0 && s.handedOver && t.name(s.Successor) == r.Node && !overtaken(r.IfNoneSince, s.movedAt)
+}
+
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	id := t.ShardNamed(r.Shard)
 	n := t.NodeNamed(r.Node)

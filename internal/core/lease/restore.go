@@ -50,7 +50,7 @@ func (t *Table) RestoredAgo(wall time.Time) *durationpb.Duration {
 	if t.restored.takenAtUnix == 0 {
 		return nil
 	}
-	return durationpb.New(max(0, wall.Sub(time.UnixMicro(int64(t.restored.firstRevision)))))
+	return durationpb.New(max(0, time.Duration(wall.UnixMicro()-int64(t.restored.firstRevision))*time.Microsecond))
 }
 
 // RevisionAfter returns where a cluster that is restored from a backup starts to count: at the wall clock

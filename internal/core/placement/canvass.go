@@ -28,15 +28,14 @@ type vacancy struct {
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned  bool
-	obstacle obstacle     // Why its last canvass led to no invitation.
-	begunAt  mono.Instant // The present canvass. A decline may be as old as that.
+	obstacle obstacle // Why its last canvass led to no invitation.
 
 	room [3]bid // For the usual number of bids.
 
-	ended     lease.Token                   // That of the last lease, if it ended in this term.
-	awaited   lease.NodeID                  // Whom the obstacle is about.
-	decliners map[lease.NodeID]mono.Instant // Since when each has declined.
-	lastBids  *[]bid                        // Those of the last canvass that led to no invitation. They are kept only to be shown.
+	ended     lease.Token  // That of the last lease, if it ended in this term.
+	awaited   lease.NodeID // Whom the obstacle is about.
+	decliners map[lease.NodeID]declineRun
+	lastBids  *[]bid // Those of the last canvass that led to no invitation. They are kept only to be shown.
 	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -48,6 +47,7 @@ type bid struct {
 	node       lease.NodeID
 	stage      stage
 	bidden     bool // It has made an offer. An heir is invited without one.
+	abandoned  bool // Its position is in a history that was given up.
 	refreshing bool // It has answered, and has been asked again while another is waited for.
 	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
 	missedOnce bool // It has been invited again because it did not answer.
@@ -160,6 +160,9 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 	for i, v := range found {
 		answer := bids[i]
 		c.takeSounding(now, ids[i], n.ID, answer)
+		if v == nil {
+			c.noteRecovery(ids[i], n.ID, answer)
+		}
 		isLast := c.takeReport(ids[i], v, n.ID, answer)
 		if c.takeProbeAnswer(ids[i], n.ID, answer) || isLast {
 			reached = append(reached, answer)
@@ -176,14 +179,15 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 			c.enter(now, v, b, declined)
 		} else {
 			delete(v.decliners, n.ID)
-			c.trouble(v.shard).noteOffer(n.ID)
+			c.noteRecovery(v.shard, n.ID, answer)
 			c.node(n.ID).leadsAtOnce = !answer.Following
+			c.node(n.ID).tells = answer.Following
 			b.bidden = true
 			b.position = answer.Position
 			b.positioned = answer.CanvassedAt != 0
 			c.node(n.ID).positioned = b.positioned
 			c.enter(now, v, b, offered)
-			if bound := c.office.Bound(v.shard); bound.Set && b.position > bound.Position {
+			if bound := c.office.Bound(v.shard); bound.Set && b.position > bound.Position && !c.sidelined(v, n.ID) {
 				reached = append(reached, answer)
 			}
 		}
@@ -220,9 +224,6 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	}
 	if v.has(invited) {
 		return
-	}
-	if len(v.bids) == 0 {
-		v.begunAt = now
 	}
 	if b := c.bidOf(now, v, c.heir(now, v, s), invited); b != nil {
 		c.enter(now, v, b, invited)
@@ -268,6 +269,7 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, node lease.NodeID, first s
 // conclude takes a canvass in which nobody is left to answer. It ends with an invitation, with more questions, or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	t := c.trouble(v.shard)
+	c.markAbandoned(now, v)
 	offers := c.offersFor(now, v, s, t)
 	t.giveATurn(now, offers)
 	best := choose(offers, c.office.Bound(v.shard))
@@ -308,7 +310,7 @@ func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *tro
 	c.scratch.offers = c.scratch.offers[:0]
 	for i := range v.bids {
 		b := &v.bids[i]
-		if b.stage != offered {
+		if b.stage != offered || b.abandoned {
 			continue
 		}
 		n, failed := c.office.Glance(now, b.node), t.by(b.node)

@@ -83,7 +83,7 @@ func (c *Chooser) stillBest(now mono.Instant, v *vacancy, s *lease.Shard, b *bid
 // aheadOf returns a node that offers a further position and has not had its tries, or zero.
 func (v *vacancy) aheadOf(position uint64, t *trouble) lease.NodeID {
 	for i := range v.bids {
-		if b := &v.bids[i]; (b.stage == offered || b.stage == invited) && b.position > position && !t.by(b.node).spent() {
+		if b := &v.bids[i]; (b.stage == offered || b.stage == invited) && b.position > position && !b.abandoned && !t.by(b.node).spent() {
 			return b.node
 		}
 	}
@@ -96,7 +96,7 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	v := c.vacancies.at(shard)
 	s := c.office.Shard(shard)
 	switch {
-	case c.office.PinnedElsewhere(s, node), c.office.Moving(s):
+	case c.office.PinnedElsewhere(s, node), len(s.Candidates) > 0 && c.office.Moving(s):
 		return false
 	case c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s):
 		return false

@@ -16,7 +16,7 @@ import (
 func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	id := c.office.ShardNamed(r.Shard)
 	s, l, why := c.office.Shard(id), c.office.Lease(r.Shard), c.whyUnled(now, id)
-	l.Promoting = r.AskHolder && s.Token != 0 && c.askReign(now, id) != led
+	l.Promoting = r.AskHolder && s.Token != 0 && c.askReign(now, id, 0) != led
 	if !r.Explain && (why == "" || len(s.Candidates) == 0) {
 		return l
 	}
@@ -138,6 +138,9 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 	case v.obstacle == silent:
 		return fmt.Sprintf("it waits for %s, which is live and may be the furthest ahead, but does not answer; "+
 			"mend or stop that node, or accept the loss with `tenure lease move`", c.office.Node(v.awaited).Name)
+	case v.obstacle == owed:
+		return fmt.Sprintf("it waits for %s, which gave it up by plan, and has writes that the others lack; "+
+			"start that replica, or accept the loss with `tenure lease move`", c.office.Node(v.awaited).Name)
 	case v.obstacle == restarting:
 		return fmt.Sprintf("it waits a few seconds for %s, which is coming back from a restart and may be the furthest ahead", c.office.Node(v.awaited).Name)
 	case v.obstacle == catchingUp:

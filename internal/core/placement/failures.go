@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 )
@@ -54,8 +55,10 @@ type trouble struct {
 	token     lease.Token   // The last that was seen to be granted...
 	changedAt mono.Instant  // ...and when that was, or when it ended.
 	failedAt  mono.Instant  // The last failure...
+	revision  uint64        // ...the revision then...
 	lastReign time.Duration // ...how long that lease had lasted...
 	neverLed  bool          // ...and whether its promotion had failed.
+	askedAt   mono.Instant  // When those that are down were last canvassed.
 }
 
 // failures are those of one candidate with one shard.
@@ -110,17 +113,47 @@ func (t *trouble) excuses(now mono.Instant, s *lease.Shard, n lease.NodeID) bool
 	switch since := now.Sub(f.last); {
 	case f.spent(), heldLast && s.Ending == lease.Ousted:
 		return true
-	case !f.down, !heldLast && since >= turnEvery:
+	case !f.down:
 		return false
 	default:
 		return !f.mayPass || since >= recoveryTime
 	}
 }
 
-// noteOffer takes a candidate that has shown that its replica is up.
-func (t *trouble) noteOffer(n lease.NodeID) {
-	if i := slices.IndexFunc(t.all(), func(f failures) bool { return f.node == n }); i >= 0 {
+// noteRecovery takes any bid. An offer shows that the node's replica is up, unless it is from before the shard's last failure.
+func (c *Chooser) noteRecovery(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) {
+	t := c.trouble(id)
+	if t == nil || answer.Decline || answer.CanvassedAt != 0 && answer.CanvassedAt < t.revision {
+		return
+	}
+	if i := slices.IndexFunc(t.failures, func(f failures) bool { return f.node == n }); i >= 0 {
 		t.failures[i].down = false
+	}
+}
+
+// askTheDown canvasses the live candidates that are down, and reports whether there are any. At the next failover one that has been
+// mended must be waited for, and one that is still hung must not.
+func (c *Chooser) askTheDown(now mono.Instant, id lease.ShardID) (some bool) {
+	s, t := c.office.Shard(id), c.trouble(id)
+	due := t != nil && now.Sub(t.askedAt) >= probeEvery
+	for _, f := range t.all() {
+		if f.down && f.node != s.Holder && c.hasSay(now, s, s.Candidate(f.node)) {
+			some = true
+			if due && s.Token != 0 {
+				t.askedAt = now
+				c.AskPosition(now, f.node, s.Name)
+			}
+		}
+	}
+	return some
+}
+
+// forget leaves of the failures only who is still down.
+func (t *trouble) forget() {
+	t.total = 0
+	t.failures = slices.DeleteFunc(t.failures, func(f failures) bool { return !f.down })
+	for i, f := range t.failures {
+		t.failures[i] = failures{node: f.node, down: true}
 	}
 }
 
@@ -143,8 +176,7 @@ func (c *Chooser) noteEnding(now mono.Instant, id lease.ShardID, token lease.Tok
 	switch {
 	case t == nil, s.Ending == lease.NeverLed:
 	case now.Sub(t.failedAt) >= forgetAfter:
-		t.failures = nil
-		t.total = 0
+		t.forget()
 	case s.Ending == lease.HandedOver: // A holder has led for as long as was wanted, which ends the run of failures.
 		t.failures = t.without(s.LastHolder)
 		t.total = 0
@@ -213,6 +245,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 	}
 	t.total++
 	t.failedAt = now
+	t.revision = c.office.Revision()
 	t.lastReign = now.Sub(t.changedAt)
 	t.neverLed = s.Ending == lease.NeverLed
 	t.changedAt = now
@@ -250,8 +283,11 @@ func (c *Chooser) noteReign(now mono.Instant, id lease.ShardID) {
 
 func (c *Chooser) reviewTroubles(now mono.Instant) {
 	for id := range due(&c.troubles.rounds, now, sliceSize/8) {
-		t := c.troubles.of[id]
+		t, down := c.troubles.of[id], c.askTheDown(now, id)
 		if since := now.Sub(t.failedAt); since < forgetAfter || t.neverLed && c.office.Shard(id).Token != 0 && since < longestPromotion {
+			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
+		} else if down {
+			t.forget()
 			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
 		} else {
 			delete(c.troubles.of, id)

@@ -27,6 +27,7 @@ type node struct {
 
 	missed      bool // Some vacancy sleeps for want of it.
 	positioned  bool // Its last bid had a position.
+	tells       bool // Of its promotions. Until it has made an offer, neither this nor the next is known.
 	leadsAtOnce bool // It does not tell of its promotions, so a grant is all that can be known.
 
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.

@@ -10,10 +10,10 @@ import (
 
 // A report is what a shard's holder has said under one lease.
 type report struct {
-	token   lease.Token
-	reign   reign
-	stopped bool   // It has taken its last write...
-	last    uint64 // ...and was then at this position.
+	token    lease.Token
+	reign    reign
+	position uint64 // The latest that it has given.
+	stopped  bool   // It had then taken its last write.
 }
 
 // A reign is how far a shard is from being led.
@@ -33,17 +33,24 @@ func (c *Chooser) takeReport(id lease.ShardID, v *vacancy, n lease.NodeID, answe
 	s, r := c.office.Shard(id), c.reports[id]
 	switch {
 	case v != nil && n == s.LastHolder && v.ended != 0 && answer.CanvassedAt == uint64(v.ended) && !answer.Decline: // Its release has overtaken it.
-		c.reports[id] = report{token: v.ended, stopped: true, last: answer.Position}
+		c.reports[id] = report{token: v.ended, stopped: true, position: answer.Position}
 		return !r.stopped
 	case !c.fromHolder(s, n, answer), r.token == s.Token && r.stopped:
 	case answer.Last && answer.CanvassedAt == uint64(s.Token) && !answer.Decline:
-		c.reports[id] = report{token: s.Token, stopped: true, last: answer.Position}
+		c.reports[id] = report{token: s.Token, stopped: true, position: answer.Position}
 		return true
-	case r.token != s.Token: // Nobody has wanted to know.
-	case answer.Following:
-		c.reports[id] = report{token: s.Token, reign: max(r.reign, promoting)}
 	default:
-		c.reports[id] = report{token: s.Token, reign: led}
+		if r.token != s.Token {
+			r = report{token: s.Token}
+		}
+		r.reign = max(r.reign, promoting)
+		if !answer.Following {
+			r.reign = led
+		}
+		if !answer.Decline {
+			r.position = answer.Position
+		}
+		c.reports[id] = r
 	}
 	return false
 }
@@ -57,18 +64,21 @@ func (c *Chooser) fromHolder(s *lease.Shard, n lease.NodeID, answer *pb.BidReque
 // lastPosition returns how far a vacant shard's last holder had got when it stopped, if it has said so.
 func (c *Chooser) lastPosition(v *vacancy) (position uint64, given bool) {
 	if r := c.reports[v.shard]; r.stopped && r.token == v.ended {
-		return r.last, true
+		return r.position, true
 	}
 	return 0, false
 }
 
 // askReign returns what is known of whether the shard is led. If that may change, it asks the holder, so the caller should look again.
-func (c *Chooser) askReign(now mono.Instant, id lease.ShardID) reign {
+// About a lease from before a revision it asks only a holder that is known to tell. An earlier `tenure hold` steps down if it is asked too often.
+func (c *Chooser) askReign(now mono.Instant, id lease.ShardID, since uint64) reign {
 	s, r := c.office.Shard(id), c.reports[id]
 	switch holder := c.office.Node(s.Holder); {
 	case !c.office.InUse(s), !c.office.Live(now, holder):
 		return inDoubt
 	case r.token == s.Token:
+	case uint64(s.Token) < since && !c.node(s.Holder).tells:
+		return led
 	case c.node(s.Holder).leadsAtOnce, s.Candidate(s.Holder) == nil, now.Sub(holder.GrantedAt) >= longestPromotion:
 		return led
 	default:

@@ -30,7 +30,7 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 	allBackBy, allWereAway, gap, company := mono.Instant(0), true, returnGap, 0
 	for i := range offers {
 		o := &offers[i]
-		if o.tookLastWrites(s) || c.wasThere(now, s, o.node) {
+		if c.wasThere(now, s, o.node) {
 			return false
 		}
 		n := c.office.Glance(now, o.node)

@@ -31,6 +31,7 @@ func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 		return true
 	case found.token != s.Token:
 		found = sounding{token: s.Token, since: now}
+		c.askHolder(now, s) // It may give no position once it has been demoted.
 	case found.willing, now.Sub(found.askedAt) < probeEvery:
 		return found.willing
 	}

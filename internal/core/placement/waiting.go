@@ -20,6 +20,7 @@ const (
 	outrun     // The node for which a pause keeps the shard is behind another.
 	silent     // A live candidate does not answer.
 	declining  // One has only just begun to decline.
+	owed       // The holder has given the shard up by plan, has writes that the others lack, and makes no offer.
 	restarting // One has a new process, which has yet to stand.
 	returning  // See returning.go.
 	catchingUp // The shard was given up by plan, and those that should have it are behind.
@@ -61,14 +62,17 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 	if c.allReadmitted(now, offers) {
 		return returning, 0
 	}
-	if c.hasEveryWrite(v, offers, best) {
+	if end, known := c.endOfWrites(now, v); known && best.position >= end {
 		return noObstacle, 0
 	}
+	if c.planned(now, v) && c.lacksWrites(v, offers, best) && c.hasSay(now, s, s.Candidate(s.LastHolder)) {
+		return owed, s.LastHolder
+	}
 	for i := range v.bids {
-		switch b := &v.bids[i]; {
+		switch b, run := &v.bids[i], v.decliners[v.bids[i].node]; {
 		case b.stage == unheard && !t.excuses(now, s, b.node):
 			return silent, b.node
-		case b.stage == declined && !t.excuses(v.begunAt, s, b.node) && b.mayBeat(best) && v.begunAt.Sub(v.decliners[b.node]) < timing.ReplicaWait:
+		case b.stage == declined && !t.excuses(run.latest, s, b.node) && b.mayBeat(best) && run.latest.Sub(run.first) < timing.ReplicaWait:
 			return declining, b.node
 		}
 	}
@@ -79,24 +83,57 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 			}
 		}
 	}
+	// An earlier leader may have been told that a holder which has just stopped was further.
+	if v.ended == 0 && s.Ending == lease.HandedOver && s.Candidate(s.LastHolder) == nil && now.Sub(s.VacatedAt()) < timing.ReplicaWait {
+		return returning, 0
+	}
 	if c.awaitsReturn(now, s, offers) {
 		return returning, 0
 	}
 	return noObstacle, 0
 }
 
-// hasEveryWrite reports whether the best has got as far as the last holder had when it stopped.
-func (c *Chooser) hasEveryWrite(v *vacancy, offers []offer, best *offer) bool {
-	s := c.office.Shard(v.shard)
+// endOfWrites returns how far the last holder had got when it stopped, if that is known. Only the very process that led can say,
+// and not if it has failed, since its replica may have lost writes.
+func (c *Chooser) endOfWrites(now mono.Instant, v *vacancy) (position uint64, known bool) {
 	if last, given := c.lastPosition(v); given {
-		return best.position >= last
+		return last, true
 	}
-	return slices.ContainsFunc(offers, func(o offer) bool { return o.tookLastWrites(s) && best.position >= o.position })
+	s := c.office.Shard(v.shard)
+	failed := s.Ending == lease.NeverLed || s.Ending == lease.ReplicaDown || s.Ending == lease.Released && !c.planned(now, v)
+	if b := v.bid(s.LastHolder); b != nil && b.stage == offered && s.Continuous && !failed {
+		return b.position, true
+	}
+	return 0, false
 }
 
-// tookLastWrites is true of the very process that led the shard last, unless its replica has been down since, and may have lost them.
-func (o *offer) tookLastWrites(s *lease.Shard) bool {
-	return o.node == s.LastHolder && s.Continuous && s.Ending != lease.NeverLed && s.Ending != lease.ReplicaDown
+// planned reports whether the shard was given up though nothing had failed.
+func (c *Chooser) planned(now mono.Instant, v *vacancy) bool {
+	s := c.office.Shard(v.shard)
+	return s.Ending == lease.HandedOver || s.Ending == lease.Released && c.askedFor(now, v.shard, s.LastHolder, v.ended)
+}
+
+// markAbandoned looks for offers beyond the last holder's last write. Those are of a history that an earlier failover gave up, and lack
+// all that came after. But a holder may understate its position. So this takes an operator's drain, or else a node that has been
+// away and another that bears the holder out.
+func (c *Chooser) markAbandoned(now mono.Instant, v *vacancy) {
+	s := c.office.Shard(v.shard)
+	end, _ := c.endOfWrites(now, v)
+	borneOut := slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage == offered && b.node != s.LastHolder && b.position == end })
+	for i := range v.bids {
+		b := &v.bids[i]
+		b.abandoned = false
+		if end > 0 && b.position > end && b.node != s.LastHolder && b.node != s.Successor {
+			n := c.office.Glance(now, b.node)
+			wasAway := n.Restart.Company > 0 || n.Absence.Length > 0 || c.HasFailed(v.shard, b.node)
+			b.abandoned = n.Drained && !v.spurned || wasAway && borneOut
+		}
+	}
+}
+
+// sidelined reports whether a node is asked only to compare. Its position may be abandoned, so it must not become the known one.
+func (c *Chooser) sidelined(v *vacancy, n lease.NodeID) bool {
+	return c.office.Node(n).Drained && n != c.office.Shard(v.shard).LastHolder
 }
 
 // mayBeat reports whether a bid that is no offer now might be a better one than the best. An equal of one that has failed has one more chance.
@@ -117,8 +154,7 @@ func (c *Chooser) aboutToStand(now mono.Instant, s *lease.Shard, candidate lease
 // catchingUp returns a replica that planned work is meant for and that is behind, or zero. Its last writes may be on their way.
 func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, offers []offer, best *offer) lease.NodeID {
 	s := c.office.Shard(v.shard)
-	planned := s.Ending == lease.HandedOver || s.Ending == lease.Released && c.askedFor(now, v.shard, s.LastHolder, v.ended)
-	if !planned || now.Sub(s.VacatedAt()) >= timing.ReplicaWait {
+	if !c.planned(now, v) || now.Sub(s.VacatedAt()) >= timing.ReplicaWait {
 		return 0
 	}
 	if target := v.bid(s.Successor); target != nil && target.node != best.node && !c.office.Node(target.node).Drained {
@@ -129,10 +165,16 @@ func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, offers []offer, best 
 	if i := slices.IndexFunc(offers, func(o offer) bool { return o.standing == sound && !o.excluded && v.bid(o.node).positioned }); i >= 0 && best.standing == drained {
 		return offers[i].node
 	}
-	if last, _ := c.lastPosition(v); best.position < last && !offeredBy(offers, s.LastHolder) {
+	if c.lacksWrites(v, offers, best) {
 		return best.node
 	}
 	return 0
+}
+
+// lacksWrites reports whether the best is behind a position that the last holder gave while it led, and that holder makes no offer.
+func (c *Chooser) lacksWrites(v *vacancy, offers []offer, best *offer) bool {
+	r := c.reports[v.shard]
+	return r.token == v.ended && best.position < r.position && v.bid(best.node).positioned && !offeredBy(offers, c.office.Shard(v.shard).LastHolder)
 }
 
 // askAgain repeats each question that has had no answer, and reports whether there was one. The others' answers stand, or two that
@@ -158,12 +200,17 @@ func (c *Chooser) askAgain(now mono.Instant, v *vacancy, best *offer) (again boo
 	return again
 }
 
-// noteDecline keeps the time since which a node has done nothing but decline.
+// A declineRun is a time in which a node has done nothing but decline.
+type declineRun struct{ first, latest mono.Instant }
+
 func (v *vacancy) noteDecline(now mono.Instant, n lease.NodeID) {
 	if v.decliners == nil {
-		v.decliners = map[lease.NodeID]mono.Instant{}
+		v.decliners = map[lease.NodeID]declineRun{}
 	}
-	if _, already := v.decliners[n]; !already {
-		v.decliners[n] = now
+	run, begun := v.decliners[n]
+	if !begun {
+		run.first = now
 	}
+	run.latest = now
+	v.decliners[n] = run
 }

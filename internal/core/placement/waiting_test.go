@@ -372,3 +372,68 @@ func TestADrainDeposesNoHolderForNobody(t *testing.T) {
 		t.Error("the holder is not asked for a standby that is near enough")
 	}
 }
+
+func TestAHungHolderDoesNotProlongTheWaitForAStandbyThatIsDown(t *testing.T) {
+	f := held(t)
+	f.release("a")
+	f.goesTo("n2", timing.ReplicaWait+3*time.Second, mute, 9, declines)
+}
+
+func TestAReplicaThatFailedEarlierIsWaitedForOnlyIfItHasBeenMended(t *testing.T) {
+	for _, mended := range []bool{false, true} {
+		f := held(t)
+		f.release("a")
+		f.goesTo("n2", 3*time.Second, mute, 9, 1)
+		if mended {
+			f.told = nil
+			f.run(probeEvery + troubleEvery)
+			f.expect("n1 canvass a")
+			f.send("n1", &pb.BidRequest_Bid{Position: 9})
+			f.proveDead("n2")
+			f.waits("waits for n1", 10*time.Second, mute, mute, 1)
+		} else {
+			f.run(2 * forgetAfter)
+			f.proveDead("n2")
+			f.goesTo("n3", 2*time.Second, mute, mute, 1)
+		}
+	}
+}
+
+func TestAHolderThatHasFailedMayHaveLostItsWrites(t *testing.T) {
+	f := held(t)
+	f.release("a")
+	f.waits("waits for n2", 5*time.Second, 0, mute, 0)
+}
+
+func TestAHolderThatYieldedIsWaitedForWhileTheOthersLackWhatItHad(t *testing.T) {
+	f := held(t)
+	f.move("n2")
+	f.send("n1", &pb.BidRequest_Bid{Position: 9})
+	f.release("a")
+	f.waits("writes that the others lack", time.Minute, declines, 8, 1)
+	if !f.office.RepeatsHandover(&pb.MoveRequest{Shard: "a", Node: "n2"}) {
+		t.Error("to type the move again would accept the loss")
+	}
+	f.goesTo("n2", time.Second, declines, 9, 1)
+}
+
+func TestPlannedWorkDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
+	f := held(t)
+	f.drain("n3")
+	f.move("n2")
+	f.release("a")
+	f.goesTo("n1", 2*timing.ReplicaWait, 9, 8, 1000)
+
+	f = held(t)
+	f.restart("n3")
+	f.stop(9)
+	f.goesTo("n2", tick, mute, 9, 1000)
+}
+
+func TestADrainOfAStandbyAsksNothingOfAnOldLease(t *testing.T) {
+	f := held(t)
+	if f.drain("n2"); f.unsettled("n2") != 0 {
+		t.Error("it waits for the holder")
+	}
+	f.expect()
+}

@@ -65,7 +65,7 @@ func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (unled, promotions 
 		if s.Holder == n.ID || s.Retired || s.LeftBy == n.ID || c.office.PinnedElsewhere(s, n.ID) {
 			return false
 		}
-		state, restless := c.askReign(now, id), c.troubles.restless[id]
+		state, restless := c.askReign(now, id, n.DrainedAt), c.troubles.restless[id]
 		if state == led && (!restless || c.reports[id].reign == led) {
 			return true
 		}

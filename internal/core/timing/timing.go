@@ -66,5 +66,5 @@ const (
 // planned work. That is time for a database to restart as a standby.
 const ReplicaWait = 5 * time.Second
 
-// HolderWait is how long the end of a pause is put off for a holder that has restarted, and has yet to take its shards back.
+// HolderWait is how long a command that would fail a shard over is put off for a holder that may yet take it back.
 const HolderWait = time.Minute

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -374,13 +375,15 @@ func (d *desk) revoke(c *requests.Call, req *pb.RevokeRequest) {
 }
 
 func (d *desk) acquire(c *requests.Call, req *pb.AcquireRequest) {
-	switch {
+	switch n := d.office.NodeNamed(req.Node); {
 	case d.mayGrant(req), d.office.MayRecord(req):
 		d.propose(c)
-	case d.office.Grantable(d.now(), req):
-		d.Requests.Refuse(c, d.reserved(req))
-	default:
+	case !d.office.Grantable(d.now(), req):
 		d.answerOrMakeRoom(c, d.office.Acquire(d.now(), req))
+	case d.office.Draining(n) && !n.Drained: // That drain may never commit, so it is no reason yet.
+		d.block(c)
+	default:
+		d.Requests.Refuse(c, d.reserved(req))
 	}
 }
 
@@ -417,6 +420,10 @@ func (d *desk) recallOrPropose(c *requests.Call) {
 func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 	if n := d.office.NodeNamed(req.Node); n != nil && !d.office.Live(d.now(), n) {
 		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
+	}
+	if s := d.office.Shard(d.office.ShardNamed(req.Shard)); d.office.RepeatsHandover(req) && d.now().Sub(s.VacatedAt()) < timing.HolderWait {
+		return pb.Refuse(pb.Reason_INVALID, "shard %s is moving to %s already, which has yet to catch up; "+
+			"if it is still vacant after a minute, another move accepts the loss", req.Shard, req.Node)
 	}
 	return nil
 }

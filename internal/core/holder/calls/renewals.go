@@ -53,11 +53,15 @@ func (t *Table) sendRenewals(now mono.Instant, s *Stream, p *parcel) {
 
 // mayRenew lets no heartbeat wait out the server's gap. But a server that asks for one is late because of its queue, which has every
 // node's renewals. A second from each would double the wait, and beyond timing.CallTimeout all of them are refused, and none served.
+// Yet one that has been owed for half of the ttl may have been lost between servers, and a short lease cannot wait for its refusal.
 func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 	heartbeatWaits := slices.ContainsFunc(t.ready[Renewing].all(), func(op *Op) bool { return len(op.tokens()) == 0 })
 	if since, owes := s.OwesPing(Leases); owes && now.Sub(since) > prompt {
 		owed := s.pings[Leases]
-		return heartbeatWaits && s.credit.Gap() == 0 && (len(owed) < maxLateRenewals || t.alarm.Due(now, owed[len(owed)-1].Add(t.cfg.Timeout/lateRenewalsPerTTL)))
+		if s.credit.Gap() > 0 {
+			return heartbeatWaits && len(owed) < maxLateRenewals && t.alarm.Due(now, since.Add(t.cfg.Timeout/2))
+		}
+		return heartbeatWaits && (len(owed) < maxLateRenewals || t.alarm.Due(now, owed[len(owed)-1].Add(t.cfg.Timeout/lateRenewalsPerTTL)))
 	}
 	return heartbeatWaits || t.alarm.Due(now, t.renewedAt.Add(s.credit.Gap()))
 }

@@ -251,7 +251,13 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 		return a.GetRefusal().GetReason() == pb.Reason_NOT_FOUND
 	}
 	page, found := a.GetFindLeases(), 0
-	for _, l := range s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases {
+	leases := s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases
+	for _, got := range page.GetLeases() { // No list has a vacant shard that nobody stands for, but a pause may keep one for its last holder.
+		if strings.HasPrefix(got.Shard, r.Prefix) && !slices.ContainsFunc(leases, func(l *pb.Lease) bool { return l.Shard == got.Shard }) && got.HolderExpected {
+			leases = append(leases, &pb.Lease{Shard: got.Shard})
+		}
+	}
+	for _, l := range leases {
 		wanted := l.Holder == r.Node && (!r.Unled || s.hasCandidates(l.Shard))
 		listed := slices.ContainsFunc(page.GetLeases(), func(got *pb.Lease) bool { return proto.Equal(withoutExplanation(got), l) })
 		if listed && (wanted || r.Unled && (l.Token != 0 || s.paused(l.Shard))) {

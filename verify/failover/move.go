@@ -16,7 +16,8 @@ import (
 // A move is an operator who follows docs/operate/patroni.md. It knows of a fault only what the page's checks show.
 type move struct {
 	*fleet
-	on []*node // The machines that have not been switched off.
+	on   []*node // The machines that have not been switched off.
+	slow bool    // More than a ttl passes between one machine and the next in step 4.
 }
 
 // An operator gives up on a machine after this long.
@@ -27,7 +28,7 @@ func (m *move) steps() []func(context.Context) error {
 	return []func(context.Context) error{m.pause, m.account, m.stop, m.copyKeys, m.start, m.resume, m.untag}
 }
 
-const firstStep, lastStep = 2, 8
+const firstStep, stoppingStep, lastStep = 2, 4, 8
 
 // require switches a machine off unless it is seen to be as the step says.
 func (m *move) require(ctx context.Context, n *node, seen func(context.Context) bool) {
@@ -87,9 +88,15 @@ func (m *move) account(ctx context.Context) error {
 
 func (m *move) stop(ctx context.Context) (err error) {
 	m.useTenure()
-	for _, n := range m.on {
+	for _, n := range append([]*node{m.primary}, m.standbys()...) {
+		if !slices.Contains(m.on, n) {
+			continue
+		}
 		signalAll(n.named("patroni.yml"), syscall.SIGTERM)
 		m.require(ctx, n, func(context.Context) bool { return len(n.named("patroni.yml")) == 0 })
+		if m.slow {
+			err = errors.Join(err, outlastTTL(ctx))
+		}
 	}
 	for _, n := range m.on {
 		err = errors.Join(err, m.patroni.configure(n, n != m.primary))

@@ -20,7 +20,7 @@ import (
 // patroniMove makes one move for each fault and each step before which it can come.
 type patroniMove struct {
 	Fleet  fleetFlags `embed:""`
-	Fault  string     `default:"" enum:",election,primary-dies,primary-sleeps,patroni-hangs,primary-cut-off,standby-then-primary" help:"Only this one: ${enum}."`
+	Fault  string     `default:"" enum:",election,primary-dies,primary-sleeps,patroni-hangs,primary-cut-off,standby-then-primary,slow-then-primary" help:"Only this one: ${enum}."`
 	Before int        `placeholder:"STEP" help:"Only before this step of the page."`
 }
 
@@ -34,6 +34,7 @@ type moveFault struct {
 	harmless    bool // The primary must stay as it is.
 	// Outside the pause only Patroni's watchdog saves a cluster from it, move or no move, and these machines have none.
 	needsWatchdog bool
+	onlyBefore    int // The one step that it bears on, if there is one.
 }
 
 var moveFaults = []moveFault{
@@ -43,6 +44,7 @@ var moveFaults = []moveFault{
 	{name: "patroni-hangs", first: (*move).freezePatroni, needsWatchdog: true},
 	{name: "primary-cut-off", first: (*move).cutOffPrimary},
 	{name: "standby-then-primary", first: (*move).loseSynchronousStandby, then: (*move).tradePrimaryForStandby},
+	{name: "slow-then-primary", first: (*move).slowDown, then: (*move).killPrimary, onlyBefore: stoppingStep},
 }
 
 func (o *patroniMove) Run(ctx context.Context) error {
@@ -56,6 +58,7 @@ func (o *patroniMove) Run(ctx context.Context) error {
 			switch {
 			case o.Fault != "" && o.Fault != fault.name, o.Before != 0 && o.Before != step:
 			case fault.needsWatchdog && (step == firstStep || step == lastStep):
+			case fault.onlyBefore != 0 && fault.onlyBefore != step:
 			case os.Getenv(isolated) == "":
 				moves.Go(func() error { return isolate(ctx, "--fault="+fault.name, fmt.Sprint("--before=", step)) })
 			default:
@@ -136,6 +139,11 @@ func (m *move) restartLeader(ctx context.Context) error {
 	}
 	killAllIn(m.serverDir(i))
 	return m.startServer(ctx, i, m.host(i)+":17400")
+}
+
+func (m *move) slowDown(context.Context) error {
+	m.slow = true
+	return nil
 }
 
 func (m *move) killPrimary(context.Context) error {

@@ -16,6 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/etcdimport"
+	"tenure/verify/known"
 )
 
 // An importing has two clusters, of which one stands for etcd. verify/compat imports from a real one.
@@ -156,9 +157,45 @@ func TestAnImportRepeatsNoRevisionAndDisturbsNoWatch(t *testing.T) {
 		i.run().succeeds()
 		i.isWhole()
 		next := i.to.put("/other", "", 0).Revision
-		equal(t, next, last+2)
-		seesEach(t, watch, last+1, next)
+		equal(t, next, last+3)
+		seesEach(t, watch, last+2, next)
 	}
 	ahead := metadata.AppendToOutgoingContext(t.Context(), pb.LeastRevisionHeader, fmt.Sprint(time.Now().Add(time.Hour).UnixMicro()))
 	failsAs(t, status.Error(codes.InvalidArgument, "wall clock"))(i.to.Txn(ahead, &etcd.TxnRequest{}))
+}
+
+// deleteAndImport returns the revision of the delete, which is the source's last.
+func (i importing) deleteAndImport() (deleted int64) {
+	i.from.put("/app/live", "", 0)
+	for range 10 {
+		deleted = i.from.put("/app/dead", "", 0).Revision + 1
+	}
+	i.from.delete("/app/dead")
+	i.run().succeeds()
+	return deleted
+}
+
+func (e etcdCaller) isCompactedAt(start int64) bool {
+	watch, _ := e.watch("/app/", start)
+	return must(watch.Recv()).CompactRevision > start
+}
+
+func TestAWatchThatResumesFromARevisionOfEtcdsIsCompacted(t *testing.T) {
+	i := newImporting(t)
+	own := i.to.put("/other", "", 0).Revision
+	deleted := i.deleteAndImport()
+	for start := own; start <= deleted+2; start++ {
+		equal(t, []any{start, i.to.isCompactedAt(start)}, []any{start, start > own+2 && start <= deleted})
+	}
+}
+
+func TestAWatchThatResumesFromARevisionThatBothIssuedIsCompacted(t *testing.T) {
+	bug := known.Bug(t, "moved-watch-misses-a-delete")
+	i := newImporting(t)
+	for range 20 {
+		i.to.put("/other", "", 0)
+	}
+	if !i.to.isCompactedAt(i.deleteAndImport()) {
+		bug.Errorf("the watch goes on, and is never told of the delete")
+	}
 }

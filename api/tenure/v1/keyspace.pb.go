@@ -387,6 +387,7 @@ type KeyspaceResponse struct {
 	Session   uint64           `protobuf:"varint,11,opt,name=session,proto3" json:"session,omitempty"`
 	Members   *KeyspaceMembers `protobuf:"bytes,12,opt,name=members,proto3" json:"members,omitempty"`
 	// So many revisions, from the one asked for, were passed over by a RAISE. The events begin after them.
+	// The failure is then COMPACTED, which only a server that does not know this field is to believe.
 	Skipped       int64 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -39,8 +39,9 @@ func (e *Endpoint) Import(ctx context.Context, source Source, permit func(*Plan)
 }
 
 // raise sees to it that no revision up to the least is issued from now on. Programs use them as fencing tokens.
+// It goes one further, so that a watcher that lacks etcd's last event starts inside the gap, and is told so.
 func (e *Endpoint) raise(ctx context.Context, least int64) error {
-	for _, ctx := range []context.Context{ctx, metadata.AppendToOutgoingContext(ctx, tenurev1.LeastRevisionHeader, strconv.FormatInt(least, 10))} {
+	for _, ctx := range []context.Context{ctx, metadata.AppendToOutgoingContext(ctx, tenurev1.LeastRevisionHeader, strconv.FormatInt(least+1, 10))} {
 		answer, err := pb.NewKVClient(e.conn).Txn(ctx, &pb.TxnRequest{})
 		if err != nil || answer.Header.GetRevision() >= least {
 			return err

@@ -221,6 +221,14 @@ func TestTheWindowGoesOnAcrossARaise(t *testing.T) {
 	}
 }
 
+func TestAServerThatKnowsOfNoGapsTakesOneForTheEndOfTheWindow(t *testing.T) {
+	r := newRig(t)
+	r.write(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_RAISE, FromRevision: 100})
+	r.txn(light, put("k", 1, 0))
+	page := r.query(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_EVENTS, FromRevision: 3})
+	r.want([]any{page.Failure, page.OldestRevision, page.Skipped, len(page.Events)}, []any{pb.KeyspaceResponse_COMPACTED, 101, 98, 1})
+}
+
 func TestALeaseHasItsWholeTTLAfterARestoreHasBeenWaitedOut(t *testing.T) {
 	r := newRig(t)
 	r.grant(1, 10)

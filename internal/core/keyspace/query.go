@@ -20,7 +20,11 @@ func (s *Snapshot) Query(req *pb.KeyspaceRequest) *pb.KeyspaceResponse {
 	d, response := newDraft(s, req, readAllowance[req.Effort]), &pb.KeyspaceResponse{Revision: s.revision}
 	switch req.Op {
 	case pb.KeyspaceRequest_EVENTS:
-		return s.Events(req.FromRevision)
+		page := s.Events(req.FromRevision)
+		if page.Skipped > 0 { // A retired server may be too old to know of gaps, and would misnumber the events.
+			page.Failure, page.OldestRevision = pb.KeyspaceResponse_COMPACTED, req.FromRevision+page.Skipped
+		}
+		return page
 	case pb.KeyspaceRequest_LEASE_KEYS:
 		response.Keys = leaseKeys(d, req.Lease)
 	case pb.KeyspaceRequest_LEASES:

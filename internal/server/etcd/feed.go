@@ -65,7 +65,28 @@ func (d *Door) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, er
 		case <-quiet.Done():
 		}
 	}
-	return d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_EVENTS, FromRevision: from})
+	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_EVENTS, FromRevision: from})
+	if answer.GetSkipped() > 0 { // It is COMPACTED only to a server that knows of no gaps.
+		return &pb.KeyspaceResponse{Revision: answer.Revision, Skipped: answer.Skipped, Events: answer.Events}, nil
+	}
+	return answer, err
+}
+
+// gapAround returns the last revision of a gap, if a watcher can have got its start only from the source of that import, and
+// otherwise 0. We issue a gap's last revision and the one before its first, and a watcher starts from one of those or the next.
+func (d *Door) gapAround(ctx context.Context, start, current int64) (last int64, err error) {
+	if start <= firstEvents || start >= current {
+		return 0, nil
+	}
+	before, err := d.window(ctx, start-1)
+	if before == nil {
+		return 0, err
+	}
+	guestOf(ctx).account.Spend(time.Duration(len(before.Events)) * skipCost)
+	if last = start - 2 + before.Skipped; start < last {
+		return last, nil
+	}
+	return 0, nil
 }
 
 // events decodes a page of the window. It may leave out the events of a revision in which no key has the stem.

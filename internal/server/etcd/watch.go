@@ -151,10 +151,17 @@ func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
 	if r.StartRevision == 0 {
 		from = current + 1
 	}
+	gapEnds, err := s.gapAround(s.ctx, from, current)
+	if err != nil {
+		return err
+	}
 	s.watchers[w.id] = w
 	s.guest.account.Hold(w.bytes())
 	s.feed.join(&w.cursor, from, current)
-	return s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: w.id, Created: true})
+	if err := s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: w.id, Created: true}); err != nil || gapEnds == 0 {
+		return err
+	}
+	return s.cancel(w.id, gapEnds) // What happened from there on happened in etcd.
 }
 
 // refuse gives etcd's own words, which its clients match.

@@ -92,11 +92,13 @@ type exchange struct {
 	body     []byte
 	messages *json.Decoder
 	begun    bool
+	// Patroni stays with a server that gives any answer, even that it has no leader. It tries the next when a connection fails.
+	staysIfAnswered bool
 }
 
 func exchanging(reader JSONReader, serve func(*exchange)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		x := &exchange{ctx: callContext(r), w: w, reader: reader}
+		x := &exchange{ctx: callContext(r), w: w, reader: reader, staysIfAnswered: strings.HasPrefix(r.UserAgent(), "Patroni/")}
 		body, release, err := reader.ReadBody(x.ctx, http.MaxBytesReader(w, r.Body, pb.MaxMessageBytes))
 		defer release()
 		if errors.As(err, new(*http.MaxBytesError)) {
@@ -161,6 +163,7 @@ func (a asJSON) MarshalJSON() ([]byte, error) {
 
 // answer ends a unary call. Errors have the fields of both of the gateways that etcd has used.
 func (x *exchange) answer(response any, err error) {
+	x.hangUpIfLost(err)
 	if s := status.Convert(err); err != nil {
 		x.write(httpStatus(s.Code()), map[string]any{"error": s.Message(), "code": s.Code(), "message": s.Message()})
 	} else {
@@ -173,11 +176,20 @@ func (x *exchange) finish(err error) {
 	if err == nil {
 		return
 	}
+	x.hangUpIfLost(err)
 	s := status.Convert(err)
 	code := httpStatus(s.Code())
 	x.write(code, map[string]any{"error": map[string]any{
 		"grpc_code": s.Code(), "code": s.Code(), "http_code": code, "message": s.Message(), "http_status": http.StatusText(code),
 	}})
+}
+
+// hangUpIfLost sends a caller to another server, if this one cannot reach the leader and to say so would not.
+func (x *exchange) hangUpIfLost(err error) {
+	lost := errors.Is(err, rpctypes.ErrGRPCNoLeader) || errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, errOutOfDate)
+	if lost && x.staysIfAnswered && !x.begun {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 func (x *exchange) write(code int, value any) error {

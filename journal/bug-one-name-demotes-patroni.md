@@ -6,7 +6,7 @@ Patroni was set up as the page said, with one DNS name for all the servers. The 
 
 **The cause.** Patroni fails over between URLs. Within a name it takes the first address that accepts a connection.
 
-**The fix.** The page gives Patroni one name for each voter, and `use_proxies`. A name passes to the server that replaces its voter.
+**The fix.** The page gives Patroni one name for each voter, which its server advertises. A name passes to the server that replaces its voter.
 Each server's own address also cures this, but fails in [a swap](bug-swap-demotes-patroni.md). A cut-off server could close its port, but a frozen one cannot.
 
 **The test.** `make failover FLAGS=patroni-sick`, which `make compat` runs.

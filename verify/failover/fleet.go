@@ -347,7 +347,8 @@ func (o *patroniSick) Run(ctx context.Context) error {
 		}
 		err := f.keepsItsPrimary(ctx, func(ctx context.Context) error {
 			outlast := func() error { return pause(ctx, outlastLeases) }
-			return inOrder(func() error { return first(1) }, outlast, mend, func() error { return last(2) }, outlast)
+			startsAfresh := func() error { return f.awaitMembers(ctx, f.nodes) } // patronictl does, beside a first name that is sick.
+			return inOrder(func() error { return first(1) }, outlast, startsAfresh, mend, func() error { return last(2) }, outlast)
 		})
 		if err != nil {
 			return err

@@ -151,3 +151,10 @@ func (r *run) awaitStep() {
 	round := 2*r.Latency.Max + r.Sync.Max
 	r.Run(r.between(0, pick(r, 0, round, round, 3*round, 100*ms)))
 }
+
+// The server with the longest log has answered two censuses that cannot close there. Any change to the core may redraw the seed.
+func TestAServerWhoseLogIsAwaitedDoesNotBackOff(t *testing.T) {
+	if _, err := Run(7290, nil, false); err != nil {
+		t.Error(err)
+	}
+}

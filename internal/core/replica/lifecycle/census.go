@@ -244,10 +244,23 @@ func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
 		}
 	}
 	doublings := l.opening.attempts
+	if l.awaitedForOurLog() {
+		doublings = 0
+	}
 	if refused { // On a slow network an election takes more than one turn.
 		doublings = max(doublings, l.opening.closed-1)
 	}
 	return wait << min(doublings, maxDoublings)
+}
+
+// awaitedForOurLog reports whether a server that has answered our census accepts the risk, and lacks entries that we cannot pass on to it.
+// It votes for nobody who lacks them too, so there is no rival's election to back off for.
+func (l *Life) awaitedForOurLog() bool {
+	c := l.standing.census
+	return c.GetAnswers()[l.env.ID] != nil && !l.raft.ByCensus() && slices.ContainsFunc(l.peers.All(), func(p *peers.Peer) bool {
+		g := p.Gossip
+		return l.peers.InTouch(p.ID) && g.AcceptsRisk && g.LogEnd != nil && c.GetAnswers()[p.ID].GetRun() == g.Run && c.Exceeds(l.env.ID, g.LogEnd) && !l.raft.MayExtend(g.LogEnd)
+	})
 }
 
 // expectedCensus is the one that we would open, with the answers that gossip leads us to expect.

@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
 )
 
@@ -79,5 +83,36 @@ func TestABarThatFollowsTheAcceptanceOfItsLossRaisesNoAlarm(t *testing.T) {
 	o.Apply(0, &wire.Command{Kind: &wire.Command_Bar{Bar: &pb.BarredNode{Name: "late", SeenRevision: 400}}})
 	if lost := o.LostHistory(); lost != nil {
 		t.Errorf("{%v} are barred", lost)
+	}
+}
+
+// The node has a revoked lease that is nearly over, and a live one of a minute, which it goes on using while it is barred.
+func TestAReminderBehindABarCutsNoLeaseShort(t *testing.T) {
+	o := NewTable(&wire.Head{}).TakeOffice(0)
+	o.GoBy(wire.Rules)
+	applyProposals := func() (last *pb.Answer) {
+		for _, cmd := range o.TakeProposals() {
+			last = o.Apply(0, cmd)
+		}
+		return last
+	}
+	call := func(request proto.Message) *pb.Answer {
+		o.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(request)}})
+		return applyProposals()
+	}
+	incarnation := call(&pb.RegisterRequest{Node: "n"}).GetRegister().Incarnation
+	acquire := func(shard string, ttl time.Duration) uint64 {
+		return call(&pb.AcquireRequest{Shard: shard, Node: "n", Incarnation: incarnation, Ttl: durationpb.New(ttl)}).GetAcquire().Token
+	}
+	acquire("live", time.Minute)
+	o.Revoke(&pb.RevokeRequest{Shard: "revoked", Token: acquire("revoked", time.Second)})
+	applyProposals()
+
+	o.Bar(pb.CallOf(&pb.HeartbeatRequest{Node: "n"}), 500)
+	o.Remind(true)
+	o.Sweep(mono.Instant(100*time.Millisecond), false)
+	applyProposals()
+	if left := o.deadline(o.Shard(o.ShardNamed("live"))).Sub(0); left < time.Minute {
+		t.Errorf("a lease of a minute ends after %v", left)
 	}
 }

@@ -142,6 +142,7 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetBar() != nil:
 		add(o.barring, cmd.GetBar().Name, by)
+		add(o.changing, cmd.GetBar().Name, by) // It ends the incarnation, so a reminder behind it would cut live leases short.
 	case cmd.GetRevoke() != nil:
 		o.countRevocation(cmd.GetRevoke(), by)
 	case cmd.GetEvict() != nil:

@@ -824,7 +824,7 @@ func (*Call_SetSpares) isCall_Request() {}
 
 func (*Call_Keyspace) isCall_Request() {}
 
-// A ConfirmRequest asks the leader for Answer.read_index, and does not wait for it to apply that. A server sends one for all the
+// A ConfirmRequest asks the leader for Answer.read_index, and waits for no disk. A server sends one for all the
 // reads that it has gathered, for all of its watchers, or for a backup.
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -869,7 +869,7 @@ type Answer struct {
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Names the history that the answer came from. It may be absent. See Call.stamp.
 	Stamp []byte `protobuf:"bytes,40,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// An index of the log that covers all that was committed before the call. Only for a ConfirmRequest.
+	// An index of the log that covers all that any server had applied before the call. Only for a ConfirmRequest.
 	ReadIndex uint64 `protobuf:"varint,150,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	// Absent on a success that has nothing to tell, such as a heartbeat with no stale token.
 	//

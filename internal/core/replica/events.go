@@ -116,9 +116,19 @@ func (r *Replica) step(p *peers.Peer, e *wire.Envelope, sent *wire.Raft) {
 		return
 	}
 	r.life.NoteSynced(m)
+	notAheadOfLeader(m, e)
 	r.raft.Step(m)
 	if r.raft.FromLeader(m) {
 		r.state.Served()
+	}
+}
+
+// notAheadOfLeader is the rule that no server applies an entry before the leader has. Followers with quick disks can commit one
+// without it, and it answers renewals from its state without waiting for its own disk. That is linearizable only while nobody
+// can have seen a later state, by a read, a watch or any other way. A sender that has ceased to lead gives no index, and answers nothing.
+func notAheadOfLeader(m *raftpb.Message, e *wire.Envelope) {
+	if e.Applied != 0 && m.GetCommit() > e.Applied {
+		m.Commit = new(e.Applied)
 	}
 }
 

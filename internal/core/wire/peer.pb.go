@@ -109,7 +109,7 @@ type Envelope struct {
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
 	Window uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
 	GapMs  uint32 `protobuf:"varint,120,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
-	// The last entry that the sender has applied. A follower tells no reader of one that its leader has yet to.
+	// The last entry that the sender has applied, if it leads. A follower applies none that its leader has yet to.
 	Applied uint64 `protobuf:"varint,150,opt,name=applied,proto3" json:"applied,omitempty"`
 	// A lineage.Stamp of the state that the sender has applied, if it has one.
 	Stamp []byte `protobuf:"bytes,18,opt,name=stamp,proto3" json:"stamp,omitempty"`

@@ -45,7 +45,6 @@ type desk struct {
 	unblock    bool
 	remindedAt mono.Instant
 	answer     codec.Room // Of renewAtOnce.
-	confirmed  uint64     // The index of the last ReadIndex batch to be confirmed.
 }
 
 func newDesk(t *Term) *desk {
@@ -325,8 +324,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.Requests.Answer(c, d.getLease(req.GetLease))
 	case *pb.Call_Check:
 		d.Requests.Answer(c, d.State.LookUp(c.Call))
-	case *pb.Call_Confirm: // It has no revision, since ours may be short of the index.
-		d.Requests.AnswerAsItIs(c, &pb.Answer{ReadIndex: d.confirmed, Stamp: d.State.Stamp()})
+	case *pb.Call_Confirm: // Nobody has seen what we have yet to apply, so no reader need wait for our disk.
+		d.Requests.AnswerAsItIs(c, &pb.Answer{ReadIndex: d.State.Applied.Index, Stamp: d.State.Stamp()})
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(c.Call))
 	case *pb.Call_FindLeases:

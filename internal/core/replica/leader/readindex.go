@@ -126,7 +126,6 @@ func (r *readIndex) decide(confirmed batch, d *desk) {
 	for _, v := range confirmed.vectors {
 		r.Requests.Decide(v, d.renewAtOnce)
 	}
-	d.confirmed = max(d.confirmed, confirmed.index)
 	behind := batch{begunAt: confirmed.begunAt, index: confirmed.index}
 	for _, c := range confirmed.calls {
 		switch {

@@ -9,7 +9,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
-	"tenure/internal/core/replica/effects"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 // A follower looks up reads itself (Raft thesis, section 6.4). It asks the leader one question for all that it has gathered, so
 // the leader's cost follows the servers and not the readers.
 //
-//	gathered ──question──▶ asked ──index──▶ confirmed ──applied or stored──▶ looked up ──applied by the leader──▶ answered
+//	gathered ──question──▶ asked ──index──▶ confirmed ──applied or stored──▶ answered
 //
 // A read that it cannot answer goes the way of any other call: one of a caller that was told of history which it lacks, which is
 // for the leader to judge, and any while it lags. journal/follower-reads.md has the other ways.
@@ -35,10 +34,6 @@ type reads struct {
 	// The reads of the state in memory, and of the store, which may be much further behind. Oldest first.
 	confirmed [sources][]confirmation
 	inStore   []confirmation // Those that it has been given.
-
-	held          []heldAnswer
-	heldBytes     int
-	leaderApplied uint64
 }
 
 type question struct {
@@ -51,11 +46,6 @@ type confirmation struct {
 	stamp []byte // The leader's.
 	at    mono.Instant
 	calls []*Call
-}
-
-type heldAnswer struct {
-	outcome
-	index uint64
 }
 
 type source int
@@ -87,12 +77,8 @@ func (t *Table) gather(c *Call) { t.reads.gathered = append(t.reads.gathered, c)
 
 // FlushReads comes after all that a flush applies.
 func (t *Table) FlushReads() {
-	if t.local != nil {
-		t.reads.leaderApplied = t.state.Applied.Index
-	}
 	t.lookUpReached(inMemory, t.state.Applied.Index)
 	t.lookUpReached(inStore, t.state.StoredIndex())
-	t.releaseHeld()
 	t.ask()
 }
 
@@ -163,7 +149,7 @@ func (t *Table) lookUp(c *Call) {
 	case c.Kind.Is(pb.NeedsStore):
 		t.Query(c)
 	default:
-		t.answerRead(c, t.state.LookUp(c.Call))
+		t.Answer(c, t.state.LookUp(c.Call))
 	}
 }
 
@@ -172,38 +158,13 @@ func (t *Table) leaveToLeader(c *Call) {
 	t.route(c)
 }
 
-// answerRead holds an answer back until the leader has applied all that it tells of. The leader renews without waiting to apply
-// what has just committed, which is sound only while nobody has heard of that. And it would have the heartbeats of a node
-// whose stamp is ahead of its own wait for its store, which in a failover could cost that node its leases.
-func (t *Table) answerRead(c *Call, a *pb.Answer) {
-	r := &t.reads
-	if c.Answered() || t.state.Applied.Index <= r.leaderApplied {
-		t.Answer(c, a)
-		return
-	}
-	a = t.Policy.AtOutbox(c.Kind, a, r.heldBytes)
-	t.stamp(a)
-	c.applied = true
-	r.held = append(r.held, heldAnswer{outcome{c, a}, t.state.Applied.Index})
-	r.heldBytes += effects.Reply{Answer: a}.Size()
-}
-
-func (t *Table) releaseHeld() {
-	r := &t.reads
-	for len(r.held) > 0 && (r.held[0].index <= r.leaderApplied || r.held[0].call.Answered()) {
-		held := queue.Shift(&r.held)
-		r.heldBytes -= effects.Reply{Answer: held.answer}.Size()
-		t.AnswerAsItIs(held.call, held.answer)
-	}
-}
-
 // tickReads gives up on the reads that we have kept waiting. A confirmation stays until it is reached, to show that we lag.
 func (t *Table) tickReads() {
 	r := &t.reads
 	for _, batches := range [][]confirmation{r.confirmed[inMemory], r.confirmed[inStore], r.inStore} {
 		for i := 0; i < len(batches) && t.env.Since(batches[i].at) > maxLag; i++ {
 			for _, c := range batches[i].calls {
-				if !c.Answered() && !c.applied && !c.forLeader {
+				if !c.Answered() && !c.forLeader {
 					t.leaveToLeader(c)
 				}
 			}

@@ -123,9 +123,6 @@ func (t *Table) tickRelay() {
 // Hear takes what an envelope says of the leader's clock and credit. With the clock, the leader can tell how long a call has
 // been on its way, and serves none that we have given up.
 func (t *Table) Hear(e *wire.Envelope) {
-	if e.From == t.role.Leader {
-		t.reads.leaderApplied = max(t.reads.leaderApplied, e.Applied)
-	}
 	switch {
 	case e.From != t.role.Leader:
 	case wire.Lane(e.Lane) == wire.Control:

@@ -352,7 +352,7 @@ func (t *Table) Query(c *Call) {
 }
 
 func (t *Table) Queried(ticket uint64, a *pb.Answer) {
-	t.answerRead(t.queries[ticket], a)
+	t.Answer(t.queries[ticket], a)
 	delete(t.queries, ticket)
 }
 

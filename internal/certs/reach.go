@@ -47,6 +47,9 @@ func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	case *pb.Call_ReleaseMany:
 		return c.reach(r.ReleaseMany.GetShards()...)
 	case *pb.Call_GetLease:
+		if r.GetLease.GetShard() == pb.ProbeShard && !c.Prefixes().Cover(pb.ProbeShard) {
+			r.GetLease.Shard = c.Prefixes()[0]
+		}
 		return c.reach(r.GetLease.GetShard())
 	case *pb.Call_Check:
 		return c.reach(r.Check.GetShard())

@@ -127,3 +127,12 @@ func BenchmarkAuthorize(b *testing.B) {
 		}
 	}
 }
+
+func TestAProbeIsNotRefusedAndReadsNoOtherTeamsShard(t *testing.T) {
+	for prefix, reads := range map[string]string{"kv/": "kv/", "tenure": pb.ProbeShard} {
+		probe := &pb.GetLeaseRequest{Shard: pb.ProbeShard}
+		if refusal := member(prefix).confine(pb.CallOf(probe)); refusal != nil || probe.Shard != reads {
+			t.Errorf("with the prefix %s, a probe reads %s: %v", prefix, probe.Shard, refusal)
+		}
+	}
+}

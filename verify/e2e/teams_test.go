@@ -182,3 +182,16 @@ func TestIssuingCertificatesForTeams(t *testing.T) {
 	}
 	equal(t, must(os.ReadFile(filepath.Join(dir, "node-a", certs.CertFile))), before)
 }
+
+// A node probes its idle session, to learn whether that server reaches the leader.
+func TestTheProbesOfANodeWithAPrefixAreNotRefused(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	launch(t, []string{"TENURE_FENCED=true"}, "hold", "kv/1", "--node", "db-1", "--servers", strings.Join(addresses(c.servers), ","),
+		"--certs", c.issueFor(certs.Node, "db-1", "kv/"), "--promote", "true", "--demote", "true", "--stop", "true").prints("msg=leading")
+	time.Sleep(9 * time.Second) // An idle session is probed at least every 7.5 s.
+	for _, m := range c.servers {
+		if strings.Contains(m.stderr.String(), "a caller was refused") {
+			t.Errorf("%s has refused a node that kept within its prefix", m.name)
+		}
+	}
+}

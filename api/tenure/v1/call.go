@@ -10,6 +10,10 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 )
 
+// ProbeShard is the shard whose lease a node reads to learn whether a server reaches the leader.
+// A caller that may not read it is not refused: it reads the shard that is named as its first prefix instead.
+const ProbeShard = "tenure-probe"
+
 // The limits on a call.
 const (
 	// MinTTL outlasts a heartbeat interval and the replacement of a leader that is stuck, which alone takes half a second.

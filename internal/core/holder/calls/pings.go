@@ -80,7 +80,7 @@ func (s *Stream) answered(c Copy, id uint64) {
 
 // Probe puts a read that only the leader can answer on a stream at once, as a ping of a lane. Only the stream's account hears of its answer.
 func (t *Table) Probe(now mono.Instant, s *Stream, l Lane) {
-	op := &Op{Call: pb.CallOf(&pb.GetLeaseRequest{Shard: t.cfg.Node, Explain: true}), purpose: ToProbe, class: reading}
+	op := &Op{Call: pb.CallOf(&pb.GetLeaseRequest{Shard: pb.ProbeShard, Explain: true}), purpose: ToProbe, class: reading}
 	if l == Leases {
 		op.class = Renewing
 	}

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
@@ -41,7 +40,7 @@ const (
 // within 2 s. That has a retry hint, and so has [context.DeadlineExceeded]. Once a copy
 // may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
 // [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
-// A request that can have an if_none_since is given one, and a reshape an if_config, for the same reason. That is read afresh
+// A request that can have an if_none_since is given one, a reshape an if_config, and a transfer an if_term, for the same reason. That is read afresh
 // for each call, so a caller who repeats one for itself should give its own. A registration is TOO_OLD if another overtakes it.
 type Conn struct {
 	cluster Cluster
@@ -137,7 +136,8 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
-	if dated(request, &pb.StatusResponse{}) == nil {
+	m, ok := request.(proto.Message)
+	if !ok || !pb.LacksDate(m) {
 		return c.invoke(ctx, method, request, reply, options...)
 	}
 	for {
@@ -145,44 +145,26 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 		if err != nil {
 			return err
 		}
-		err = c.invoke(ctx, method, dated(request, status), reply, options...)
-		if !outdated(request, err) || errors.Is(err, ErrOutcomeUnknown) { // Under a later date it could take effect a second time.
+		err = c.invoke(ctx, method, pb.WithDate(m, status), reply, options...)
+		if !outdated(m, err) || errors.Is(err, ErrOutcomeUnknown) { // Under a later date it could take effect a second time.
 			return err
 		}
 	}
 }
 
-// outdated reports whether a request was refused for its date alone.
-func outdated(request any, err error) bool {
-	switch reason := pb.RefusalOf(err).GetReason(); request.(type) {
+// outdated reports whether a request was refused only for a date that we gave it.
+func outdated(request proto.Message, err error) bool {
+	reason := pb.RefusalOf(err).GetReason()
+	tooOld := reason == pb.Reason_TOO_OLD && pb.CallOf(request).Date() == nil
+	switch r := request.(type) {
 	case *pb.RegisterRequest: // Its id may be what is too old, which no later date would mend.
 		return false
+	case *pb.RetireRequest: // Or its cursor.
+		return tooOld && r.After == ""
 	case *pb.ReshapeRequest:
-		return reason == pb.Reason_CONFLICT
-	default:
-		return reason == pb.Reason_TOO_OLD
+		return tooOld || reason == pb.Reason_CONFLICT && r.IfConfig == 0
 	}
-}
-
-// dated returns a copy of a request that has its if_none_since or if_config from the status, or nil unless the request is one that
-// lacks it. These are repeated or given up when an answer is lost, and the first copy, should it come after all, must undo nothing.
-func dated(request any, now *pb.StatusResponse) any {
-	if r, ok := request.(*pb.ReshapeRequest); ok && r != nil && r.IfConfig == 0 && !r.DryRun {
-		r = proto.CloneOf(r)
-		r.IfConfig = now.Config
-		return r
-	}
-	m, ok := request.(proto.Message)
-	if !ok || !m.ProtoReflect().IsValid() {
-		return nil
-	}
-	date := m.ProtoReflect().Descriptor().Fields().ByName("if_none_since")
-	if date == nil || !date.HasPresence() || m.ProtoReflect().Has(date) { // One that is required is the caller's to give.
-		return nil
-	}
-	m = proto.Clone(m)
-	m.ProtoReflect().Set(date, protoreflect.ValueOfUint64(now.Revision))
-	return m
+	return tooOld
 }
 
 func (c *Conn) invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {

@@ -40,19 +40,49 @@ func (s leaseService) Resume(ctx context.Context, r *pb.ResumeRequest) (*pb.Resu
 // Retire lists the keys to delete only once the shards are retired and vacant, since nobody can then write more.
 func (s leaseService) Retire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
 	r.Erase = nil
-	if r.DryRun {
+	switch {
+	case r.Undo:
+		return s.unretire(ctx, r)
+	case r.DryRun:
 		return s.tryRetire(ctx, r)
+	case r.After != "" && !r.KeepMetadata:
+		return s.erase(ctx, r)
 	}
-	deletes := !r.Undo && !r.KeepMetadata
-	if r.After == "" || !deletes {
-		if err := s.beginRetire(ctx, r); err != nil {
-			return nil, err
-		}
+	if err := s.beginRetire(ctx, r); err != nil {
+		return nil, err
 	}
-	if !deletes {
+	if r.KeepMetadata {
 		return &pb.RetireResponse{Done: uint32(len(r.Shards))}, nil
 	}
-	return s.erase(ctx, r)
+	response, err := s.erase(ctx, r)
+	if refusal := pb.RefusalOf(err); refusal != nil {
+		return nil, refusal.AfterAnEffect().After(retryHint())
+	}
+	return response, err
+}
+
+// unretire gives a request that has no date one from before its check, so that a page which is deleted after that overtakes it.
+func (s leaseService) unretire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
+	dated := r.IfNoneSince != nil
+	if !dated {
+		status, err := unary(ctx, s.server, pb.CallOf(&pb.StatusRequest{}), (*pb.Answer).GetStatus)
+		if err != nil {
+			return nil, err
+		}
+		r.IfNoneSince = &status.Revision
+	}
+	rest := proto.CloneOf(r)
+	rest.After = ""
+	page, err := s.tryRetire(ctx, rest)
+	for page.GetNext() != "" {
+		rest.Shards, rest.After = rest.Shards[page.Done:], page.Next
+		page, err = s.tryRetire(ctx, rest)
+	}
+	mayBeCopy := dated && pb.RefusalOf(err).GetReason() == pb.Reason_NOT_FOUND // Only the log knows.
+	if r.DryRun || err != nil && !mayBeCopy {
+		return page, err
+	}
+	return unary(ctx, s.server, pb.CallOf(r), func(*pb.Answer) *pb.RetireResponse { return &pb.RetireResponse{Done: uint32(len(r.Shards))} })
 }
 
 func (s leaseService) tryRetire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
@@ -63,10 +93,8 @@ func (s leaseService) tryRetire(ctx context.Context, r *pb.RetireRequest) (*pb.R
 
 // beginRetire gives a request that has no date that of its own effect, so that an undo is not overridden by the rest.
 func (s leaseService) beginRetire(ctx context.Context, r *pb.RetireRequest) error {
-	if !r.Undo { // The log knows whether a name is retired, and whether an undo is a copy.
-		if _, err := s.tryRetire(ctx, r); err != nil {
-			return err
-		}
+	if _, err := s.tryRetire(ctx, r); err != nil {
+		return err
 	}
 	answer, err := s.ask(ctx, replica.Request{Call: pb.CallOf(proto.CloneOf(r))})
 	if err == nil && r.IfNoneSince == nil {

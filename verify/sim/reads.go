@@ -76,7 +76,7 @@ func (r *run) steer() {
 	}
 	r.sendAnywhere(call)
 	if r.Chance(0.3) {
-		r.sendAnywhere(r.ban())
+		r.sendAnywhere(r.ban(since))
 	}
 	if r.Chance(0.3) {
 		r.sendAnywhere(r.plannedWork(since))
@@ -98,11 +98,11 @@ func (r *run) plannedWork(since *uint64) *pb.Call {
 }
 
 // ban has two operators cut off and pardon each other, and look at the list. No simulated server goes by it.
-func (r *run) ban() *pb.Call {
+func (r *run) ban(since *uint64) *pb.Call {
 	if r.Chance(0.4) {
 		return pb.CallOf(&pb.BansRequest{})
 	}
-	call := pb.CallOf(&pb.BanRequest{Role: "operator", Name: pick(r, "ann", "bob"), BeforeUnix: pick[int64](r, 0, 2), Undo: r.Chance(0.3)})
+	call := pb.CallOf(&pb.BanRequest{Role: "operator", Name: pick(r, "ann", "bob"), BeforeUnix: pick[int64](r, 0, 1, 2), Undo: r.Chance(0.3), IfNoneSince: since})
 	call.Certificate = &pb.Certificate{Role: "operator", Name: pick(r, "ann", "bob"), NotBeforeUnix: pick[int64](r, 1, 2)}
 	return call
 }

@@ -1213,7 +1213,9 @@ type ReshapeRequest struct {
 	// Begin only from this configuration, or else refuse with CONFLICT. Give it, and the same in every copy, if the request may be
 	// repeated: otherwise a copy begins the change again after it has been cancelled or succeeded by another. If the answer to an
 	// earlier copy was lost, a CONFLICT leaves open whether that began it. History says, since its id would be the next number.
-	IfConfig      uint64 `protobuf:"varint,3,opt,name=if_config,json=ifConfig,proto3" json:"if_config,omitempty"`
+	IfConfig uint64 `protobuf:"varint,3,opt,name=if_config,json=ifConfig,proto3" json:"if_config,omitempty"`
+	// Optional, as in a MoveRequest: no reshape that gave it has since found the voters as it wanted them, which leaves the configuration's number alone.
+	IfNoneSince   *uint64 `protobuf:"varint,4,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,6 +1267,13 @@ func (x *ReshapeRequest) GetDryRun() bool {
 func (x *ReshapeRequest) GetIfConfig() uint64 {
 	if x != nil {
 		return x.IfConfig
+	}
+	return 0
+}
+
+func (x *ReshapeRequest) GetIfNoneSince() uint64 {
+	if x != nil && x.IfNoneSince != nil {
+		return *x.IfNoneSince
 	}
 	return 0
 }
@@ -1527,7 +1536,9 @@ func (x *HistoryResponse) GetConfigurations() []*Configuration {
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty leaves the choice to the leader.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Optional: hand over only in this term, which the status gives. In a later one, the call succeeds if the named server leads, and is otherwise TOO_OLD.
+	IfTerm        uint64 `protobuf:"varint,2,opt,name=if_term,json=ifTerm,proto3" json:"if_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1567,6 +1578,13 @@ func (x *TransferRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *TransferRequest) GetIfTerm() uint64 {
+	if x != nil {
+		return x.IfTerm
+	}
+	return 0
 }
 
 type TransferResponse struct {
@@ -1781,7 +1799,9 @@ type SetSparesRequest struct {
 	DeadAfter   *durationpb.Duration `protobuf:"bytes,2,opt,name=dead_after,json=deadAfter,proto3" json:"dead_after,omitempty"`
 	AtMostEvery *durationpb.Duration `protobuf:"bytes,3,opt,name=at_most_every,json=atMostEvery,proto3" json:"at_most_every,omitempty"`
 	// Forget the spares and the times. Nothing else may be given.
-	Off           bool `protobuf:"varint,4,opt,name=off,proto3" json:"off,omitempty"`
+	Off bool `protobuf:"varint,4,opt,name=off,proto3" json:"off,omitempty"`
+	// Optional, as in a MoveRequest: nobody has set the spares since. It needs version 9.
+	IfNoneSince   *uint64 `protobuf:"varint,5,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1862,13 @@ func (x *SetSparesRequest) GetOff() bool {
 		return x.Off
 	}
 	return false
+}
+
+func (x *SetSparesRequest) GetIfNoneSince() uint64 {
+	if x != nil && x.IfNoneSince != nil {
+		return *x.IfNoneSince
+	}
+	return 0
 }
 
 type SetSparesResponse struct {
@@ -2255,7 +2282,7 @@ func (x *Ban) GetBy() string {
 	return ""
 }
 
-// A BanRequest replaces any ban of that role and name.
+// A BanRequest replaces any ban of that role and name. If both have a before_unix, one with an earlier time is INVALID.
 type BanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -2263,7 +2290,9 @@ type BanRequest struct {
 	// As in a Ban.
 	BeforeUnix int64 `protobuf:"varint,3,opt,name=before_unix,json=beforeUnix,proto3" json:"before_unix,omitempty"`
 	// Lift the ban. If there is none, the answer is NOT_FOUND.
-	Undo          bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	// Optional, as in a MoveRequest: nobody has made or lifted a ban since. It needs version 9.
+	IfNoneSince   *uint64 `protobuf:"varint,5,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2324,6 +2353,13 @@ func (x *BanRequest) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *BanRequest) GetIfNoneSince() uint64 {
+	if x != nil && x.IfNoneSince != nil {
+		return *x.IfNoneSince
+	}
+	return 0
 }
 
 type BanResponse struct {
@@ -3448,11 +3484,13 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\bGranting\x12\x16\n" +
 	"\x06filled\x18\x01 \x01(\x04R\x06filled\x127\n" +
 	"\tsaturated\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tsaturated\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\rR\x04rate\"^\n" +
+	"\x04rate\x18\x03 \x01(\rR\x04rate\"\x99\x01\n" +
 	"\x0eReshapeRequest\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tif_config\x18\x03 \x01(\x04R\bifConfig\"\xcd\x02\n" +
+	"\tif_config\x18\x03 \x01(\x04R\bifConfig\x12'\n" +
+	"\rif_none_since\x18\x04 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_since\"\xcd\x02\n" +
 	"\x0fReshapeResponse\x12)\n" +
 	"\x06change\x18\x01 \x01(\v2\x11.tenure.v1.ChangeR\x06change\x12\x1a\n" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\x12<\n" +
@@ -3469,9 +3507,10 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x0eHistoryRequest\"\x80\x01\n" +
 	"\x0fHistoryResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12@\n" +
-	"\x0econfigurations\x18\x02 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\"%\n" +
+	"\x0econfigurations\x18\x02 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\">\n" +
 	"\x0fTransferRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aif_term\x18\x02 \x01(\x04R\x06ifTerm\"*\n" +
 	"\x10TransferResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"Q\n" +
 	"\x05Build\x12\x16\n" +
@@ -3482,13 +3521,15 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"+\n" +
 	"\x0fUpgradeResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\xb5\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xf0\x01\n" +
 	"\x10SetSparesRequest\x12\x16\n" +
 	"\x06spares\x18\x01 \x03(\tR\x06spares\x128\n" +
 	"\n" +
 	"dead_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tdeadAfter\x12=\n" +
 	"\rat_most_every\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\vatMostEvery\x12\x10\n" +
-	"\x03off\x18\x04 \x01(\bR\x03off\"\x13\n" +
+	"\x03off\x18\x04 \x01(\bR\x03off\x12'\n" +
+	"\rif_none_since\x18\x05 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_since\"\x13\n" +
 	"\x11SetSparesResponse\"\x8c\x04\n" +
 	"\aHealing\x120\n" +
 	"\x06spares\x18\x01 \x03(\v2\x18.tenure.v1.Healing.SpareR\x06spares\x128\n" +
@@ -3522,14 +3563,16 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbefore_unix\x18\x03 \x01(\x03R\n" +
 	"beforeUnix\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02by\"i\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\"\xa4\x01\n" +
 	"\n" +
 	"BanRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbefore_unix\x18\x03 \x01(\x03R\n" +
 	"beforeUnix\x12\x12\n" +
-	"\x04undo\x18\x04 \x01(\bR\x04undo\"\r\n" +
+	"\x04undo\x18\x04 \x01(\bR\x04undo\x12'\n" +
+	"\rif_none_since\x18\x05 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_since\"\r\n" +
 	"\vBanResponse\"\r\n" +
 	"\vBansRequest\"2\n" +
 	"\fBansResponse\x12\"\n" +
@@ -3776,6 +3819,9 @@ func file_tenure_v1_cluster_proto_init() {
 	}
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_fleet_proto_init()
+	file_tenure_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tenure_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_tenure_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

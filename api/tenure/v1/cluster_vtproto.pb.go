@@ -1072,6 +1072,11 @@ func (m *ReshapeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfNoneSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNoneSince))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IfConfig != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfConfig))
 		i--
@@ -1429,6 +1434,11 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfTerm))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -1644,6 +1654,11 @@ func (m *SetSparesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfNoneSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNoneSince))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Off {
 		i--
@@ -2226,6 +2241,11 @@ func (m *BanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfNoneSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNoneSince))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Undo {
 		i--
@@ -3393,6 +3413,9 @@ func (m *ReshapeRequest) SizeVT() (n int) {
 	if m.IfConfig != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfConfig))
 	}
+	if m.IfNoneSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfNoneSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3517,6 +3540,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IfTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3606,6 +3632,9 @@ func (m *SetSparesRequest) SizeVT() (n int) {
 	}
 	if m.Off {
 		n += 2
+	}
+	if m.IfNoneSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfNoneSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3821,6 +3850,9 @@ func (m *BanRequest) SizeVT() (n int) {
 	}
 	if m.Undo {
 		n += 2
+	}
+	if m.IfNoneSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfNoneSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6789,6 +6821,26 @@ func (m *ReshapeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoneSince", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoneSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7528,6 +7580,25 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfTerm", wireType)
+			}
+			m.IfTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8067,6 +8138,26 @@ func (m *SetSparesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Off = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoneSince", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoneSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9423,6 +9514,26 @@ func (m *BanRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Undo = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoneSince", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoneSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -344,7 +344,7 @@ func (x *Pause) GetLeft() *durationpb.Duration {
 type ForgetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Optional, as in a MoveRequest: the node has not registered since.
+	// Optional, as in a MoveRequest: since then the node has not registered, been drained or let back, or had a shard moved to it or paused for it.
 	IfNoneSince   *uint64 `protobuf:"varint,2,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -442,7 +442,7 @@ type RetireRequest struct {
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Grant the shards no more, even if they are held, and delete nothing. A lease goes on until it is released or revoked.
 	KeepMetadata bool `protobuf:"varint,4,opt,name=keep_metadata,json=keepMetadata,proto3" json:"keep_metadata,omitempty"`
-	// Let the names be used again. Metadata that was deleted does not come back.
+	// Let the names be used again. Metadata that was deleted does not come back, so it is CONFLICT while only a part of a shard's has been.
 	Undo bool `protobuf:"varint,5,opt,name=undo,proto3" json:"undo,omitempty"`
 	// Optional, as in a MoveRequest: no retirement has been undone since, or for an undo, none of these shards has been retired since.
 	IfNoneSince *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`

@@ -55,13 +55,11 @@ func (c *Call) Kind() Kind {
 		if r.Rebalance.GetMode() == RebalanceRequest_DRY_RUN {
 			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
 		}
-		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
-	case *Call_Move, *Call_Drain, *Call_Ban, *Call_SetSpares:
-		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
-	case *Call_Pause, *Call_Resume:
-		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
+		return Kind{Grants, 1, ByOperator, Idempotent, Logged | Dated}
+	case *Call_Move, *Call_Drain, *Call_Ban, *Call_SetSpares, *Call_Pause, *Call_Resume:
+		return Kind{Grants, 1, ByOperator, Idempotent, Logged | Dated}
 	case *Call_Forget:
-		return Kind{Grants, candidacies, ByOperator, Idempotent, Logged}
+		return Kind{Grants, candidacies, ByOperator, Idempotent, Logged | Dated}
 	case *Call_Revoke: // It names a token, which can be revoked only once.
 		return Kind{Grants, 1, ByOperator, AtMostOnce, Logged}
 
@@ -74,7 +72,7 @@ func (c *Call) Kind() Kind {
 		if r.Retire.GetDryRun() {
 			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
 		}
-		return Kind{Metadata, 1 + (len(r.Retire.GetShards())+r.Retire.Erased())/8 + r.Retire.SizeVT()/1024, ByOperator, Idempotent, Write}
+		return Kind{Metadata, 1 + (len(r.Retire.GetShards())+r.Retire.Erased())/8 + r.Retire.SizeVT()/1024, ByOperator, Idempotent, Write | Dated}
 	case *Call_FindLeases, *Call_Failovers:
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_GetLease:
@@ -100,7 +98,7 @@ func (c *Call) Kind() Kind {
 		if r.Reshape.GetDryRun() {
 			return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster | ReadOnly}
 		}
-		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster}
+		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster | Dated}
 	case *Call_Upgrade: // A version only rises.
 		if r.Upgrade.GetDryRun() {
 			return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster | ReadOnly}
@@ -109,9 +107,9 @@ func (c *Call) Kind() Kind {
 	case *Call_Cancel:
 		return Kind{Grants, 1, ByOperator, ifNamed(r.Cancel.GetChange() != 0), AboutCluster}
 	case *Call_AcceptLoss:
-		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster}
+		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster | Dated}
 	case *Call_Transfer:
-		return Kind{Grants, 1, ByOperator, ifNamed(r.Transfer.GetName() != ""), AboutCluster}
+		return Kind{Grants, 1, ByOperator, ifNamed(r.Transfer.GetName() != ""), AboutCluster | Dated}
 	}
 	return unknownKind
 }
@@ -200,6 +198,9 @@ const (
 	AboutCluster
 	// AnyServer: its answer is in the state that every server has, so a follower may look it up.
 	AnyServer
+	// Dated: an operator's call that can say how the cluster stood when it was sent. A copy that comes late then undoes
+	// nothing newer, and an equal request is a copy. See WithDate.
+	Dated
 
 	// Write: it changes metadata, or the keyspace.
 	Write = Logged | NeedsStore

@@ -22,10 +22,7 @@ func everyCall() map[protoreflect.Name]*Call {
 	return calls
 }
 
-func requestOf(call *Call) protoreflect.Message {
-	m := call.ProtoReflect()
-	return m.Get(m.WhichOneof(m.Descriptor().Oneofs().ByName("request"))).Message()
-}
+func requestOf(call *Call) protoreflect.Message { return call.Message().ProtoReflect() }
 
 func TestEveryCallHasARow(t *testing.T) {
 	for name, call := range everyCall() {
@@ -83,5 +80,28 @@ func TestEveryRequestFindsItsCall(t *testing.T) {
 	}
 	if got := CallOf(&DescribeRequest{}); got != nil {
 		t.Errorf("a request that no call carries was wrapped as %v", got)
+	}
+}
+
+// Whoever repeats a call leaves a copy behind, which may come after the operator's next.
+func TestEveryOrderThatMayBeRepeatedIsGivenADate(t *testing.T) {
+	for name, call := range everyCall() {
+		kind, request := call.Kind(), call.Message()
+		if repeated := kind.By == ByOperator && kind.Repeat == Idempotent; repeated && !kind.Is(Dated) {
+			t.Errorf("%s may be repeated, and is not Dated", name)
+		}
+		if wanted := kind.Is(Dated) && name != "accept_loss" || name == "register"; LacksDate(request) != wanted { // That one requires its date.
+			t.Errorf("%s can be given a date: %t", name, !wanted)
+		}
+		dated := WithDate(request, &StatusResponse{Revision: 5, Config: 6, Term: 7, Version: versionOfDatedBans})
+		if LacksDate(dated) {
+			t.Errorf("%s still lacks a date: {%v}", name, dated)
+		}
+	}
+}
+
+func TestABanIsNotDatedForAClusterThatWouldRefuseIt(t *testing.T) {
+	if dated := WithDate(&BanRequest{}, &StatusResponse{Revision: 5, Version: 8}); CallOf(dated).Date() != nil {
+		t.Errorf("it is sent as {%v}", dated)
 	}
 }

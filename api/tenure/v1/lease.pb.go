@@ -1465,7 +1465,9 @@ type WatchRequest struct {
 	AfterRevision uint64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	// Send pages in place of holders and changes. They take about a tenth of the bytes, and have only what a router needs: each
 	// shard's node, address and token. Of the changes that a shard goes through within a moment they have only the last.
-	Packed        bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	// With after_revision: the within of the stream that is resumed. If the caller's certificate now gives another, the watch is REVISION_GONE.
+	Within        string `protobuf:"bytes,4,opt,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1523,13 @@ func (x *WatchRequest) GetPacked() bool {
 	return false
 }
 
+func (x *WatchRequest) GetWithin() string {
+	if x != nil {
+		return x.Within
+	}
+	return ""
+}
+
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A page of the opening list. Pages come before any change, and carry no revision.
@@ -1529,6 +1538,8 @@ type WatchResponse struct {
 	// Everything up to this revision has been sent; the first message that has one ends the opening
 	// list. A quiet stream still gets one twice a second, so silence means a broken stream.
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In the first message, if the caller's certificate narrows the prefix that was asked for: the prefix that is served.
+	Within string `protobuf:"bytes,9,opt,name=within,proto3" json:"within,omitempty"`
 	// Routes, in the format that docs/design/routers.md describes. Once a message has a revision, the pages so far, applied in order,
 	// give the map at that revision. The first pages after a resumption may repeat what the watcher has.
 	Pages [][]byte `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
@@ -1537,7 +1548,9 @@ type WatchResponse struct {
 	// The server that speaks. It is in the first message, and in the next after a change of leader or configuration.
 	Server *Description `protobuf:"bytes,6,opt,name=server,proto3" json:"server,omitempty"`
 	// How long after the watch began this was sent, by the server's clock. It shows a watcher that its messages are queueing.
-	SentAfterUs   uint64 `protobuf:"varint,7,opt,name=sent_after_us,json=sentAfterUs,proto3" json:"sent_after_us,omitempty"`
+	SentAfterUs uint64 `protobuf:"varint,7,opt,name=sent_after_us,json=sentAfterUs,proto3" json:"sent_after_us,omitempty"`
+	// Unless the map is unconfirmed: it has all that had been acknowledged this long before the message was sent.
+	AgeUs         uint64 `protobuf:"varint,8,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1606,13 @@ func (x *WatchResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *WatchResponse) GetWithin() string {
+	if x != nil {
+		return x.Within
+	}
+	return ""
+}
+
 func (x *WatchResponse) GetPages() [][]byte {
 	if x != nil {
 		return x.Pages
@@ -1617,6 +1637,13 @@ func (x *WatchResponse) GetServer() *Description {
 func (x *WatchResponse) GetSentAfterUs() uint64 {
 	if x != nil {
 		return x.SentAfterUs
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetAgeUs() uint64 {
+	if x != nil {
+		return x.AgeUs
 	}
 	return 0
 }
@@ -1913,19 +1940,22 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x10\n" +
-	"\x0eRevokeResponse\"e\n" +
+	"\x0eRevokeResponse\"}\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xec\x02\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\x12\x16\n" +
+	"\x06within\x18\x04 \x01(\tR\x06within\"\x9b\x03\n" +
 	"\rWatchResponse\x12*\n" +
 	"\aholders\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\aholders\x129\n" +
 	"\achanges\x18\x02 \x03(\v2\x1f.tenure.v1.WatchResponse.ChangeR\achanges\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x14\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06within\x18\t \x01(\tR\x06within\x12\x14\n" +
 	"\x05pages\x18\x04 \x03(\fR\x05pages\x12 \n" +
 	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x12.\n" +
 	"\x06server\x18\x06 \x01(\v2\x16.tenure.v1.DescriptionR\x06server\x12\"\n" +
-	"\rsent_after_us\x18\a \x01(\x04R\vsentAfterUs\x1aL\n" +
+	"\rsent_after_us\x18\a \x01(\x04R\vsentAfterUs\x12\x15\n" +
+	"\x06age_us\x18\b \x01(\x04R\x05ageUs\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xd6\b\n" +

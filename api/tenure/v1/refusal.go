@@ -131,3 +131,11 @@ func (r Reason) HTTPStatus() int {
 	}
 	return http.StatusConflict
 }
+
+// AfterAnEffect is the refusal of a call that has had some effect, or may have. Any reason but OUTCOME_UNKNOWN would say that it had none.
+func (r *Refusal) AfterAnEffect() *Refusal {
+	if r.Reason == Reason_OUTCOME_UNKNOWN {
+		return r
+	}
+	return &Refusal{Reason: Reason_OUTCOME_UNKNOWN, Cause: r.Reason, Message: r.Message, Leader: r.Leader, RetryAfter: r.RetryAfter}
+}

@@ -46,6 +46,23 @@ func (l List) Since(revision uint64) List {
 	return List{&wire.Bans{Bans: l.GetBans(), Revision: revision}}
 }
 
+// Has reports whether the list is as a request would have it.
+func (l List) Has(r *pb.BanRequest) bool {
+	at, found := l.find(r.Role, r.Name)
+	if r.Undo {
+		return !found
+	}
+	return found && l.GetBans()[at].BeforeUnix == r.BeforeUnix
+}
+
+// RefuseEarlier keeps a ban from sparing a certificate that an earlier ban was made to replace.
+func (l List) RefuseEarlier(r *pb.BanRequest) *pb.Refusal {
+	if at, found := l.find(r.Role, r.Name); found && !r.Undo && r.BeforeUnix != 0 && r.BeforeUnix < l.GetBans()[at].BeforeUnix {
+		return pb.Refuse(pb.Reason_INVALID, "the certificate to spare is banned already, since %s %s has a later one; name that, or a newer one", r.Role, r.Name)
+	}
+	return nil
+}
+
 // Apply returns the list as a request leaves it, which was made with that certificate and has that revision.
 func (l List) Apply(r *pb.BanRequest, by *pb.Certificate, revision uint64) (List, *pb.Refusal) {
 	at, found := l.find(r.Role, r.Name)

@@ -135,18 +135,6 @@ func (t *Table) use(id ShardID) ShardID {
 	return id
 }
 
-// overtaken is the rule that an operator's call which comes late undoes nothing that came after it, nor its own first copy's effect.
-func overtaken(ifNoneSince *uint64, last uint64) bool {
-	return ifNoneSince != nil && last > *ifNoneSince
-}
-
-func tooLate(of string, alreadySo bool) *pb.Refusal {
-	if alreadySo {
-		return nil
-	}
-	return pb.Refuse(pb.Reason_TOO_OLD, "%s has changed since the revision given; ask again with a later one", of)
-}
-
 // RepeatsHandover reports whether a move would turn the planned one for which the shard has been released into one that accepts a loss.
 func (t *Table) RepeatsHandover(r *pb.MoveRequest) bool {
 	s := t.Shard(t.ShardNamed(r.Shard))
@@ -161,7 +149,7 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
 	case s.Retired:
 		return t.refuseRetired(s, r.Shard)
-	case overtaken(r.IfNoneSince, s.movedAt):
+	case overtaken(r.IfNoneSince, t.dateForMove(s)):
 		return tooLate("shard "+r.Shard, n != nil && (s.Successor == n.ID || s.Successor == 0 && s.heldBy(n)))
 	case n != nil && s.heldBy(n):
 		t.editShard(id).Successor = 0 // Which is how a move is called off.

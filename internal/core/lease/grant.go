@@ -166,6 +166,7 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	s.Ending = how
 	s.Continuous = continuous
 	s.ownDeadline = now
+	t.outdateMoves(s)
 	t.announce(s)
 }
 

@@ -72,7 +72,7 @@ func (n *Node) remembering(r *pb.RegisterRequest, incarnation uint64, dated bool
 func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Prefixes) *pb.RegisterResponse {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
-		n = t.LoadNode(&wire.Node{Name: r.Node, DrainedAt: t.forgotten.revision}) // It may have been drained, and forgotten.
+		n = t.LoadNode(&wire.Node{Name: r.Node, DrainedAt: t.dateOfNewcomer()})
 	}
 	if told := n.toldOf(r); told != nil {
 		return told

@@ -160,7 +160,7 @@ func (t *Table) pause(now mono.Instant, r *pb.PauseRequest) *pb.Refusal {
 	i, found := t.pauses.find(r.Prefix)
 	switch {
 	case overtaken(r.IfNoneSince, t.pauses.revision):
-		return tooLate("the list of pauses", found && t.pauses.all[i].revision > *r.IfNoneSince)
+		return tooLate("the list of pauses", found && t.began(r, t.pauses.all[i]))
 	case !found && len(t.pauses.all) >= maxPauses:
 		return pb.Refuse(pb.Reason_INVALID, "%d prefixes are paused already; resume some, or pause a shorter prefix", maxPauses)
 	case !found:
@@ -169,20 +169,27 @@ func (t *Table) pause(now mono.Instant, r *pb.PauseRequest) *pb.Refusal {
 	length := r.Duration.AsDuration()
 	t.pauses.all[i] = pause{r.Prefix, t.Revision(), length, now.Add(length)}
 	t.pauses.revision = t.Revision()
+	t.NoteDone(pb.CallOf(r))
 	t.changes.Pauses = t.pauses.record()
 	return nil
+}
+
+// began reports whether a pause is the one that a copy of the request began. Another's may be of another length.
+func (t *Table) began(r *pb.PauseRequest, p pause) bool {
+	return p.revision > *r.IfNoneSince && (t.rules < wire.RulesOf9 || t.DoneAt(pb.CallOf(r)) == p.revision)
 }
 
 func (t *Table) resume(r *pb.ResumeRequest) *pb.Refusal {
 	i, found := t.pauses.find(r.Prefix)
 	switch {
 	case overtaken(r.IfNoneSince, t.pauses.revision):
-		return tooLate("the list of pauses", !found)
+		return tooLate("the list of pauses", !found && t.mayBeCopy(r))
 	case !found:
 		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no pause of the prefix %q; `tenure cluster status` lists those that are in force", r.Prefix)
 	}
 	t.pauses.all = slices.Delete(t.pauses.all, i, i+1)
 	t.pauses.revision = t.Revision()
+	t.NoteDone(pb.CallOf(r))
 	t.changes.Pauses = t.pauses.record()
 	return nil
 }

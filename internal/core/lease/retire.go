@@ -21,15 +21,17 @@ const maxRetired = maxShards / 4
 
 type retirements struct {
 	at map[string]uint64 // The revision of each.
-	// The oldest first, and then by name. One that is not as in the map has been undone.
+	// The oldest first, and then by name. One that is not as in the map has been undone or made again.
 	order    []Retirement
 	undoneAt uint64
+	erased   map[string]bool // As in Retirement.
 }
 
 // A Retirement is a name to store. With no revision, its record is deleted.
 type Retirement struct {
 	Shard    string
 	Revision uint64
+	Erased   bool // Some of its metadata has been deleted.
 }
 
 // Retired reports whether a name is, whether or not it is in the table.
@@ -43,6 +45,9 @@ func (t *Table) LoadRetirements(all []Retirement) {
 	t.retired.order = all
 	for _, r := range all {
 		t.retired.at[r.Shard] = r.Revision
+		if r.Erased {
+			t.retired.erased[r.Shard] = true
+		}
 	}
 }
 
@@ -67,9 +72,15 @@ func (t *Table) retire(r *pb.RetireRequest) *pb.Refusal {
 			return RefuseRetiringHeld(s.Name, t.name(s.Holder))
 		}
 	}
+	for i, of := range r.Erase[:min(len(r.Erase), len(r.Shards))] {
+		if len(of.GetKeys()) > 0 && t.rules >= wire.RulesOf9 {
+			t.retired.erased[r.Shards[i]] = true
+		}
+	}
+	t.retired.tidy()
 	for _, name := range slices.Sorted(slices.Values(r.Shards)) {
-		if !t.Retired(name) {
-			t.retired.order = append(t.retired.order, Retirement{name, t.Revision()})
+		if !t.Retired(name) || t.rules >= wire.RulesOf9 { // To retire it again overtakes an undo that is on its way.
+			t.retired.order = append(t.retired.order, Retirement{Shard: name, Revision: t.Revision()})
 			t.setRetired(name, t.Revision())
 		}
 		t.dropClaims(t.ShardNamed(name))
@@ -83,14 +94,21 @@ func (t *Table) retire(r *pb.RetireRequest) *pb.Refusal {
 	return nil
 }
 
+// tidy keeps the order from growing with each repetition.
+func (r *retirements) tidy() {
+	if len(r.order) > 2*len(r.at) {
+		r.order = slices.DeleteFunc(r.order, func(old Retirement) bool { return r.at[old.Shard] != old.Revision })
+	}
+}
+
 // RefuseRetiringHeld is the refusal for a shard whose holder may be relying on its metadata.
 func RefuseRetiringHeld(shard, holder string) *pb.Refusal {
 	return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s; have that give it up, or revoke its lease with `tenure lease retire --force`", shard, holder)
 }
 
 func (t *Table) unretire(r *pb.RetireRequest) *pb.Refusal {
-	if overtaken(r.IfNoneSince, t.retired.undoneAt) && !slices.ContainsFunc(r.Shards, t.Retired) {
-		return nil // It may be a copy.
+	if overtaken(r.IfNoneSince, t.retired.undoneAt) && !slices.ContainsFunc(r.Shards, t.Retired) && t.mayBeCopy(r) {
+		return nil
 	}
 	for _, name := range r.Shards {
 		switch {
@@ -104,6 +122,7 @@ func (t *Table) unretire(r *pb.RetireRequest) *pb.Refusal {
 		t.setRetired(name, 0)
 	}
 	t.retired.undoneAt = t.Revision()
+	t.NoteDone(pb.CallOf(r))
 	return nil
 }
 
@@ -116,10 +135,11 @@ func RefuseNotRetired(shard string) *pb.Refusal {
 func (t *Table) setRetired(name string, revision uint64) {
 	if revision == 0 {
 		delete(t.retired.at, name)
+		delete(t.retired.erased, name)
 	} else {
 		t.retired.at[name] = revision
 	}
-	t.changes.Retirements = append(t.changes.Retirements, Retirement{name, revision})
+	t.changes.Retirements = append(t.changes.Retirements, Retirement{name, revision, t.retired.erased[name]})
 	if id := t.ShardNamed(name); id != 0 {
 		t.editShard(id).Retired = revision != 0
 	}
@@ -151,7 +171,7 @@ func (t *Table) RefuseForget(r *pb.ForgetRequest) *pb.Refusal {
 	switch n := t.NodeNamed(r.Node); {
 	case n == nil:
 		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", r.Node)
-	case overtaken(r.IfNoneSince, n.Incarnation):
+	case overtaken(r.IfNoneSince, t.dateForForget(n)):
 		return tooLate("node "+r.Node, false)
 	case n.expected():
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is being heard from; stop it first", r.Node)
@@ -162,8 +182,12 @@ func (t *Table) RefuseForget(r *pb.ForgetRequest) *pb.Refusal {
 }
 
 func (t *Table) forgetNode(now mono.Instant, r *pb.ForgetRequest) *pb.Refusal {
+	if t.NodeNamed(r.Node) == nil && t.DoneAt(pb.CallOf(r)) != 0 {
+		return nil
+	}
 	refusal := t.RefuseForget(r)
 	if refusal == nil {
+		t.NoteDone(pb.CallOf(r))
 		t.evict(now, &wire.Evict{Nodes: []string{r.Node}, Forget: true})
 	}
 	return refusal

@@ -18,14 +18,14 @@ func operate(t *Table, request proto.Message) *pb.Refusal {
 
 func TestTheOldestRetiredNamesAreDropped(t *testing.T) {
 	table := NewTable(&wire.Head{Revision: 10})
-	stored := []Retirement{{"second", 2}, {"again", 1}, {"first", 2}}
+	stored := []Retirement{{"second", 2, false}, {"again", 1, false}, {"first", 2, false}}
 	for i := len(stored); i < maxRetired; i++ {
-		stored = append(stored, Retirement{fmt.Sprint(i), 3})
+		stored = append(stored, Retirement{Shard: fmt.Sprint(i), Revision: 3})
 	}
 	table.LoadRetirements(stored)
 	operate(table, &pb.RetireRequest{Shards: []string{"again"}, Undo: true})
 	operate(table, &pb.RetireRequest{Shards: []string{"again", "new"}})
-	if got := fmt.Sprint(table.TakeChanges().Retirements); got != "[{again 0} {again 12} {new 12} {first 0}]" {
+	if got := fmt.Sprint(table.TakeChanges().Retirements); got != "[{again 0 false} {again 12 false} {new 12 false} {first 0 false}]" {
 		t.Errorf("the changes are %s", got)
 	}
 }

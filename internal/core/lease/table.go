@@ -161,6 +161,7 @@ type Table struct {
 	candidacies int
 	revoked     int // Of the leases.
 	limits      limits
+	orders      *wire.Orders
 	rules       uint32 // Under which the command that is being applied was logged.
 
 	rebalancing *wire.Rebalancing
@@ -180,7 +181,7 @@ func NewTable(head *wire.Head) *Table {
 		forgotten:  forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}},
 		bars:       bars{acceptedAt: head.GetLossAcceptedAt()},
 		pauses:     pauses{pins: map[ShardID]NodeID{}},
-		retired:    retirements{at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
+		retired:    retirements{erased: map[string]bool{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
 		history:    history{History: failovers.New()},
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},
@@ -188,6 +189,7 @@ func NewTable(head *wire.Head) *Table {
 		bounds:     bounds{map[candidacy]uint64{}, map[ShardID]lastKnown{}},
 		returns:    returns{restarting: map[NodeID]bool{}},
 		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
+		orders:     head.GetOrders(),
 		rules:      wire.Rules,
 
 		rebalancing: head.GetRebalancing(),
@@ -250,7 +252,8 @@ func (t *Table) Leases() int      { return t.tokens.count }
 // Head returns what NewTable would need, were the table stored as of an entry.
 func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 	return &wire.Head{
-		Applied: applied, Revision: t.Revision(), Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt, UnretiredAt: t.retired.undoneAt,
+		Applied: applied, Revision: t.Revision(), Orders: t.orders,
+		Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt, UnretiredAt: t.retired.undoneAt,
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 		Rebalancing: t.rebalancing,
 	}

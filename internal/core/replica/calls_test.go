@@ -135,16 +135,26 @@ func (s *script) call(node string, c command) *pb.Call {
 		for _, name := range args {
 			s.Server(name)
 		}
-		return &pb.Call{Request: &pb.Call_Reshape{Reshape: &pb.ReshapeRequest{Voters: args}}}
+		return pb.CallOf(&pb.ReshapeRequest{Voters: args, IfNoneSince: s.date(c)})
+	case "pause":
+		return pb.CallOf(&pb.PauseRequest{Duration: durationpb.New(time.Hour), IfNoneSince: s.date(c)})
 	case "accept-loss":
 		return pb.CallOf(&pb.AcceptLossRequest{})
 	case "cancel":
 		return &pb.Call{Request: &pb.Call_Cancel{Cancel: &pb.CancelRequest{}}}
-	case "transfer": // SERVER
-		return &pb.Call{Request: &pb.Call_Transfer{Transfer: &pb.TransferRequest{Name: args[0]}}}
+	case "transfer": // SERVER [term=N]
+		return &pb.Call{Request: &pb.Call_Transfer{Transfer: &pb.TransferRequest{Name: args[0], IfTerm: s.number(c.options["term"])}}}
 	}
 	s.t.Fatalf("there is no call %q", c.words[1])
 	return nil
+}
+
+// date reads the option since=REVISION.
+func (s *script) date(c command) *uint64 {
+	if c.options["since"] == "" {
+		return nil
+	}
+	return new(s.number(c.options["since"]))
 }
 
 func (s *script) show(c command) func(*pb.Answer) {

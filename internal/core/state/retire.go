@@ -18,12 +18,18 @@ const maxErasedBytes, keyWeight = 4 << 20, 16
 // retiredPrefix makes the retired names the metadata of a shard that has no name, so that backups carry them.
 const retiredPrefix = metaPrefix + "\x00"
 
+// erasedMark is the value of a name some of whose metadata has been deleted. Others have none.
+const erasedMark = "e"
+
 func storeRetirements(w Writer, all []lease.Retirement) {
 	for _, r := range all {
-		if key := []byte(retiredPrefix + r.Shard); r.Revision == 0 {
+		switch key, record := []byte(retiredPrefix+r.Shard), binary.BigEndian.AppendUint64(nil, r.Revision); {
+		case r.Revision == 0:
 			w.Delete(key)
-		} else {
-			w.Set(key, binary.BigEndian.AppendUint64(nil, r.Revision))
+		case r.Erased:
+			w.Set(key, append(record, erasedMark...))
+		default:
+			w.Set(key, record)
 		}
 	}
 }
@@ -32,13 +38,18 @@ func loadRetirements(r Reader, into *lease.Table) error {
 	var all []lease.Retirement
 	var bad error
 	err := scanKeys(r, retiredPrefix, "", func(key, record []byte) bool {
-		retirement := lease.Retirement{Shard: string(key[len(retiredPrefix):])}
-		_, retirement.Revision, bad = decodeMeta(key, record)
+		var retirement lease.Retirement
+		retirement, bad = decodeRetirement(key, record)
 		all = append(all, retirement)
 		return bad == nil
 	})
 	into.LoadRetirements(all)
 	return errors.Join(err, bad)
+}
+
+func decodeRetirement(key, record []byte) (lease.Retirement, error) {
+	value, revision, err := decodeMeta(key, record)
+	return lease.Retirement{Shard: string(key[len(retiredPrefix):]), Revision: revision, Erased: string(value) == erasedMark}, err
 }
 
 // erase finishes a Retire that has been through the table.
@@ -72,8 +83,36 @@ func tryRetire(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
 			retired++
 		}
 	}
+	if r.Undo {
+		return tryUndo(from, r)
+	}
 	page, err := toErase(from, r.Shards[:retired], r.After)
 	return &pb.Answer{Response: &pb.Answer_Retire{Retire: page}}, err
+}
+
+// tryUndo refuses to bring a shard back with only some of its keys. If it has more tombstones to pass than one read may, it says where to go on.
+func tryUndo(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
+	for i, after := 0, r.After; i < len(r.Shards); i, after = i+1, "" {
+		key := []byte(retiredPrefix + r.Shards[i])
+		record, _, err := from.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		if retirement, err := decodeRetirement(key, record); err != nil {
+			return nil, err
+		} else if !retirement.Erased {
+			continue
+		}
+		switch left, err := toErase(from, r.Shards[i:i+1], after); {
+		case err != nil:
+			return nil, err
+		case len(left.Erase[0].Keys) > 0:
+			return pb.Refuse(pb.Reason_CONFLICT, "only a part of the metadata of shard %s has been deleted; run `tenure lease retire` to its end first", r.Shards[i]).Answer(), nil
+		case left.Done == 0:
+			return &pb.Answer{Response: &pb.Answer_Retire{Retire: &pb.RetireResponse{Done: uint32(i), Next: left.Next}}}, nil
+		}
+	}
+	return &pb.Answer{Response: &pb.Answer_Retire{Retire: &pb.RetireResponse{}}}, nil
 }
 
 // toErase returns the first keys of the shards. The cursor spares it the tombstones that earlier calls have left.

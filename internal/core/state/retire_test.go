@@ -89,3 +89,18 @@ func TestADryRunKnowsAShardByAnyTrace(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardDoesNotComeBackWithHalfOfItsKeys(t *testing.T) {
+	s := newServer(t)
+	s.do(s.put("j", "", &pb.PutRequest{}), s.put("k", "", &pb.PutRequest{}))
+	s.release()
+	for _, step := range []struct {
+		erase []string
+		want  pb.Reason
+	}{{nil, 0}, {[]string{"j"}, pb.Reason_CONFLICT}, {nil, pb.Reason_CONFLICT}, {[]string{"k"}, 0}} {
+		s.answers(&pb.RetireRequest{Shards: []string{"a"}, Erase: []*pb.Keys{{Keys: step.erase}}}, 0)
+		if a := s.query(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, Undo: true, DryRun: true})); a.GetRefusal().GetReason() != step.want {
+			t.Errorf("with %d keys of 2 left, an undo is told {%v}", s.keysOf("a"), a)
+		}
+	}
+}

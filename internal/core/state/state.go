@@ -197,6 +197,8 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	for i, cmd := range batch.Commands {
 		answer := m.Leases.Apply(now, cmd)
 		switch {
+		case cmd.GetStep().GetKeepsVoters():
+			m.Leases.NoteVotersKept()
 		case cmd.GetStep().GetKind() == wire.Step_BARRIER:
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
@@ -204,9 +206,9 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited, m.Leases.FirstRevision()})
 			m.Keyspace.Applied(cmd.GetCall())
 		case cmd.GetCall().GetSetSpares() != nil:
-			answers[i] = m.setSpares(cmd.GetCall().GetSetSpares())
+			answers[i] = m.setSpares(cmd.GetCall())
 		case cmd.GetCall().GetBan() != nil:
-			answers[i] = m.ban(cmd.GetCall())
+			answers[i] = m.ban(cmd.GetCall(), batch.Rules)
 		default:
 			answers[i] = answer
 		}
@@ -214,21 +216,41 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	return answers, nil
 }
 
-func (m *Memory) ban(c *pb.Call) *pb.Answer {
+func (m *Memory) ban(c *pb.Call, rules uint32) *pb.Answer {
+	if late, refusal := m.Leases.Judge(c, "the list of bans", m.Bans.GetRevision(), m.Bans.Has(c.GetBan()) && m.Leases.DoneAt(c) != 0); late {
+		return unless(refusal)
+	}
+	if refusal := m.Bans.RefuseEarlier(c.GetBan()); refusal != nil && rules >= wire.RulesOf9 {
+		return refusal.Answer()
+	}
 	list, refusal := m.Bans.Apply(c.GetBan(), c.Certificate, m.Leases.Revision())
 	if refusal != nil {
 		return refusal.Answer()
 	}
+	m.Leases.NoteDone(c)
 	m.Bans = list
 	m.newBans = list.Bans
 	return &pb.Answer{}
 }
 
-func (m *Memory) setSpares(r *pb.SetSparesRequest) *pb.Answer {
-	members, refusal := m.Members.WithSpares(r)
+// unless is a success, unless there is a refusal.
+func unless(refusal *pb.Refusal) *pb.Answer {
 	if refusal != nil {
 		return refusal.Answer()
 	}
+	return &pb.Answer{}
+}
+
+func (m *Memory) setSpares(c *pb.Call) *pb.Answer {
+	setAt := m.Leases.Orders().GetSparesSetAt()
+	if late, refusal := m.Leases.Judge(c, "the list of spares", setAt, m.Leases.DoneAt(c) == setAt); late {
+		return unless(refusal)
+	}
+	members, refusal := m.Members.WithSpares(c.GetSetSpares())
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	m.Leases.NoteDone(c)
 	m.Members = members
 	return &pb.Answer{}
 }

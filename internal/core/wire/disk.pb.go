@@ -1334,17 +1334,19 @@ func (*LiftEmbargo) Descriptor() ([]byte, []int) {
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
 // nothing if the state has moved since. A SEAT is no part of a reshape, and always takes effect.
 type Step struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Kind    Step_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tenure.wire.Step_Kind" json:"kind,omitempty"`
-	Config  uint64                 `protobuf:"varint,2,opt,name=config,proto3" json:"config,omitempty"`
-	Change  uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
-	Phase   v1.Change_Phase        `protobuf:"varint,4,opt,name=phase,proto3,enum=tenure.v1.Change_Phase" json:"phase,omitempty"`
-	To      []*v1.Server           `protobuf:"bytes,5,rep,name=to,proto3" json:"to,omitempty"`
-	By      string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
-	Repair  bool                   `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
-	Seats   []*Seat                `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
-	Epoch   uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Version uint32                 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A BARRIER that only notes that an operator wants the voters as they are.
+	KeepsVoters bool            `protobuf:"varint,171,opt,name=keeps_voters,json=keepsVoters,proto3" json:"keeps_voters,omitempty"`
+	Kind        Step_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=tenure.wire.Step_Kind" json:"kind,omitempty"`
+	Config      uint64          `protobuf:"varint,2,opt,name=config,proto3" json:"config,omitempty"`
+	Change      uint64          `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	Phase       v1.Change_Phase `protobuf:"varint,4,opt,name=phase,proto3,enum=tenure.v1.Change_Phase" json:"phase,omitempty"`
+	To          []*v1.Server    `protobuf:"bytes,5,rep,name=to,proto3" json:"to,omitempty"`
+	By          string          `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
+	Repair      bool            `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
+	Seats       []*Seat         `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
+	Epoch       uint64          `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version     uint32          `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	// With a BEGIN or a RETARGET: the named spare that it brings in. The step is void unless that is still named.
 	Spare         string `protobuf:"bytes,251,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1379,6 +1381,13 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Step) GetKeepsVoters() bool {
+	if x != nil {
+		return x.KeepsVoters
+	}
+	return false
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -1581,6 +1590,7 @@ type Head struct {
 	// The revision at which a shard's retirement was last undone.
 	UnretiredAt   uint64       `protobuf:"varint,170,opt,name=unretired_at,json=unretiredAt,proto3" json:"unretired_at,omitempty"`
 	Rebalancing   *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	Orders        *Orders      `protobuf:"bytes,171,opt,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1688,76 @@ func (x *Head) GetRebalancing() *Rebalancing {
 	return nil
 }
 
+func (x *Head) GetOrders() *Orders {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// Orders is what it takes to tell a late copy of an operator's call, where nothing else has its date.
+type Orders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revisions at which the spares were last set, and at which a reshape last found the voters as it wanted them.
+	SparesSetAt  uint64 `protobuf:"varint,1,opt,name=spares_set_at,json=sparesSetAt,proto3" json:"spares_set_at,omitempty"`
+	VotersKeptAt uint64 `protobuf:"varint,2,opt,name=voters_kept_at,json=votersKeptAt,proto3" json:"voters_kept_at,omitempty"`
+	// The last few dated calls that were carried out, oldest first.
+	Done          []*Orders_Done `protobuf:"bytes,3,rep,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Orders) Reset() {
+	*x = Orders{}
+	mi := &file_wire_disk_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Orders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Orders) ProtoMessage() {}
+
+func (x *Orders) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Orders.ProtoReflect.Descriptor instead.
+func (*Orders) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Orders) GetSparesSetAt() uint64 {
+	if x != nil {
+		return x.SparesSetAt
+	}
+	return 0
+}
+
+func (x *Orders) GetVotersKeptAt() uint64 {
+	if x != nil {
+		return x.VotersKeptAt
+	}
+	return 0
+}
+
+func (x *Orders) GetDone() []*Orders_Done {
+	if x != nil {
+		return x.Done
+	}
+	return nil
+}
+
 // Rebalancing is what operators have asked for.
 type Rebalancing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1692,7 +1772,7 @@ type Rebalancing struct {
 
 func (x *Rebalancing) Reset() {
 	*x = Rebalancing{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1784,7 @@ func (x *Rebalancing) String() string {
 func (*Rebalancing) ProtoMessage() {}
 
 func (x *Rebalancing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1797,7 @@ func (x *Rebalancing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalancing.ProtoReflect.Descriptor instead.
 func (*Rebalancing) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rebalancing) GetAskedAt() uint64 {
@@ -1751,7 +1831,7 @@ type Rebalanced struct {
 
 func (x *Rebalanced) Reset() {
 	*x = Rebalanced{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1843,7 @@ func (x *Rebalanced) String() string {
 func (*Rebalanced) ProtoMessage() {}
 
 func (x *Rebalanced) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1856,7 @@ func (x *Rebalanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalanced.ProtoReflect.Descriptor instead.
 func (*Rebalanced) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rebalanced) GetAskedAt() uint64 {
@@ -1807,7 +1887,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1899,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1912,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1896,7 +1976,7 @@ type Spares struct {
 
 func (x *Spares) Reset() {
 	*x = Spares{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1988,7 @@ func (x *Spares) String() string {
 func (*Spares) ProtoMessage() {}
 
 func (x *Spares) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2001,7 @@ func (x *Spares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spares.ProtoReflect.Descriptor instead.
 func (*Spares) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Spares) GetAddresses() []string {
@@ -1981,7 +2061,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2073,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2086,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Node) GetName() string {
@@ -2146,7 +2226,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2238,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2251,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{26}
+	return file_wire_disk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -2221,7 +2301,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2313,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2326,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{27}
+	return file_wire_disk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Shard) GetName() string {
@@ -2383,7 +2463,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2475,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2488,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{28}
+	return file_wire_disk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -2452,7 +2532,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2544,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2557,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{29}
+	return file_wire_disk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -2510,7 +2590,7 @@ type KeyspaceHead struct {
 
 func (x *KeyspaceHead) Reset() {
 	*x = KeyspaceHead{}
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2602,7 @@ func (x *KeyspaceHead) String() string {
 func (*KeyspaceHead) ProtoMessage() {}
 
 func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2615,7 @@ func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceHead.ProtoReflect.Descriptor instead.
 func (*KeyspaceHead) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{30}
+	return file_wire_disk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyspaceHead) GetRevision() int64 {
@@ -2559,7 +2639,7 @@ type KeyspaceLease struct {
 
 func (x *KeyspaceLease) Reset() {
 	*x = KeyspaceLease{}
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2651,7 @@ func (x *KeyspaceLease) String() string {
 func (*KeyspaceLease) ProtoMessage() {}
 
 func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2664,7 @@ func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceLease.ProtoReflect.Descriptor instead.
 func (*KeyspaceLease) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{31}
+	return file_wire_disk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyspaceLease) GetId() int64 {
@@ -2628,7 +2708,7 @@ type KeyspaceSession struct {
 
 func (x *KeyspaceSession) Reset() {
 	*x = KeyspaceSession{}
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2720,7 @@ func (x *KeyspaceSession) String() string {
 func (*KeyspaceSession) ProtoMessage() {}
 
 func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2733,7 @@ func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceSession.ProtoReflect.Descriptor instead.
 func (*KeyspaceSession) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{32}
+	return file_wire_disk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyspaceSession) GetId() uint64 {
@@ -2692,7 +2772,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2784,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2797,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{33}
+	return file_wire_disk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -2765,7 +2845,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2857,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2870,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{34}
+	return file_wire_disk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2841,7 +2921,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2933,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2946,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{35}
+	return file_wire_disk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2897,7 +2977,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2989,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3045,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3057,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3104,7 @@ type Pin_Shard struct {
 
 func (x *Pin_Shard) Reset() {
 	*x = Pin_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3116,7 @@ func (x *Pin_Shard) String() string {
 func (*Pin_Shard) ProtoMessage() {}
 
 func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,6 +3146,58 @@ func (x *Pin_Shard) GetNode() string {
 	return ""
 }
 
+type Orders_Done struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Orders_Done) Reset() {
+	*x = Orders_Done{}
+	mi := &file_wire_disk_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Orders_Done) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Orders_Done) ProtoMessage() {}
+
+func (x *Orders_Done) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Orders_Done.ProtoReflect.Descriptor instead.
+func (*Orders_Done) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{21, 0}
+}
+
+func (x *Orders_Done) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Orders_Done) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type Node_Registration struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RequestId   uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -3080,7 +3212,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[39]
+	mi := &file_wire_disk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3224,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[39]
+	mi := &file_wire_disk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3237,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -3229,8 +3361,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"AcceptLoss\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
 	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\"\x13\n" +
-	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xe4\x03\n" +
-	"\x04Step\x12*\n" +
+	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\x88\x04\n" +
+	"\x04Step\x12\"\n" +
+	"\fkeeps_voters\x18\xab\x01 \x01(\bR\vkeepsVoters\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\x04R\x06config\x12\x16\n" +
 	"\x06change\x18\x03 \x01(\x04R\x06change\x12-\n" +
@@ -3260,7 +3393,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xed\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9b\x03\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -3270,7 +3403,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\tforgotten\x18\x1e \x01(\x04R\tforgotten\x12(\n" +
 	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\x12\"\n" +
 	"\funretired_at\x18\xaa\x01 \x01(\x04R\vunretiredAt\x12;\n" +
-	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\"\x98\x01\n" +
+	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\x12,\n" +
+	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\"\xb8\x01\n" +
+	"\x06Orders\x12\"\n" +
+	"\rspares_set_at\x18\x01 \x01(\x04R\vsparesSetAt\x12$\n" +
+	"\x0evoters_kept_at\x18\x02 \x01(\x04R\fvotersKeptAt\x12,\n" +
+	"\x04done\x18\x03 \x03(\v2\x18.tenure.wire.Orders.DoneR\x04done\x1a6\n" +
+	"\x04Done\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x98\x01\n" +
 	"\vRebalancing\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\x12;\n" +
 	"\tautomatic\x18\x02 \x01(\v2\x1d.tenure.v1.Rebalancing.PolicyR\tautomatic\x121\n" +
@@ -3393,7 +3534,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),                 // 1: tenure.wire.Batch
@@ -3417,38 +3558,40 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Seat)(nil),                  // 19: tenure.wire.Seat
 	(*EntryID)(nil),               // 20: tenure.wire.EntryID
 	(*Head)(nil),                  // 21: tenure.wire.Head
-	(*Rebalancing)(nil),           // 22: tenure.wire.Rebalancing
-	(*Rebalanced)(nil),            // 23: tenure.wire.Rebalanced
-	(*Membership)(nil),            // 24: tenure.wire.Membership
-	(*Spares)(nil),                // 25: tenure.wire.Spares
-	(*Node)(nil),                  // 26: tenure.wire.Node
-	(*Forgotten)(nil),             // 27: tenure.wire.Forgotten
-	(*Shard)(nil),                 // 28: tenure.wire.Shard
-	(*Known)(nil),                 // 29: tenure.wire.Known
-	(*CandidacyPage)(nil),         // 30: tenure.wire.CandidacyPage
-	(*KeyspaceHead)(nil),          // 31: tenure.wire.KeyspaceHead
-	(*KeyspaceLease)(nil),         // 32: tenure.wire.KeyspaceLease
-	(*KeyspaceSession)(nil),       // 33: tenure.wire.KeyspaceSession
-	(*Identity)(nil),              // 34: tenure.wire.Identity
-	(*HighWater)(nil),             // 35: tenure.wire.HighWater
-	(*Bans)(nil),                  // 36: tenure.wire.Bans
-	(*Reached_Shard)(nil),         // 37: tenure.wire.Reached.Shard
-	(*Pauses_Pause)(nil),          // 38: tenure.wire.Pauses.Pause
-	(*Pin_Shard)(nil),             // 39: tenure.wire.Pin.Shard
-	(*Node_Registration)(nil),     // 40: tenure.wire.Node.Registration
-	(*v1.Call)(nil),               // 41: tenure.v1.Call
-	(*v1.BarredNode)(nil),         // 42: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),          // 43: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 44: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 45: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 46: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 47: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 48: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 49: tenure.v1.Ban
+	(*Orders)(nil),                // 22: tenure.wire.Orders
+	(*Rebalancing)(nil),           // 23: tenure.wire.Rebalancing
+	(*Rebalanced)(nil),            // 24: tenure.wire.Rebalanced
+	(*Membership)(nil),            // 25: tenure.wire.Membership
+	(*Spares)(nil),                // 26: tenure.wire.Spares
+	(*Node)(nil),                  // 27: tenure.wire.Node
+	(*Forgotten)(nil),             // 28: tenure.wire.Forgotten
+	(*Shard)(nil),                 // 29: tenure.wire.Shard
+	(*Known)(nil),                 // 30: tenure.wire.Known
+	(*CandidacyPage)(nil),         // 31: tenure.wire.CandidacyPage
+	(*KeyspaceHead)(nil),          // 32: tenure.wire.KeyspaceHead
+	(*KeyspaceLease)(nil),         // 33: tenure.wire.KeyspaceLease
+	(*KeyspaceSession)(nil),       // 34: tenure.wire.KeyspaceSession
+	(*Identity)(nil),              // 35: tenure.wire.Identity
+	(*HighWater)(nil),             // 36: tenure.wire.HighWater
+	(*Bans)(nil),                  // 37: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 38: tenure.wire.Reached.Shard
+	(*Pauses_Pause)(nil),          // 39: tenure.wire.Pauses.Pause
+	(*Pin_Shard)(nil),             // 40: tenure.wire.Pin.Shard
+	(*Orders_Done)(nil),           // 41: tenure.wire.Orders.Done
+	(*Node_Registration)(nil),     // 42: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 43: tenure.v1.Call
+	(*v1.BarredNode)(nil),         // 44: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),          // 45: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 46: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 47: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 48: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 49: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 50: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 51: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	41, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	43, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
@@ -3463,37 +3606,39 @@ var file_wire_disk_proto_depIdxs = []int32{
 	10, // 13: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
 	11, // 14: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
 	12, // 15: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
-	42, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	44, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
 	16, // 17: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	23, // 18: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	37, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	38, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
-	39, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	24, // 18: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
+	38, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	39, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	40, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
 	0,  // 22: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	43, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	44, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	45, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	46, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
 	19, // 25: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
 	20, // 26: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	22, // 27: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
-	45, // 28: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	45, // 29: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	46, // 30: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	47, // 31: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	20, // 32: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	19, // 33: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
-	20, // 34: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	25, // 35: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
-	40, // 36: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	29, // 37: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	48, // 38: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	46, // 39: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	35, // 40: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	49, // 41: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	23, // 27: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
+	22, // 28: tenure.wire.Head.orders:type_name -> tenure.wire.Orders
+	41, // 29: tenure.wire.Orders.done:type_name -> tenure.wire.Orders.Done
+	47, // 30: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	47, // 31: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	48, // 32: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	49, // 33: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	20, // 34: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	19, // 35: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
+	20, // 36: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
+	26, // 37: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
+	42, // 38: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	30, // 39: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	50, // 40: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	48, // 41: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	36, // 42: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	51, // 43: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -3521,15 +3666,15 @@ func file_wire_disk_proto_init() {
 		(*Command_AcceptLoss)(nil),
 		(*Command_Rebalanced)(nil),
 	}
-	file_wire_disk_proto_msgTypes[25].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[36].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[26].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

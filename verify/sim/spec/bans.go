@@ -29,7 +29,14 @@ func (s *Spec) ban(r *pb.BanRequest, by *pb.Certificate) outcome {
 	if r.Undo {
 		delete(after, r.Role+" "+r.Name)
 	}
-	switch {
+	was := s.latest().bans[r.Role+" "+r.Name]
+	switch late := since(r.IfNoneSince, s.orders.bannedAt); {
+	case late && maps.Equal(after, s.latest().bans) && s.doneAt(r) != 0:
+		return outcome{allows: succeeded}
+	case late:
+		return refusedAs(pb.Reason_TOO_OLD)
+	case !r.Undo && was != until(0) && until(r.BeforeUnix) < was:
+		return refusedAs(pb.Reason_INVALID)
 	case s.latest().bans.shutOut(by):
 		return refusedAs(pb.Reason_UNAUTHENTICATED)
 	case after.shutOut(by):
@@ -38,7 +45,8 @@ func (s *Spec) ban(r *pb.BanRequest, by *pb.Certificate) outcome {
 		return refusedAs(pb.Reason_NOT_FOUND)
 	}
 	s.latest().bans = after
-	return outcome{true, succeeded}
+	s.orders.bannedAt = s.latest().revision
+	return s.carriedOut(r)
 }
 
 func (b bans) areListed(list *pb.BansResponse) bool {

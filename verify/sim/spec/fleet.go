@@ -24,6 +24,7 @@ type upkeep struct {
 	pinned    map[string]string
 	retired   map[string]uint64
 	undoneAt  uint64
+	erased    map[string]bool // Retired shards of which keys have been deleted.
 }
 
 type pause struct {
@@ -32,7 +33,7 @@ type pause struct {
 }
 
 func (u upkeep) clone() upkeep {
-	return upkeep{maps.Clone(u.pauses), u.changedAt, maps.Clone(u.pinned), maps.Clone(u.retired), u.undoneAt}
+	return upkeep{maps.Clone(u.pauses), u.changedAt, maps.Clone(u.pinned), maps.Clone(u.retired), u.undoneAt, maps.Clone(u.erased)}
 }
 
 // with spares the states of most runs the maps.
@@ -91,8 +92,8 @@ func (s *Spec) pause(at time.Duration, r *pb.PauseRequest) outcome {
 		length := r.Duration.AsDuration()
 		st.pauses = with(st.pauses, r.Prefix, pause{st.revision, at + length - length/50}) // A clock may be fast.
 		st.changedAt = st.revision
-		return outcome{true, succeeded}
-	case since(r.IfNoneSince, st.pauses[r.Prefix].revision):
+		return s.carriedOut(r)
+	case st.pauses[r.Prefix].revision != 0 && st.pauses[r.Prefix].revision == s.doneAt(r):
 		return outcome{allows: succeeded}
 	}
 	return refusedAs(pb.Reason_TOO_OLD)
@@ -102,7 +103,7 @@ func (s *Spec) resume(r *pb.ResumeRequest) outcome {
 	st := s.latest()
 	_, paused := st.pauses[r.Prefix]
 	switch late := since(r.IfNoneSince, st.changedAt); {
-	case late && paused:
+	case late && (paused || s.doneAt(r) == 0):
 		return refusedAs(pb.Reason_TOO_OLD)
 	case late:
 		return outcome{allows: succeeded}
@@ -111,7 +112,7 @@ func (s *Spec) resume(r *pb.ResumeRequest) outcome {
 	}
 	delete(st.pauses, r.Prefix)
 	st.changedAt = st.revision
-	return outcome{true, succeeded}
+	return s.carriedOut(r)
 }
 
 func (s *Spec) countPauses(at time.Duration, m *wire.Pauses) {
@@ -153,15 +154,17 @@ func (s *Spec) forget(r *pb.ForgetRequest) outcome {
 	st := s.latest()
 	n, known := st.nodes[r.Node]
 	switch {
+	case !known && s.doneAt(r) != 0:
+		return outcome{allows: succeeded}
 	case !known:
 		return refusedAs(pb.Reason_NOT_FOUND)
-	case since(r.IfNoneSince, n.incarnation) && s.table.NodeNamed(r.Node) == nil:
-		s.violate(rightEviction, "{%v} forgot a node that has registered since", r)
-	case since(r.IfNoneSince, n.incarnation):
+	case since(r.IfNoneSince, st.lastWordOn(r.Node)) && s.table.NodeNamed(r.Node) == nil:
+		s.violate(rightEviction, "{%v} forgot a node that has registered, or been the subject of an order, since", r)
+	case since(r.IfNoneSince, st.lastWordOn(r.Node)):
 		return refusedAs(pb.Reason_TOO_OLD)
 	case s.table.NodeNamed(r.Node) == nil:
 		s.evict(&wire.Evict{Nodes: []string{r.Node}, Forget: true})
-		return outcome{true, succeeded}
+		return s.carriedOut(r)
 	}
 	held := st.heldBy(r.Node) > 0
 	return outcome{allows: func(a *pb.Answer) bool {
@@ -181,15 +184,14 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		return refusedAs(pb.Reason_HELD)
 	}
 	for _, shard := range r.Shards {
-		if st.retired[shard] == 0 {
-			st.retired = with(st.retired, shard, st.revision)
-		}
+		st.retired = with(st.retired, shard, st.revision)
 		delete(st.successors, shard)
 		delete(st.leftBy, shard)
 	}
 	for i, of := range r.Erase {
 		for _, name := range of.Keys {
 			delete(st.values, key{r.Shards[i], name})
+			st.erased = with(st.erased, r.Shards[i], true)
 		}
 	}
 	return outcome{true, succeeded}
@@ -214,7 +216,7 @@ func (s *state) wouldErase(r *pb.RetireRequest) *pb.RetireResponse {
 
 func (s *Spec) unretire(r *pb.RetireRequest) outcome {
 	st := s.latest()
-	if since(r.IfNoneSince, st.undoneAt) && !slices.ContainsFunc(r.Shards, func(shard string) bool { return st.retired[shard] != 0 }) {
+	if since(r.IfNoneSince, st.undoneAt) && s.doneAt(r) != 0 && !slices.ContainsFunc(r.Shards, func(shard string) bool { return st.retired[shard] != 0 }) {
 		return outcome{allows: succeeded}
 	}
 	for _, shard := range r.Shards {
@@ -225,8 +227,9 @@ func (s *Spec) unretire(r *pb.RetireRequest) outcome {
 		}
 	}
 	maps.DeleteFunc(st.retired, func(shard string, _ uint64) bool { return slices.Contains(r.Shards, shard) })
+	maps.DeleteFunc(st.erased, func(shard string, _ bool) bool { return slices.Contains(r.Shards, shard) })
 	st.undoneAt = st.revision
-	return outcome{true, succeeded}
+	return s.carriedOut(r)
 }
 
 // triesRetire returns why a dry run is refused, or zero.
@@ -241,6 +244,12 @@ func (s *state) triesRetire(r *pb.RetireRequest) pb.Reason {
 		case !retired && !s.inUse(shard) && len(s.listMeta(&pb.ListMetaRequest{Shard: shard}).Items) == 0:
 			return pb.Reason_NOT_FOUND
 		}
+	}
+	halfErased := func(shard string) bool {
+		return s.erased[shard] && len(s.listMeta(&pb.ListMetaRequest{Shard: shard}).Items) > 0
+	}
+	if r.Undo && slices.ContainsFunc(r.Shards, halfErased) {
+		return pb.Reason_CONFLICT
 	}
 	return 0
 }

@@ -165,7 +165,10 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 	}
 	was, known := st.nodes[r.Node]
 	if !known {
-		was = node{since: st.revision, drainedAt: st.forgotten}
+		was = node{since: st.revision}
+		if st.forgotten != 0 {
+			was.drainedAt = st.revision
+		}
 	}
 	st.nodes[r.Node] = node{incarnation: st.revision, since: was.since, address: r.Address, zone: r.Zone, drained: was.drained, drainedAt: was.drainedAt}
 	s.supersede(r.Node)
@@ -401,6 +404,7 @@ func (s *Spec) abandon(shard string, revision uint64) {
 func (s *Spec) vacate(shard string, revision uint64, led bool) {
 	s.noteEnd(shard, led)
 	delete(s.latest().leases, shard)
+	s.latest().movedAt[shard] = revision
 	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: revision, Lease: &pb.Lease{Shard: shard}})
 }
 
@@ -472,7 +476,7 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		return refusedAs(pb.Reason_NOT_FOUND)
 	case st.retired[r.Shard] != 0:
 		return refusedAs(pb.Reason_INVALID)
-	case r.IfNoneSince != nil && st.movedAt[r.Shard] > *r.IfNoneSince:
+	case since(r.IfNoneSince, max(st.movedAt[r.Shard], st.pausedAt(r.Shard))):
 		if next := st.successors[r.Shard]; next == r.Node || next == "" && holds {
 			return outcome{allows: succeeded}
 		}

@@ -44,6 +44,8 @@ const (
 
 // A Spec follows one cluster from its founding. Times are true ones.
 type Spec struct {
+	orders orders
+
 	// Members are those of the configuration under which the next commands were committed.
 	Members []*pb.Server
 

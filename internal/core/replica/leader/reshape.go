@@ -93,6 +93,8 @@ func (r *reshaper) stepped() (again *requests.Call) {
 	}
 	switch change := r.State.Members.LastChange(); {
 	case r.call == nil:
+	case r.step.KeepsVoters:
+		r.Requests.Answer(r.call, reshaped(r.answer))
 	case r.step.Kind == wire.Step_BEGIN && change.GetId() == r.step.Config+1:
 		r.answer.Change = change
 		r.Requests.Answer(r.call, reshaped(r.answer))
@@ -135,14 +137,25 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	switch {
 	case refusal != nil:
 		return refusal.Answer()
+	case step == nil && r.keepsVoters(c.GetReshape(), answer):
+		step = &wire.Step{Kind: wire.Step_BARRIER, KeepsVoters: true}
 	case step == nil:
 		return reshaped(answer)
+	default:
+		if late, refusal := r.State.Leases.Judge(c.Call, "the choice of voters", r.State.Leases.Orders().GetVotersKeptAt(), false); late {
+			return refusal.Answer()
+		}
 	}
 	step.By = c.Reshape.By
 	r.step = step
 	r.call = c
 	r.answer = answer
 	return nil
+}
+
+// keepsVoters reports whether a reshape that has nothing to change is logged all the same, so that it overtakes one that is on its way.
+func (r *reshaper) keepsVoters(req *pb.ReshapeRequest, answer *pb.ReshapeResponse) bool {
+	return req.IfNoneSince != nil && !req.DryRun && answer.Change.Id == 0 && r.State.Rules() >= wire.RulesOf9
 }
 
 func (r *reshaper) cancel(c *requests.Call) *pb.Answer {

@@ -149,6 +149,8 @@ func (t *transferrer) decide(c *requests.Call) *pb.Answer {
 	switch {
 	case only == t.Env.ID:
 		return t.Requests.WhoLeads()
+	case c.GetTransfer().IfTerm != 0 && c.GetTransfer().IfTerm != t.Raft.Role().Term:
+		return pb.Refuse(pb.Reason_TOO_OLD, "the leader has changed since the term given; look at the cluster's status again").Answer()
 	case to == raft.None && !c.InDoubt && t.Env.Since(c.Arrived) > timing.CallTimeout/2:
 		return pb.Refuse(pb.Reason_NO_QUORUM, "the voter to hand over to is down or behind").After(t.Requests.Policy.RetryHint()).Answer()
 	}

@@ -44,7 +44,7 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	if refusal != nil && c.resent || t.mayBeOldNews(c) {
 		a = t.outcomeUnknown().Answer()
 	} else if refusal != nil && !cameFromState(refusal) && c.Kind.Class == pb.Renewals && c.unanswered > 0 {
-		a = mayHaveRenewed(refusal).Answer()
+		a = refusal.AfterAnEffect().Answer() // A renewal is never InDoubt, since to repeat it is harmless. But the leader has had this one.
 	}
 	if c.unattended != nil {
 		t.keep(c, a)
@@ -57,11 +57,6 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 func (t *Table) succeeded(c *Call) {
 	t.load.servedAt = t.env.Now
 	t.took(c)
-}
-
-// mayHaveRenewed keeps the reason. A renewal is never InDoubt, since to repeat it is harmless, but one that the leader has had may have taken effect.
-func mayHaveRenewed(r *pb.Refusal) *pb.Refusal {
-	return &pb.Refusal{Reason: pb.Reason_OUTCOME_UNKNOWN, Cause: r.Reason, Message: r.Message, Leader: r.Leader, RetryAfter: r.RetryAfter}
 }
 
 func (t *Table) send(c *Call, a *pb.Answer) {

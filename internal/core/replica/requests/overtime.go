@@ -111,9 +111,7 @@ func (c *Call) mayGoOn() bool {
 // identified reports whether an equal request is a copy of this one. If not it may be a new wish, which must not be
 // given an outcome that anybody could have seen before it arrived.
 func (c *Call) identified() bool {
-	move, drain, rebalance := c.GetMove(), c.GetDrain(), c.GetRebalance()
-	return c.Kind.Repeat == pb.AtMostOnce || move != nil && move.IfNoneSince != nil || drain != nil && drain.IfNoneSince != nil ||
-		rebalance != nil && rebalance.IfNoneSince != nil
+	return c.Kind.Repeat == pb.AtMostOnce || c.Kind.Is(pb.Dated) && c.Date() != nil
 }
 
 // PausedTimeout is how long a call may stay open for reasons other than disks.

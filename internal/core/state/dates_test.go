@@ -1,0 +1,144 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// dated gives a request the date that a client would now.
+func (s *server) dated(request proto.Message) proto.Message {
+	return pb.WithDate(request, &pb.StatusResponse{Revision: s.Leases.Revision(), Version: wire.Version})
+}
+
+// answers applies a request, after a restart, so that every date has to be stored.
+func (s *server) answers(request proto.Message, want pb.Reason) *pb.Answer {
+	s.t.Helper()
+	s.restart()
+	a := s.do(pb.CallOf(request))[0]
+	if a.GetRefusal().GetReason() != want {
+		s.t.Fatalf("%T{%v} is answered {%v}, want %v", request, request, a, want)
+	}
+	return a
+}
+
+func (s *server) orders(requests ...proto.Message) {
+	s.t.Helper()
+	for _, request := range requests {
+		s.answers(s.dated(request), 0)
+	}
+}
+
+// withFleet has n1 hold the shard a, n2 stand for it, and n3 gone.
+func withFleet(t *testing.T) *server {
+	s := newServer(t)
+	n2 := s.answers(&pb.RegisterRequest{Node: "n2"}, 0).GetRegister().Incarnation
+	n3 := s.answers(&pb.RegisterRequest{Node: "n3"}, 0).GetRegister().Incarnation
+	s.orders(&pb.StandRequest{Node: "n2", Incarnation: n2, Candidacies: []*pb.Candidacy{{Shard: "a"}}}, &pb.DeregisterRequest{Node: "n3", Incarnation: n3})
+	return s
+}
+
+var (
+	move       = &pb.MoveRequest{Shard: "a", Node: "n2"}
+	drain      = &pb.DrainRequest{Node: "n3"}
+	forget     = &pb.ForgetRequest{Node: "n3"}
+	shortPause = &pb.PauseRequest{Prefix: "a", Duration: durationpb.New(time.Second)}
+	longPause  = &pb.PauseRequest{Prefix: "a", Duration: durationpb.New(time.Hour)}
+	resume     = &pb.ResumeRequest{Prefix: "a"}
+	retire     = &pb.RetireRequest{Shards: []string{"b"}}
+	unretire   = &pb.RetireRequest{Shards: []string{"b"}, Undo: true}
+	ban        = &pb.BanRequest{Role: "node", Name: "n3"}
+	unban      = &pb.BanRequest{Role: "node", Name: "n3", Undo: true}
+	spares     = &pb.SetSparesRequest{Spares: []string{"spare:1"}}
+	noSpares   = &pb.SetSparesRequest{Off: true}
+	rebalance  = &pb.RebalanceRequest{Mode: pb.RebalanceRequest_AUTOMATIC}
+)
+
+type requests = []proto.Message
+
+// In most of these the newer order changes nothing.
+var overtakings = map[string]struct {
+	before requests
+	late   proto.Message
+	newer  requests
+}{
+	"move, then stay":           {nil, move, requests{&pb.MoveRequest{Shard: "a", Node: "n1"}}},
+	"move, then pause":          {nil, move, requests{longPause}},
+	"drain, then undo":          {nil, drain, requests{&pb.DrainRequest{Node: "n3", Undo: true}}},
+	"drain, then a new machine": {nil, drain, requests{forget, &pb.RegisterRequest{Node: "n3"}}},
+	"forget, then drain":        {nil, forget, requests{drain}},
+	"pause, then a longer":      {nil, shortPause, requests{longPause}},
+	"resume, then pause":        {requests{longPause}, resume, requests{longPause}},
+	"retire, then undo":         {requests{retire}, retire, requests{unretire}},
+	"undo, then retire":         {requests{retire}, unretire, requests{retire}},
+	"ban, then unban":           {requests{ban}, ban, requests{unban}},
+	"unban, then ban":           {requests{ban}, unban, requests{ban}},
+	"spares, then none":         {nil, spares, requests{noSpares}},
+	"no spares, then some":      {requests{spares}, noSpares, requests{spares}},
+	"rebalance, then stop":      {nil, rebalance, requests{&pb.RebalanceRequest{Mode: pb.RebalanceRequest_STOP}}},
+}
+
+func TestALateOrderUndoesNoNewerOne(t *testing.T) {
+	for name, c := range overtakings {
+		t.Run(name, func(t *testing.T) {
+			s := withFleet(t)
+			s.orders(c.before...)
+			late := s.dated(c.late)
+			s.orders(c.newer...)
+			s.answers(late, pb.Reason_TOO_OLD)
+		})
+	}
+}
+
+func TestACopyOfAnOrderIsConfirmed(t *testing.T) {
+	for name, c := range overtakings {
+		t.Run(name, func(t *testing.T) {
+			s := withFleet(t)
+			s.orders(c.before...)
+			order := s.dated(c.late)
+			s.answers(order, 0)
+			s.answers(order, 0)
+		})
+	}
+}
+
+func TestEveryDatedCommandIsTriedLate(t *testing.T) {
+	tried := map[any]bool{}
+	for _, c := range overtakings {
+		tried[c.late.ProtoReflect().Descriptor()] = true
+	}
+	fields := new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
+	for i := range fields.Len() {
+		call := &pb.Call{}
+		call.ProtoReflect().Mutable(fields.Get(i))
+		if call.Kind().Is(pb.Logged|pb.Dated) && !tried[fields.Get(i).Message()] {
+			t.Errorf("%s is not among the overtakings", fields.Get(i).Name())
+		}
+	}
+}
+
+func TestAMoveDoesNotOutliveTheLeaseThatItWasMeantFor(t *testing.T) {
+	s := withFleet(t)
+	late := s.dated(move)
+	s.release()
+	s.answers(late, pb.Reason_TOO_OLD)
+}
+
+func TestAMistypedNameIsNotTakenForACopy(t *testing.T) {
+	s := withFleet(t)
+	wrongResume, wrongUndo := s.dated(&pb.ResumeRequest{Prefix: "x"}), s.dated(&pb.RetireRequest{Shards: []string{"x"}, Undo: true})
+	s.orders(longPause, retire, unretire)
+	s.answers(wrongResume, pb.Reason_TOO_OLD)
+	s.answers(wrongUndo, pb.Reason_NOT_FOUND)
+}
+
+func TestABanSparesNothingThatAnEarlierBanWasToReplace(t *testing.T) {
+	s := withFleet(t)
+	s.orders(ban, &pb.BanRequest{Role: "node", Name: "n3", BeforeUnix: 200})
+	s.answers(&pb.BanRequest{Role: "node", Name: "n3", BeforeUnix: 100}, pb.Reason_INVALID)
+}

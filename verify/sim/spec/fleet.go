@@ -93,7 +93,7 @@ func (s *Spec) pause(at time.Duration, r *pb.PauseRequest) outcome {
 		st.pauses = with(st.pauses, r.Prefix, pause{st.revision, at + length - length/50}) // A clock may be fast.
 		st.changedAt = st.revision
 		return s.carriedOut(r)
-	case st.pauses[r.Prefix].revision != 0 && st.pauses[r.Prefix].revision == s.doneAt(r):
+	case since(r.IfNoneSince, st.pauses[r.Prefix].revision) && (s.orders.before9 || st.pauses[r.Prefix].revision == s.doneAt(r)):
 		return outcome{allows: succeeded}
 	}
 	return refusedAs(pb.Reason_TOO_OLD)
@@ -103,7 +103,7 @@ func (s *Spec) resume(r *pb.ResumeRequest) outcome {
 	st := s.latest()
 	_, paused := st.pauses[r.Prefix]
 	switch late := since(r.IfNoneSince, st.changedAt); {
-	case late && (paused || s.doneAt(r) == 0):
+	case late && (paused || !s.mayBeCopy(r)):
 		return refusedAs(pb.Reason_TOO_OLD)
 	case late:
 		return outcome{allows: succeeded}
@@ -153,14 +153,14 @@ func (s *Spec) pin(m *wire.Pin) {
 func (s *Spec) forget(r *pb.ForgetRequest) outcome {
 	st := s.latest()
 	n, known := st.nodes[r.Node]
-	switch {
+	switch late := since(r.IfNoneSince, n.incarnation) || !s.orders.before9 && since(r.IfNoneSince, st.lastWordOn(r.Node)); {
 	case !known && s.doneAt(r) != 0:
 		return outcome{allows: succeeded}
 	case !known:
 		return refusedAs(pb.Reason_NOT_FOUND)
-	case since(r.IfNoneSince, st.lastWordOn(r.Node)) && s.table.NodeNamed(r.Node) == nil:
+	case late && s.table.NodeNamed(r.Node) == nil:
 		s.violate(rightEviction, "{%v} forgot a node that has registered, or been the subject of an order, since", r)
-	case since(r.IfNoneSince, st.lastWordOn(r.Node)):
+	case late:
 		return refusedAs(pb.Reason_TOO_OLD)
 	case s.table.NodeNamed(r.Node) == nil:
 		s.evict(&wire.Evict{Nodes: []string{r.Node}, Forget: true})
@@ -184,14 +184,16 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		return refusedAs(pb.Reason_HELD)
 	}
 	for _, shard := range r.Shards {
-		st.retired = with(st.retired, shard, st.revision)
+		if st.retired[shard] == 0 || !s.orders.before9 {
+			st.retired = with(st.retired, shard, st.revision)
+		}
 		delete(st.successors, shard)
 		delete(st.leftBy, shard)
 	}
 	for i, of := range r.Erase {
 		for _, name := range of.Keys {
 			delete(st.values, key{r.Shards[i], name})
-			st.erased = with(st.erased, r.Shards[i], true)
+			st.erased = with(st.erased, r.Shards[i], !s.orders.before9)
 		}
 	}
 	return outcome{true, succeeded}
@@ -216,7 +218,7 @@ func (s *state) wouldErase(r *pb.RetireRequest) *pb.RetireResponse {
 
 func (s *Spec) unretire(r *pb.RetireRequest) outcome {
 	st := s.latest()
-	if since(r.IfNoneSince, st.undoneAt) && s.doneAt(r) != 0 && !slices.ContainsFunc(r.Shards, func(shard string) bool { return st.retired[shard] != 0 }) {
+	if since(r.IfNoneSince, st.undoneAt) && s.mayBeCopy(r) && !slices.ContainsFunc(r.Shards, func(shard string) bool { return st.retired[shard] != 0 }) {
 		return outcome{allows: succeeded}
 	}
 	for _, shard := range r.Shards {

@@ -165,8 +165,8 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 	}
 	was, known := st.nodes[r.Node]
 	if !known {
-		was = node{since: st.revision}
-		if st.forgotten != 0 {
+		was = node{since: st.revision, drainedAt: st.forgotten}
+		if st.forgotten != 0 && !s.orders.before9 {
 			was.drainedAt = st.revision
 		}
 	}
@@ -404,7 +404,9 @@ func (s *Spec) abandon(shard string, revision uint64) {
 func (s *Spec) vacate(shard string, revision uint64, led bool) {
 	s.noteEnd(shard, led)
 	delete(s.latest().leases, shard)
-	s.latest().movedAt[shard] = revision
+	if !s.orders.before9 {
+		s.latest().movedAt[shard] = revision
+	}
 	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: revision, Lease: &pb.Lease{Shard: shard}})
 }
 
@@ -476,7 +478,7 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		return refusedAs(pb.Reason_NOT_FOUND)
 	case st.retired[r.Shard] != 0:
 		return refusedAs(pb.Reason_INVALID)
-	case since(r.IfNoneSince, max(st.movedAt[r.Shard], st.pausedAt(r.Shard))):
+	case since(r.IfNoneSince, st.movedAt[r.Shard]), !s.orders.before9 && since(r.IfNoneSince, st.pausedAt(r.Shard)):
 		if next := st.successors[r.Shard]; next == r.Node || next == "" && holds {
 			return outcome{allows: succeeded}
 		}

@@ -48,6 +48,7 @@ func (w *World) Spec() *spec.Spec {
 		w.spec.Members = committed.config.Servers
 		var batch wire.Batch
 		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &batch) == nil {
+			w.spec.JudgeOrdersBy(batch.Rules)
 			for _, cmd := range batch.Commands {
 				w.spec.Commit(committed.at, cmd)
 			}

@@ -220,7 +220,8 @@ func (f *fleet) startServer(ctx context.Context, i int, address string) error {
 		func() error { return f.run(ctx, "mkdir", "-p", name) },
 		func() error {
 			return f.spawn(name, f.serverDir(i), f.dir+"/tenure", "serve", "--name", name, "--data-dir", "data", "--listen", address,
-				"--certs", f.dir+"/certs/server", "--etcd-listen", net.JoinHostPort(f.host(i), etcdPort))
+				"--certs", f.dir+"/certs/server", "--etcd-listen", net.JoinHostPort(f.host(i), etcdPort),
+				"--etcd-advertise", net.JoinHostPort(tenureNames[slices.Index(f.voters, i)], etcdPort))
 		},
 		func() error { return eventually(ctx, name+" to listen", listens) },
 	)
@@ -237,7 +238,7 @@ func (f *fleet) publish() error {
 
 // useTenure takes effect on each node at its next start.
 func (f *fleet) useTenure() {
-	f.patroni.store = fmt.Sprintf(`{protocol: https, use_proxies: true, hosts: "%s:%s", cacert: %[3]s/ca.crt, cert: %[3]s/tls.crt, key: %[3]s/tls.key}`,
+	f.patroni.store = fmt.Sprintf(`{protocol: https, hosts: "%s:%s", cacert: %[3]s/ca.crt, cert: %[3]s/tls.crt, key: %[3]s/tls.key}`,
 		strings.Join(tenureNames, ":"+etcdPort+","), etcdPort, f.patronisCerts())
 }
 

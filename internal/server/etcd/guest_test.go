@@ -15,6 +15,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/server/callers"
+	"tenure/verify/known"
 )
 
 // A keeper answers every call at once, unless its share is full, and counts the keep-alives of lease 1.
@@ -111,6 +112,24 @@ func TestOnlyALeaseWhoseConnectionIsLeftUnreadIsKeptAliveByTheDoor(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestAConnectionThatIsLeftUnreadKeepsAHundredLeases(t *testing.T) {
+	bug := known.Bug(t, "busy-team-loses-its-leases")
+	synctest.Test(t, func(t *testing.T) {
+		k := &keeper{}
+		d := openOn(t, k, 1)
+		ctx := calling(t, d)
+		for id := int64(100); id > 0; id-- {
+			if _, err := d.keepAlive(ctx, id); err != nil {
+				t.Fatal(err)
+			}
+		}
+		flood(t, guestOf(ctx), new(atomic.Int64))
+		if time.Sleep(2 * time.Second); k.kept.Load() == 1 {
+			bug.Errorf("its last lease was left to run out")
+		}
+	})
 }
 
 func TestOneGuestsDebtIsNotEverybodys(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A call of Position that has taken this long is given up, so that the next canvass begins another.
-	positionTimeout = 10 * time.Second
+	// A call of Position that has taken this long is given up, and the replica counts as down until another has returned.
+	positionTimeout = 15 * time.Second
 	// A planned release waits this long for the last position. The shard is unled meanwhile.
 	lastPositionTimeout = time.Second
 )
@@ -40,7 +40,12 @@ func (n *Node) answerCanvass(now Instant, shards []string) {
 func (n *Node) bid(shard string) {
 	ctx, cancel := context.WithTimeout(n.life, positionTimeout)
 	defer cancel()
-	inTime := context.AfterFunc(ctx, func() { n.step(func(Instant) { n.core.LeaveUnanswered(shard) }) })
+	inTime := context.AfterFunc(ctx, func() {
+		if n.Err() == nil {
+			n.step(func(Instant) { n.core.Hung(shard) })
+			n.bid(shard)
+		}
+	})
 	if reading := n.read(ctx, shard); ctx.Err() == nil && inTime() {
 		n.step(func(Instant) { n.core.Answer(shard, reading) })
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** That a replica had said it was down was believed for 30 s, whatever became of it. That is also the cause of [its opposite](bug-mended-replica-is-not-waited-for.md).
 
-**Fix.** It is believed until the replica gives a position, and the leader asks for one each second meanwhile. A new leader does not know, and waits as for any silent node. We rejected having the client decline after some timeouts, since a slow hook would then lose writes again.
+**Fix.** It is believed until the replica gives a position, and the leader asks for one each second meanwhile. A new leader does not know, so the clients also decline once a reading has hung for 15 s. That failover then takes about 20 s.
 
 **Test.** `TestAReplicaThatFailedEarlierIsWaitedForOnlyIfItHasBeenMended`, in `internal/core/placement`.

@@ -21,7 +21,7 @@ These follow from the constants, and the tests of `internal/core/placement` hold
 |---|---|---|
 | standbys that answer, or are dead | nothing | nothing |
 | a live one whose answers are lost | 2.4 s, and then a loss | until it answers or dies |
-| one whose hook is slow | 2.4 s, and then a loss | as long as the hook takes; for ever if that is over 10 s in Go |
+| one whose hook is slow | 2.4 s, and then a loss | as long as the hook takes; after 15 s it counts as hung, and the node declines |
 | one that is down, and declines | 0.4 s | 5 to 5.4 s |
 | one that has registered again, and does not stand | nothing | up to 10 s |
 | a target that is behind in a drain or a move | a loss | 5 s unled, and the command fails |
@@ -43,4 +43,5 @@ A tester measured 5.4 and 5.5 s on real processes beside a standby that was down
 - We first asked drained nodes only after the others had answered. Where positions move, the last to be read is the furthest, and a drained node won 29 shards of 30 in a test. They are now asked together.
 - We waited for a target that keeps no position to catch up. Two simulator seeds of 400 showed it.
 - We believed a failed replica to be down for a fixed 30 s, which was [too short](bug-old-hung-primary-blocks-failover.md) and [too long](bug-mended-replica-is-not-waited-for.md).
+- We let a hung hook be waited for without end. One hung standby then turned off all of its shard's failovers, so its node now says that it is down. A hook that takes over 15 s can therefore still lose writes.
 - We took the highest position to have the most writes. It may be [of a history that was given up](bug-abandoned-primary-wins.md).

@@ -10,6 +10,7 @@ from .clock import ThreadClock, now
 from .log import Log
 from .tasks import post, start_thread
 
+HUNG_AFTER = 15  # Seconds. A replica whose reading has taken so long counts as down until that returns.
 MAX_READERS = 1024  # Threads. While so many readings are stuck, the rest wait.
 ADD_READER_EVERY = 0.001  # While readings wait. So quick ones share a few threads, and slow ones have one each.
 SHARE_OF_A_CORE = 0.2  # None is added while they use more than this between them...
@@ -22,6 +23,8 @@ class Positions:
         self.open: set[str] = set()  # The shards that have a bid to come.
         self._asked: dict[str, int] = {}  # The revision of each one's latest canvass, until a reading begins.
         self._stopped: dict[str, int] = {}  # The token of each shard on which the node has stopped acting for good.
+        self._began: dict[str, float] = {}  # The readings that are under way. Each reader adds and removes its own.
+        self._hung: dict[str, int] = {}  # The canvasses to decline for those that have hung.
         self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
         self._done: collections.deque[tuple[str, int, bool, int | None]] = collections.deque()  # ...and add to this.
         self._readers: set[ThreadClock] = set()  # Each adds and removes its own.
@@ -34,6 +37,9 @@ class Positions:
             self.open.add(shard)
             self._waiting.append(shard)
             self._wanted.set()
+        elif now() - self._began.get(shard, now()) >= HUNG_AFTER:
+            self._hung[shard] = revision
+            self._ready.set()
 
     def ask_last(self, shard: str, token: int) -> None:
         self._stopped[shard] = token
@@ -41,16 +47,22 @@ class Positions:
 
     async def bids(self, limit: int) -> list[dict[str, Any]]:
         """Waits until there are some."""
-        while not self._done:
+        while not self._done and not self._hung:
             await self._ready.wait()
             self._ready.clear()
         bids: list[dict[str, Any]] = []
+        while self._hung and not self._done and len(bids) < limit:
+            shard, revision = self._hung.popitem()
+            bids.append({"shard": shard, "canvassed_at": revision, "decline": True})
+        if bids:
+            return bids
         while self._done and len(bids) < limit:
             shard, revision, last, position = self._done.popleft()
             bids.append({"shard": shard, "canvassed_at": revision, "position": position or 0, "decline": position is None})
             if last:
                 bids[-1] |= {"canvassed_at": self._stopped[shard], "last": True}
             self.open.remove(shard)
+            self._hung.pop(shard, None)
             if shard in self._asked:  # That may be for a later vacancy, for which this reading began too soon.
                 self.ask(shard, self._asked[shard])
         return bids
@@ -89,7 +101,10 @@ class Positions:
             while True:
                 shard = self._waiting.popleft()
                 revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
-                self._done.append((shard, revision, shard in self._stopped, self._position(shard)))
+                self._began[shard] = now()
+                reading = shard, revision, shard in self._stopped, self._position(shard)
+                del self._began[shard]
+                self._done.append(reading)
                 post(loop, self._ready.set)
         self._readers.remove(clock)
 

@@ -202,8 +202,8 @@ type Reading = candidacy.Reading
 // Answer answers Effects.Canvass for one shard.
 func (n *Node) Answer(shard string, r Reading) { n.candidacy.Answer(shard, r) }
 
-// LeaveUnanswered takes the place of Answer if the application has found out nothing in time.
-func (n *Node) LeaveUnanswered(shard string) { n.candidacy.LeaveUnanswered(shard) }
+// Hung says that the application is taking so long to Answer that the replica should count as down until it does.
+func (n *Node) Hung(shard string) { n.candidacy.Hung(shard) }
 
 // TellLast gives the position at which the application has stopped acting on a token that it is about to release.
 func (n *Node) TellLast(token Token, r Reading) {

@@ -46,6 +46,7 @@ type bid struct {
 
 type canvass struct {
 	revision  uint64
+	hung      bool // The application has taken so long that the replica counts as down.
 	overtaken bool // By the last position, whose place its answer must not take.
 	held      bool // A holder gives its position whether or not it stands, since a max_lag is measured from that.
 }
@@ -149,8 +150,8 @@ func (c *Candidate) Canvassed(shards []string, revision uint64, holds func(shard
 	}
 	for _, shard := range shards {
 		held := c.positions && holds(shard)
-		switch _, finding := c.canvassed[shard]; {
-		case !c.fit[shard] && !held:
+		switch asked, finding := c.canvassed[shard]; {
+		case !c.fit[shard] && !held, asked.hung:
 			c.decline(shard, revision)
 		case !c.positions:
 			c.Answer(shard, Reading{None: true})
@@ -201,8 +202,12 @@ func (c *Candidate) Answer(shard string, r Reading) {
 	c.bids.add(shard, b)
 }
 
-// LeaveUnanswered ends a canvass with no bid. The leader will ask again.
-func (c *Candidate) LeaveUnanswered(shard string) { delete(c.canvassed, shard) }
+// Hung has canvasses of the shard declined until the application answers.
+func (c *Candidate) Hung(shard string) {
+	asked := c.canvassed[shard]
+	asked.hung = true
+	c.canvassed[shard] = asked
+}
 
 // TellLast gives the position at which the holder of a token has stopped.
 func (c *Candidate) TellLast(shard string, token uint64, r Reading) {

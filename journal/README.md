@@ -153,11 +153,14 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
 | [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
+| [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | open |
+| [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
 | [rival-censuses-race](bug-rival-censuses-race.md) | two servers that cannot hear each other keep undoing each other's census | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
 | [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | open |
@@ -204,13 +207,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
-| [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [dispute-is-forgotten](bug-dispute-is-forgotten.md) | a node that had heard of two clusters joined the wrong one when its own server restarted | fixed |
 | [first-name-down-no-patroni](bug-first-name-down-no-patroni.md) | with one server of three down, Patroni could not start | fixed |
-| [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | open |
 | [old-retired-server-repeats-events](bug-old-retired-server-repeats-events.md) | after an import, a watch gave the same events over and over | fixed |
 | [patient-patroni-stays-with-a-cut-server](bug-patient-patroni-stays-with-a-cut-server.md) | one cut-off server demoted a primary whose `retry_timeout` was 20 s | fixed |
-| [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
 | [slow-step-4-ends-synchronous-mode](bug-slow-step-4-ends-synchronous-mode.md) | a move from etcd could lose committed rows | fixed |
 | [two-builds-empty-a-backup](bug-two-builds-empty-a-backup.md) | overlapping backups by two builds left an empty file | fixed |
 | [absent-server-never-retires](bug-absent-server-never-retires.md) | retired servers did not answer one that had missed an epoch | fixed |

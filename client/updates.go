@@ -121,6 +121,7 @@ type following struct {
 	hedge   *time.Timer
 	move    *time.Timer
 	reached uint64 // The last revision that each was given, or zero while a list is unfinished.
+	within  string // The prefix of the map so far, if a certificate has narrowed it.
 	highest uint64 // Of all that it has been given. It is given none lower, unless the cluster has lost that history.
 
 	lacks map[string]bool // The servers that have said that the changes after reached are gone.
@@ -142,6 +143,7 @@ type tap struct {
 	anew    bool      // It begins with a list, of which nothing has been handed on.
 	exits   []string  // The servers to try in its place, soon and in this order.
 	since   time.Time // When it became the source.
+	within  string
 	held    []*pb.WatchResponse
 }
 
@@ -183,6 +185,7 @@ func (f *following) hearAll(h hearing) error {
 
 func (f *following) hear(h hearing) error {
 	f.ahead.Release(h.weight())
+	h.within = cmp.Or(h.within, h.message.GetWithin())
 	switch {
 	case f.taps[h.address] != h.tap:
 		return nil
@@ -233,10 +236,11 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse, sent time.Time)
 		u.Revision = 0
 	}
 	if u.Revision != 0 && !message.Unconfirmed {
-		u.vouched = sent
+		u.vouched = sent.Add(-time.Duration(message.AgeUs) * time.Microsecond)
 	}
 	listing := u.Anew || f.reached == 0
 	f.reached = u.Revision
+	f.within = from.within
 	f.highest = max(f.highest, u.Revision)
 	f.relist = false
 	f.gone = false
@@ -373,7 +377,7 @@ func (f *following) tryExit() {
 }
 
 func (f *following) open(address string) *tap {
-	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Packed: true}
+	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Within: f.within, Packed: true}
 	if f.relist && f.lacks[address] {
 		request.AfterRevision = 0
 	}

@@ -130,3 +130,54 @@ func TestARouterThatWaitsForANewListGoesOnAskingForItsChanges(t *testing.T) {
 		wantNewsWithin(t, 3*time.Second, c, routers)
 	})
 }
+
+func TestARoutersAgeIncludesItsServers(t *testing.T) {
+	withRouters(t, 1, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		const delay = 400 * time.Millisecond
+		for _, s := range c.Servers {
+			s.Delay.Store(int64(delay))
+		}
+		time.Sleep(2 * time.Second)
+		for range 200 {
+			if time.Sleep(10 * time.Millisecond); routers[0].Age() < delay {
+				t.Fatalf("the leader's word is %v old, and the age is %v", delay, routers[0].Age())
+			}
+		}
+	})
+}
+
+func TestRoutersLeaveAServerThatHearsLate(t *testing.T) {
+	withRouters(t, 20, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		c.Servers[1].Delay.Store(int64(1200 * time.Millisecond))
+		churn(c, func(old uint64) {
+			for _, router := range routers {
+				if old != 0 && router.Age() > time.Second {
+					t.Fatalf("after three seconds a router's age is %v", router.Age())
+				}
+			}
+		})
+	})
+}
+
+func TestARouterListsAgainJustWhenItsReachChanges(t *testing.T) {
+	withRouters(t, 1, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
+		c.Grant("first", "in/ours")
+		for _, step := range []struct {
+			fence  *string
+			shards int
+			lists  bool
+		}{{new("in/ours"), 1, true}, {new("in/ours"), 1, false}, {nil, 21, true}} {
+			time.Sleep(time.Second)
+			before := total(c, (*watchtest.Server).Lists)
+			c.Fence.Store(step.fence)
+			for _, s := range c.Servers {
+				s.Restart()
+			}
+			time.Sleep(10 * time.Second)
+			listed := total(c, (*watchtest.Server).Lists) > before
+			if routes, _ := routers[0].Routes(); len(routes) != step.shards || listed != step.lists || routers[0].Age() > time.Second {
+				t.Fatalf("it has %d shards, want %d, at an age of %v; it has listed again: %t", len(routes), step.shards, routers[0].Age(), listed)
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -22,13 +23,20 @@ var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silen
 // of holders; otherwise the changes begin after that revision. Every message has a revision, and
 // some have nothing else.
 //
+// If the caller's certificate is for only a part of the prefix, after must be zero. Should that part change, the error is [ErrRevisionGone].
+//
 // It asks the leader, and takes over ten times the bytes of a [Router] or of [Conn.Follow]. Use those if only the present holders matter.
 //
 // It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal such as [ErrRevisionGone].
 func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func(*pb.WatchResponse) error) error {
+	var within string
 	return c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
 		var opening []*pb.Lease // Held back until it is whole: a stream that breaks starts it over.
-		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after}, func(message *pb.WatchResponse) error {
+		if after == 0 {
+			within = ""
+		}
+		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after, Within: within}, func(message *pb.WatchResponse) error {
+			within = cmp.Or(message.Within, within)
 			opening = append(opening, message.Holders...)
 			if message.Revision == 0 {
 				return nil

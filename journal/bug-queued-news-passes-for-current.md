@@ -20,3 +20,5 @@
 **What is left.** A backlog that grows by less than 2% of the time cannot be told from clocks that drift. The delay of a stream's first message, which is at most 2 s, is not counted. One update holds 12 s of batches, so a caller that is slower than that still falls behind, and is now told so.
 
 **The tests** are `TestNewsThatWasLongOnItsWayIsNotTakenToBeCurrent` and `TestASlowCallerOfFollowSkipsAhead`.
+
+**A try at the remainder.** The first message was dated from the opening of the stream, and the stream was opened again once half a second had passed for drift. That failed `TestNewsThatWasLongOnItsWayIsNotTakenToBeCurrent`, whose router never became current again, and was not kept.

@@ -73,8 +73,12 @@ func ownConn(ledger *callers.Ledger) *callers.Conn {
 }
 
 func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
+	asked := r.Prefix
 	if err := s.confine(stream.Context(), r); err != nil {
 		return err
+	}
+	if refusal := watch.Narrowed(r, asked); refusal != nil {
+		return refusal
 	}
 	if refusal := (&pb.Call{Request: &pb.Call_ListLeases{ListLeases: &pb.ListLeasesRequest{Prefix: r.Prefix}}}).Validate(); refusal != nil {
 		return refusal

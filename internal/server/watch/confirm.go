@@ -55,6 +55,9 @@ func (h *Hub) renew(ctx context.Context) {
 	if refusal == nil {
 		revision, refusal = h.catchUp(ctx, index)
 	}
+	if took := time.Since(askedAt); refusal == nil && took > h.Patience()-maxLag { // Its watchers are better off elsewhere.
+		refusal = pb.Refuse(pb.Reason_NO_QUORUM, "this server lags: the leader's word took %v to reach it", took.Round(time.Millisecond)).After(h.RetryHint())
+	}
 	switch overdue := time.Now().Add(-h.Patience()); {
 	case refusal == nil:
 		close(h.touch.latest.Swap(&confirmation{askedAt, revision, make(chan struct{})}).superseded)

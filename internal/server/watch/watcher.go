@@ -53,11 +53,26 @@ type watcher struct {
 	sending   sync.Mutex // The rest are shared with keepAlive.
 	admitAt   time.Time
 	described *pb.Description
+	within    string // Until it has been told.
+}
+
+// Narrowed takes a request whose prefix is what the caller's certificate leaves of the one asked for. It refuses to resume a stream
+// that was of other shards: the watcher would keep holders of which it hears no more, or lack some for good.
+func Narrowed(r *pb.WatchRequest, asked string) *pb.Refusal {
+	resumed := r.Within
+	r.Within = ""
+	if r.Prefix != asked {
+		r.Within = r.Prefix
+	}
+	if r.AfterRevision != 0 && r.Within != resumed {
+		return pb.Refuse(pb.Reason_REVISION_GONE, "the caller's certificate gives this watch the prefix %q, which the one that it resumes may not have had; start again", r.Prefix)
+	}
+	return nil
 }
 
 // Serve runs one watch, and returns why it ended.
 func (h *Hub) Serve(ctx context.Context, r *pb.WatchRequest, stream Stream) error {
-	w := &watcher{hub: h, stream: stream, prefix: r.Prefix, packed: r.Packed, began: time.Now(), news: mailbox.NewBell(), revision: r.AfterRevision}
+	w := &watcher{hub: h, stream: stream, prefix: r.Prefix, packed: r.Packed, began: time.Now(), news: mailbox.NewBell(), revision: r.AfterRevision, within: r.Within}
 	w.ctx, w.end = context.WithCancelCause(ctx)
 	defer w.end(nil)
 	h.enter(w)
@@ -272,6 +287,11 @@ func (w *watcher) send(pieces []piece, own *pb.WatchResponse) error {
 	if w.packed {
 		own.SentAfterUs = uint64(time.Since(w.began).Microseconds())
 	}
+	if w.packed && own.Revision != 0 && !own.Unconfirmed {
+		own.AgeUs = uint64(time.Since(w.vouched.askedAt).Microseconds())
+	}
+	own.Within = w.within
+	w.within = ""
 	parts := make([][]byte, 0, len(pieces)+1)
 	for _, p := range pieces {
 		parts = append(parts, p.bytes)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/server/watch"
 )
 
 // A Watcher keeps what a hub sends it.
@@ -157,6 +158,13 @@ type leaseService struct {
 func (l leaseService) Watch(r *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
 	if r.AfterRevision == 0 {
 		l.server.door.lists.Add(1)
+	}
+	asked := r.Prefix
+	if fence := l.server.cluster.Fence.Load(); fence != nil {
+		r.Prefix = *fence
+	}
+	if refusal := watch.Narrowed(r, asked); refusal != nil {
+		return refusal
 	}
 	return l.server.Hub().Serve(stream.Context(), r, Stream{stream})
 }

@@ -36,6 +36,8 @@ func init() {
 // A Cluster has a log, which each of its servers applies at once unless it is kept from that.
 type Cluster struct {
 	Servers []*Server
+	// The prefix of every caller's certificate, if it has one.
+	Fence atomic.Pointer[string]
 
 	t      *testing.T
 	mu     sync.Mutex
@@ -59,6 +61,8 @@ type Server struct {
 	Name string
 	// How many scans of the store it has begun, and how often it has asked the leader.
 	Scans, Confirms atomic.Int64
+	// How many nanoseconds the leader's answers take to reach it.
+	Delay atomic.Int64
 
 	cluster *Cluster
 	budget  *budget.Budget
@@ -244,6 +248,7 @@ func (s *Server) confirm(context.Context) (uint64, *pb.Refusal) {
 	for began := time.Now(); time.Since(began) < timing.CallTimeout; {
 		if time.Sleep(time.Millisecond); read(s, &s.ailment) < CutOff {
 			log := read(s, &s.cluster.log)
+			time.Sleep(time.Duration(s.Delay.Load()))
 			return uint64(len(log) - 1), nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 // dated gives a request the date that a client would now.
@@ -141,4 +142,14 @@ func TestABanSparesNothingThatAnEarlierBanWasToReplace(t *testing.T) {
 	s := withFleet(t)
 	s.orders(ban, &pb.BanRequest{Role: "node", Name: "n3", BeforeUnix: 200})
 	s.answers(&pb.BanRequest{Role: "node", Name: "n3", BeforeUnix: 100}, pb.Reason_INVALID)
+}
+
+func TestALateDrainUndoesNoNewerMove(t *testing.T) {
+	bug := known.Bug(t, "late-orders-remain")
+	s := withFleet(t)
+	late := s.dated(&pb.DrainRequest{Node: "n2"})
+	s.orders(move)
+	if a := s.do(pb.CallOf(late))[0]; a.GetRefusal() == nil {
+		bug.Errorf("the target of the move is drained")
+	}
 }

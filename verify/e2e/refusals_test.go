@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// A retirement takes several steps, and a transfer can come between them.
+func TestARetireThatIsRefusedHasHadNoEffect(t *testing.T) {
+	c := newCluster(t).founded()
+	node, _ := c.holder("n", time.Minute)
+	o := c.operator()
+	var refused sync.Map
+	var over atomic.Bool
+	var callers sync.WaitGroup
+	const shards = 20_000
+	var candidacies []client.Candidacy
+	for i := range shards {
+		candidacies = append(candidacies, client.Candidacy{Shard: fmt.Sprint(i), Unfit: true})
+	}
+	for some := range slices.Chunk(candidacies, 1000) {
+		eventually(t, "the shards to be known", func() bool { return node.Stand(t.Context(), some...) == nil })
+	}
+	var next atomic.Int64
+	for caller := range 24 {
+		leases := pb.NewLeaseServiceClient(must(o.Conn.Server(c.servers[caller%3].address())))
+		callers.Go(func() {
+			for i := next.Add(1); !over.Load() && i < shards; i = next.Add(1) {
+				if _, err := leases.Retire(t.Context(), &pb.RetireRequest{Shards: []string{fmt.Sprint(i)}}); pb.RefusalOf(err).GetReason() == pb.Reason_NOT_LEADER {
+					refused.Store(fmt.Sprint(i), true)
+					time.Sleep(rand.N(50 * time.Millisecond))
+				}
+			}
+		})
+	}
+	for i := range 15 {
+		c.tenure("cluster", "transfer", c.servers[i%3].name).exitCode()
+	}
+	over.Store(true)
+	callers.Wait()
+	for shard := range refused.Range {
+		_, err := o.Leases.Retire(t.Context(), &pb.RetireRequest{Shards: []string{shard.(string)}, Undo: true, DryRun: true})
+		if pb.RefusalOf(err).GetReason() != pb.Reason_NOT_FOUND {
+			t.Errorf("%s was refused, and an undo is told %v", shard, err)
+		}
+	}
+}

@@ -153,6 +153,12 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | open |
+| [drain-deposes-after-an-election](bug-drain-deposes-after-an-election.md) | a primary is demoted though no standby can take over | open |
+| [first-to-restart-wins](bug-first-to-restart-wins.md) | a node that is slow to restart counts as dead | open |
+| [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
+| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
+| [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
@@ -207,6 +213,31 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [audit-slowness-costs-a-lease](bug-audit-slowness-costs-a-lease.md) | short leases lapse when the leader dies beside a voter that is catching up | fixed |
+| [awaited-server-backs-off](bug-awaited-server-backs-off.md) | the only server that could be elected waited longest to open a census | fixed |
+| [bar-cuts-a-lease-short](bug-bar-cuts-a-lease-short.md) | a barred node's lease was granted to another while it still led | fixed |
+| [draining-standbys-deposes-an-old-hold](bug-draining-standbys-deposes-an-old-hold.md) | asking whether it led deposed an earlier `hold` | fixed |
+| [emptied-primary-ends-the-wait](bug-emptied-primary-ends-the-wait.md) | a database that restarted empty was taken for the furthest | fixed |
+| [fenced-router-keeps-old-holders](bug-fenced-router-keeps-old-holders.md) | a router named a former holder, and said that it was current | fixed |
+| [hedges-add-load-before-a-gap](bug-hedges-add-load-before-a-gap.md) | nodes send more when their followers are first starved | fixed |
+| [hung-and-down-wait-for-ever](bug-hung-and-down-wait-for-ever.md) | a wait of 5 s never ended | fixed |
+| [late-drain-outlives-a-forget](bug-late-drain-outlives-a-forget.md) | a delayed drain struck the name's next machine | fixed |
+| [late-follower-passes-for-current](bug-late-follower-passes-for-current.md) | a router was 1.2 s behind, with an age of 0.01 s | fixed |
+| [late-forget-removes-a-drain](bug-late-forget-removes-a-drain.md) | a delayed forget removed a later drain | fixed |
+| [late-move-overrides-a-pause](bug-late-move-overrides-a-pause.md) | a delayed move promoted a laggard through a pause | fixed |
+| [late-unban-lifts-a-newer-ban](bug-late-unban-lifts-a-newer-ban.md) | a delayed unban lifted a later ban | fixed |
+| [late-undo-revives-a-retired-shard](bug-late-undo-revives-a-retired-shard.md) | a delayed undo brought back a shard that had been retired again | fixed |
+| [leader-answers-behind-a-watch](bug-leader-answers-behind-a-watch.md) | the leader answered from an older state than a watch had shown | fixed |
+| [mended-replica-is-not-waited-for](bug-mended-replica-is-not-waited-for.md) | a replica counted as down after it had been mended | fixed |
+| [mixed-follower-reads-behind-a-watch](bug-mixed-follower-reads-behind-a-watch.md) | a read was stale during a rolling upgrade | fixed |
+| [old-hung-primary-blocks-failover](bug-old-hung-primary-blocks-failover.md) | a database that was left hung stopped the next failover | fixed |
+| [pause-is-confirmed-but-not-made](bug-pause-is-confirmed-but-not-made.md) | a pause of an hour was confirmed, and lasted two seconds | fixed |
+| [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | fixed |
+| [prefix-refuses-probes](bug-prefix-refuses-probes.md) | a node with a prefix trusts a server that is cut off from the leader | fixed |
+| [refused-retire-takes-effect](bug-refused-retire-takes-effect.md) | a retirement was refused, and made | fixed |
+| [retire-interrupted](bug-retire-interrupted.md) | an undo brought a shard back with only some of its keys | fixed |
+| [second-ban-lifts-the-first](bug-second-ban-lifts-the-first.md) | a second ban let a stolen key work again | fixed |
+| [second-move-accepts-the-loss](bug-second-move-accepts-the-loss.md) | a move that was typed twice promoted a laggard | fixed |
 | [dispute-is-forgotten](bug-dispute-is-forgotten.md) | a node that had heard of two clusters joined the wrong one when its own server restarted | fixed |
 | [first-name-down-no-patroni](bug-first-name-down-no-patroni.md) | with one server of three down, Patroni could not start | fixed |
 | [old-retired-server-repeats-events](bug-old-retired-server-repeats-events.md) | after an import, a watch gave the same events over and over | fixed |
@@ -490,7 +521,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [failing-nodes-take-turns](bug-failing-nodes-take-turns.md) | two broken replicas passed a shard back and forth | fixed |
 | [crashing-nodes-take-turns](bug-crashing-nodes-take-turns.md) | nodes that died of each promotion passed a shard back and forth | fixed |
 | [mended-replica-comes-last](bug-mended-replica-comes-last.md) | a replica that had recovered lost to one far behind | fixed |
-| [first-to-restart-wins](bug-first-to-restart-wins.md) | when all of a shard's nodes were restarted, the first to start won | fixed |
 | [one-decline-loses-writes](bug-one-decline-loses-writes.md) | one failed position hook promoted a replica that was far behind | fixed |
 | [hung-promotion-is-retried](bug-hung-promotion-is-retried.md) | a promotion that hung was tried five times, or for ever | fixed |
 | [max-lag-goes-stale](bug-max-lag-goes-stale.md) | `--max-lag` bounded nothing while the primary's position hook failed | fixed |
@@ -537,7 +567,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-replaced-while-running](bug-pg-replaced-while-running.md) | the upgrade's steps let `tenure-postgres` be replaced while it ran, and the next failover left no primary | fixed |
 | [vouch-for-a-link](bug-vouch-for-a-link.md) | `vouch` said to delete the original, of which only a symbolic link had been copied | fixed |
 | [disk-fails-without-a-word](bug-disk-fails-without-a-word.md) | some failed syncs ended the server in a panic that did not say why | fixed |
-| [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that read slowly took an old map for a current one | fixed |
 | [one-server-ends-a-watch](bug-one-server-ends-a-watch.md) | a restarted follower, or another program at a seed's address, ended a watch for good | fixed |
 | [router-keeps-lost-history](bug-router-keeps-lost-history.md) | a router kept routes from lost history after the loss was accepted | fixed |
 | [list-starves](bug-list-starves.md) | a list never had its turn beside a crowd of routers that filled | fixed |

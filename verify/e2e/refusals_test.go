@@ -10,7 +10,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/client"
 )
 
 // A retirement takes several steps, and a transfer can come between them.
@@ -19,17 +18,17 @@ func TestARetireThatIsRefusedHasHadNoEffect(t *testing.T) {
 	node, _ := c.holder("n", time.Minute)
 	o := c.operator()
 	var refused sync.Map
+	var next atomic.Int64
 	var over atomic.Bool
 	var callers sync.WaitGroup
 	const shards = 20_000
-	var candidacies []client.Candidacy
+	var candidacies []*pb.Candidacy
 	for i := range shards {
-		candidacies = append(candidacies, client.Candidacy{Shard: fmt.Sprint(i), Unfit: true})
+		candidacies = append(candidacies, &pb.Candidacy{Shard: fmt.Sprint(i), Unfit: true})
 	}
 	for some := range slices.Chunk(candidacies, 1000) {
-		eventually(t, "the shards to be known", func() bool { return node.Stand(t.Context(), some...) == nil })
+		must(o.Nodes.Stand(t.Context(), &pb.StandRequest{Node: "n", Incarnation: node.Incarnation(), Candidacies: some, RequestId: uint64(next.Add(1))}))
 	}
-	var next atomic.Int64
 	for caller := range 24 {
 		leases := pb.NewLeaseServiceClient(must(o.Conn.Server(c.servers[caller%3].address())))
 		callers.Go(func() {

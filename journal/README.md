@@ -37,6 +37,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands; its default is superseded by safe-defaults |  |
 | [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
+| [five-rules-of-choosing](five-rules-of-choosing.md) | a live replica that may be further is waited for, and planned work loses nothing | stands |  |
 | [choosing](choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |
 | [kept-candidacies](kept-candidacies.md) | a node that restarts confirms its candidacies by a digest | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |

@@ -245,7 +245,9 @@ func (r *run) requireHolders() {
 	r.repeat(100*ms, look)
 	began, limit := r.Now(), r.longestTTL()+vacancySlack
 	excused := map[string]time.Duration{}
-	overdue := func(shard string) bool { return r.Now()-began > r.allowing(limit)+min(excused[shard], returnWait) }
+	overdue := func(shard string) bool { // The list may be a moment old, and have a shard that has been led since.
+		return !held[shard] && r.Now()-began > r.allowing(limit)+min(excused[shard], returnWait)
+	}
 	const step = 100 * ms
 	decided := func() bool {
 		noteHolders()

@@ -92,3 +92,38 @@ The change to `furthest-chosen` [stands](audit-of-upkeep.md#a-second-reading-of-
 
 Two later changes had a second reader. `TestNodesThatKnowOfLostHistoryWaitForTheOperator` now waits for the metrics to count three barred nodes, since they can trail the status by 20 ms, and a single look failed one run in eight.
 It demands the same count, and no promise bounds that delay. `python_cuts.py` lost a header that it had gained when the client became a package, and is again as it was.
+
+## Changes with version 9
+
+Models that had not written these changes read them as diffs from `e5991674`, and ran none of the tests. A verdict marked † is an earlier reader's. Those that said "weaker" were checked again against the code.
+Several are changes to a fault test's limit or workload. Most of those follow [the new rules of choice](five-rules-of-choosing.md), which is a reason for them and does not make them as strict.
+
+| test | verdict |
+|---|---|
+| the audit's limit on a vacancy | **Weaker.** It is 9 s and was 4 s, on the 8 of 16 offered shards that have a decliner. The 5 s are the documented wait, but they are allowed for every vacancy there, whatever its cause. The other 8 keep 4 s and have lost their decliner. `furthest-chosen` judges only vacancies under 200 ms, so it skips every choice that waited for the decliner |
+| the audit's pollers and drained intruder | **Weaker.** They bid 0, where they bid at random. The old checks were outdated, but the workload was eased and the checks were not taught the new rule. The audit no longer meets a poller that is behind in a move, or a drained intruder that is ahead |
+| the simulator's `drawPosition` | **Weaker**, say two readers. A node that is asked again within a second bids the highest position, during faults too, so none stays behind. The trial `handover-to-a-laggard` covers that by true positions, under far fewer faults |
+| the model of `FindLeases` | **Weaker.** It lets any paused shard be listed as unled. For a vacant one that nobody stands for it takes the answer's own `holder_expected`, and does not check that the shard is kept for anybody |
+| `TestARestoredKeyspaceGoesBackInNoNumber` | **Weaker** †, and not mended. The old one required a bug. That a restored lease can be kept alive, and that the refusals end, is now checked only with `-embargo`, which no target of the Makefile passes |
+| `TestNoCallWorksThroughTheWholeTable` | **Weaker** †, and not mended. It fills in the soundings by hand, so it does not bound the work of sounding out in a drain |
+| `count_outlives_its_leader`, `count_outlives_a_zone`, `TestOneElectionProlongsNoDeadNodesLease` | **Weaker** †. They were right. Two are deleted and one is [expected to fail](bug-election-before-suspicion.md), as the cost of [a fix](bug-resumed-server-forgets-renewals.md). The cases of safety are kept |
+| `learner_does_not_desert` | **Slightly weaker**, say two readers. The faults are the same, but the term is read at the phase `left`, before the change has settled. Nothing checks that the later change of leader is a handover |
+| `patroni-move` | **Weaker in part** †. It has more faults, but has lost `--no-pause`, which showed that it can fail, and the standby that was left running on etcd |
+| `loser_waits_longer_on_a_slow_network` | Eased from 40 to 30 ms †. It was not in `e5991674`. The case of 40 ms is kept, and is expected to fail |
+| `python_node.py`, `TestThePythonClientTakesHalfARefusalForNoAnswer` | Nearly as strict †. Losses have the same rates but are now per copy, so hedging hides more of them. An error's text is no longer checked |
+| `migration_is_undone` | It was weaker †, and is mended: a new case moves each server once the last is ready |
+| `python_deadlines.py` | It was weaker †, and is mended: the first answer to an accept is lost again |
+| `TestTheFurthestIsNotPassedOverForLostCalls` | Stricter, with up to five lost calls. The mute bidder is now rightly waited for. The missing case † of a hung holder beside a decliner has been added |
+| placement's other tests | Outdated, and as exact about the new rules. Four deleted tests have their counterparts in `waiting_test.go`. Three of those bounded a wait that is now longer or has no limit, which is a recorded cost |
+| the lease table's tests of a known position and of an accepted loss | Outdated, and as exact. A full table now refuses a new shard and keeps the position. The revision must go to the clock |
+| the rest of the simulator's model | As strict, and stricter about late orders. It no longer tells a planned release from one with no reason, and does not check three new fields that explain a lease |
+| the simulator's bans | A wider workload: some are dated at version 9, and there is a third cut-off time. Every old call can still be drawn, though old seeds play differently |
+| the simulator's ledger, wall clock and look at a throttled server | As strict. The ledger excuses nothing new unless history has forked, and has two more checks. The clock no longer goes back at each restart. The look waits as the real one does † |
+| `followers_look_up_reads` | As strict, say two readers. A read beside an unanswered release may see the old holder, and an added read after the answer must see none |
+| `TestADeathIsReportedAndAGoodbyeIsNot` | As strict, say two readers. It ages every link, since all now open at once |
+| the scheduled backups in `deploying_test.go` | The old one required [a bug](bug-prune-keeps-the-future.md). The new one is as exact about every file |
+| `TestAnAsideSaysWhichConfiguration…` | It gains a whole reshape and drops a step that comes to nothing †. That is sound only if no leader logs such a step |
+| `…DoesNotKeepANodeFromTheNewCluster` | Its limit rose from 3 s to `patience` †, which hides no capture |
+| the tests of hung spares, images, lost histories, witnesses, repairs, balancing and PostgreSQL's moves, `patroni-swap`, and Python's others | Outdated or mechanical, and as strict or stricter † |
+
+No second reader has judged the deleted model of a count's inheritance, the 15 deleted planted bugs, most of those that were edited, or the last changes to Patroni's set-up in `verify/failover`.

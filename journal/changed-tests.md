@@ -119,6 +119,7 @@ Several are changes to a fault test's limit or workload. Most of those follow [t
 | the rest of the simulator's model | As strict, and stricter about late orders. It no longer tells a planned release from one with no reason, and does not check three new fields that explain a lease |
 | the simulator's bans | A wider workload: some are dated at version 9, and there is a third cut-off time. Every old call can still be drawn, though old seeds play differently |
 | the simulator's ledger, wall clock and look at a throttled server | As strict. The ledger excuses nothing new unless history has forked, and has two more checks. The clock no longer goes back at each restart. The look waits as the real one does † |
+| the simulator's `requireHolders` | The same limit. A shard that has been seen led is no longer called overdue by a list that is up to 100 ms old |
 | `followers_look_up_reads` | As strict, say two readers. A read beside an unanswered release may see the old holder, and an added read after the answer must see none |
 | `TestADeathIsReportedAndAGoodbyeIsNot` | As strict, say two readers. It ages every link, since all now open at once |
 | the scheduled backups in `deploying_test.go` | The old one required [a bug](bug-prune-keeps-the-future.md). The new one is as exact about every file |

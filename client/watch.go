@@ -23,7 +23,7 @@ var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silen
 // of holders; otherwise the changes begin after that revision. Every message has a revision, and
 // some have nothing else.
 //
-// If the caller's certificate is for only a part of the prefix, after must be zero. Should that part change, the error is [ErrRevisionGone].
+// If the caller's certificate is for only a part of the prefix, and that part changes, the error is [ErrRevisionGone].
 //
 // It asks the leader, and takes over ten times the bytes of a [Router] or of [Conn.Follow]. Use those if only the present holders matter.
 //

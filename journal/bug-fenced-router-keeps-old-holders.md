@@ -10,4 +10,7 @@
 
 **Test.** `TestARouterListsAgainJustWhenItsReachChanges` in `client`.
 
-**Cost.** An older watcher whose certificate narrows its prefix must list again whenever it reconnects, unless it asks for just that prefix.
+**Cost.** An older router whose certificate narrows its prefix must list again whenever it reconnects, unless it asks for just that prefix.
+
+**Wrong step.** At first a plain watch was refused too, unless it gave the prefix. A tester found that `lease watch --after` and older watchers then stopped under a team's certificate.
+So a plain watch that gives none resumes as before, and is not told if it has been narrowed from all shards. `TestAPlainWatchResumesUnderATeamsCertificate` shows the first half.

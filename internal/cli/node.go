@@ -76,7 +76,7 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 	if left.Leases > 0 {
 		return c.explainStranded(ctx, p, o)
 	}
-	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain %[1]s --undo` lets it again", c.Node))
+	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it or the others are behind; `tenure node drain %[1]s --undo` lets it again", c.Node))
 }
 
 // await returns when the node holds only shards that have nowhere to go. To be released or granted is not enough for the rest: one that the others

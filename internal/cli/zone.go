@@ -64,7 +64,7 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 		case err != nil:
 			return err
 		case left.Leases == 0 && left.Vacant == 0:
-			return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
+			return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it or the others are behind; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
 		case left.Promoting > 0:
 			promotingAt = time.Now()
 		case emptied && min(time.Since(movedAt), time.Since(promotingAt)) > p.Timeout+timing.ReplicaWait:

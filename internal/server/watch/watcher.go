@@ -64,7 +64,7 @@ func Narrowed(r *pb.WatchRequest, asked string) *pb.Refusal {
 	if r.Prefix != asked {
 		r.Within = r.Prefix
 	}
-	if r.AfterRevision != 0 && r.Within != resumed {
+	if r.AfterRevision != 0 && r.Within != resumed && (r.Packed || resumed != "") { // A plain watcher need not say.
 		return pb.Refuse(pb.Reason_REVISION_GONE, "the caller's certificate gives this watch the prefix %q, which the one that it resumes may not have had; start again", r.Prefix)
 	}
 	return nil

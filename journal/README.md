@@ -214,6 +214,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [emptied-by-demotion-ends-the-wait](bug-emptied-by-demotion-ends-the-wait.md) | a holder that its demotion had emptied let a laggard win | fixed |
+| [furthest-is-taken-for-abandoned](bug-furthest-is-taken-for-abandoned.md) | a drain passed over the furthest replica | fixed |
 | [audit-slowness-costs-a-lease](bug-audit-slowness-costs-a-lease.md) | short leases lapse when the leader dies beside a voter that is catching up | fixed |
 | [awaited-server-backs-off](bug-awaited-server-backs-off.md) | the only server that could be elected waited longest to open a census | fixed |
 | [bar-cuts-a-lease-short](bug-bar-cuts-a-lease-short.md) | a barred node's lease was granted to another while it still led | fixed |

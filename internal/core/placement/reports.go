@@ -33,11 +33,11 @@ func (c *Chooser) takeReport(id lease.ShardID, v *vacancy, n lease.NodeID, answe
 	s, r := c.office.Shard(id), c.reports[id]
 	switch {
 	case v != nil && n == s.LastHolder && v.ended != 0 && answer.CanvassedAt == uint64(v.ended) && !answer.Decline: // Its release has overtaken it.
-		c.reports[id] = report{token: v.ended, stopped: true, position: answer.Position}
+		c.reports[id] = report{token: v.ended, stopped: true, position: r.atLeast(v.ended, answer.Position)}
 		return !r.stopped
 	case !c.fromHolder(s, n, answer), r.token == s.Token && r.stopped:
 	case answer.Last && answer.CanvassedAt == uint64(s.Token) && !answer.Decline:
-		c.reports[id] = report{token: s.Token, stopped: true, position: answer.Position}
+		c.reports[id] = report{token: s.Token, stopped: true, position: r.atLeast(s.Token, answer.Position)}
 		return true
 	default:
 		if r.token != s.Token {
@@ -59,6 +59,14 @@ func (c *Chooser) takeReport(id lease.ShardID, v *vacancy, n lease.NodeID, answe
 func (c *Chooser) fromHolder(s *lease.Shard, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
 	outdated := answer.CanvassedAt != 0 && answer.CanvassedAt < uint64(s.Token)
 	return s.Holder == n && c.office.InUse(s) && !outdated
+}
+
+// atLeast keeps a last position from being lower than one that was given under the same token. A demotion may have emptied the replica.
+func (r report) atLeast(token lease.Token, position uint64) uint64 {
+	if r.token != token {
+		return position
+	}
+	return max(r.position, position)
 }
 
 // lastPosition returns how far a vacant shard's last holder had got when it stopped, if it has said so.

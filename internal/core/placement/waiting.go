@@ -102,7 +102,7 @@ func (c *Chooser) endOfWrites(now mono.Instant, v *vacancy) (position uint64, kn
 	s := c.office.Shard(v.shard)
 	failed := s.Ending == lease.NeverLed || s.Ending == lease.ReplicaDown || s.Ending == lease.Released && !c.planned(now, v)
 	if b := v.bid(s.LastHolder); b != nil && b.stage == offered && s.Continuous && !failed {
-		return b.position, true
+		return c.reports[v.shard].atLeast(v.ended, b.position), true
 	}
 	return 0, false
 }
@@ -115,11 +115,11 @@ func (c *Chooser) planned(now mono.Instant, v *vacancy) bool {
 
 // markAbandoned looks for offers beyond the last holder's last write. Those are of a history that an earlier failover gave up, and lack
 // all that came after. But a holder may understate its position. So this takes an operator's drain, or else a node that has been
-// away and another that bears the holder out.
+// away and a move's target that bears the holder out.
 func (c *Chooser) markAbandoned(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
 	end, _ := c.endOfWrites(now, v)
-	borneOut := slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage == offered && b.node != s.LastHolder && b.position == end })
+	borneOut := slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage == offered && b.node == s.Successor && b.position == end })
 	for i := range v.bids {
 		b := &v.bids[i]
 		b.abandoned = false
@@ -133,7 +133,8 @@ func (c *Chooser) markAbandoned(now mono.Instant, v *vacancy) {
 
 // sidelined reports whether a node is asked only to compare. Its position may be abandoned, so it must not become the known one.
 func (c *Chooser) sidelined(v *vacancy, n lease.NodeID) bool {
-	return c.office.Node(n).Drained && n != c.office.Shard(v.shard).LastHolder
+	s := c.office.Shard(v.shard)
+	return (c.office.Node(n).Drained || s.Successor != 0 && n != s.Successor) && n != s.LastHolder
 }
 
 // mayBeat reports whether a bid that is no offer now might be a better one than the best. An equal of one that has failed has one more chance.

@@ -426,8 +426,25 @@ func TestPlannedWorkDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
 
 	f = held(t)
 	f.restart("n3")
+	f.move("n2")
+	f.release("a")
+	f.goesTo("n2", tick, 9, 9, 1000)
+}
+
+// The holder gives only what it has replayed, and a standby was left behind just there.
+func TestTheFurthestIsNotTakenForAbandoned(t *testing.T) {
+	f := held(t)
+	f.restart("n3")
 	f.stop(9)
-	f.goesTo("n2", tick, mute, 9, 1000)
+	f.goesTo("n3", tick, mute, 9, 1000)
+}
+
+func TestAHolderThatItsDemotionEmptiesEndsNoWait(t *testing.T) {
+	f := held(t)
+	f.move("n2")
+	f.send("n1", &pb.BidRequest_Bid{Position: 9})
+	f.release("a")
+	f.waits("waits for n2", 10*time.Second, 0, mute, 1)
 }
 
 func TestADrainOfAStandbyAsksNothingOfAnOldLease(t *testing.T) {

@@ -270,6 +270,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-logical-decoding-shows-a-lost-row](bug-pg-logical-decoding-shows-a-lost-row.md) | a logical consumer was told of a commit that was then lost | fixed |
 | [pg-new-addresses-stop-the-database](bug-pg-new-addresses-stop-the-database.md) | after a change of address, the last primary disowned its reign | fixed |
 | [pg-reset-primary-wins](bug-pg-reset-primary-wins.md) | a primary whose WAL had been reset was promoted, and the sound standbys cloned it | fixed |
+| [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | partly fixed |
 | [raft-term-falls-after-a-restore](bug-raft-term-falls-after-a-restore.md) | etcd's term halved | fixed |
 | [rebalance-deposes-a-primary](bug-rebalance-deposes-a-primary.md) | `hold` stepped down for a bound that nobody had set | fixed |
 | [rebalance-picks-a-laggard](bug-rebalance-picks-a-laggard.md) | standbys that lagged alike counted as caught up | fixed |

@@ -17,4 +17,7 @@ A sender is remembered, and each of its sends waits for the record that it is de
 
 **The test.** `TestAcceptancePostgresDecodesNoCommitThatIsWaiting` has a consumer of each kind.
 
-**The cost.** Decoding stops while commits do. Each message to a consumer has the parent look at the server's memory twice, which was not measured.
+**The cost.** Decoding stops while commits do. Each message to a consumer has the parent look at the server's memory twice.
+A model that tested the fix measured `pg_recvlogical` at 2,000 to 3,200 rows a second, against 34,000 to 40,000 at e5991674 on the same cores. That is **about 15 times slower**, in 7 of 7 timings on a busy machine.
+A consumer of a database that writes faster never catches up, and its slot keeps WAL until the primary's disk is full.
+The cause was read, not profiled: each row is one send, and each look reads `postmaster.pid`, attaches the memory, searches its index and detaches. To attach once for each decoder should cure it, and has not been tried.

@@ -50,9 +50,9 @@ func (n *node) examine(h history) error {
 	if exists(labelFile) || len(segments()) == 0 {
 		return nil // It is a new clone. Or the server cannot start, as until a volume is mounted.
 	}
-	switch ahead, err := n.isAheadOfWAL(h, c); {
-	case ahead:
-		return n.condemn(errAheadOfWAL)
+	switch file, err := n.fileAheadOfWAL(h, c); {
+	case file != "":
+		return n.condemn(fmt.Errorf("%w, in %s", errAheadOfWAL, file))
 	case isDamage(err):
 		return n.condemn(err)
 	default:
@@ -60,15 +60,16 @@ func (n *node) examine(h history) error {
 	}
 }
 
-func (n *node) isAheadOfWAL(h history, c control) (bool, error) {
+// fileAheadOfWAL is the first that has a page from beyond the WAL's end, if any has.
+func (n *node) fileAheadOfWAL(h history, c control) (string, error) {
 	end, _, err := readEnd(h)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	// A record is flushed before its page is written. So the pages need not be read if the witness knows that no such record is missing.
 	if flushed := n.testimony().Flushed; flushed != 0 && !exists(doubtFile) {
 		if short, err := fallsShort(h, end, flushed); !short || err != nil {
-			return false, err
+			return "", err
 		}
 	}
 	tables, _ := filepath.Glob(dataDir + "/base/*/*") // The patterns are well formed.
@@ -78,11 +79,13 @@ func (n *node) isAheadOfWAL(h history, c control) (bool, error) {
 		if m == nil || exists(m[1]+"_init") { // An unlogged one has no true positions.
 			continue
 		}
-		if ahead, err := hasPageAfter(path, end, c.CheckpointTime); ahead || err != nil {
-			return ahead, err
+		if ahead, err := hasPageAfter(path, end, c.CheckpointTime); err != nil {
+			return "", err
+		} else if ahead {
+			return path, nil
 		}
 	}
-	return false, nil
+	return "", nil
 }
 
 var relationFile = regexp.MustCompile(`^(.*/\d+)(_vm)?(\.\d+)?$`)
@@ -113,6 +116,7 @@ func hasPageAfter(path string, end lsn, checkpointTime int64) (bool, error) {
 
 // abstainAndClone is for condemned data. The other two may be in doubt, as after a power cut, and then need a third promise before there
 // is a primary to clone. It has the mark for its position, so it counts only for a holder that has all that is known to be committed.
+// It may have acknowledged more than that, so it is in doubt even if an operator has removed the file.
 func (n *node) abstainAndClone(ctx context.Context, p primary) error {
 	if err := errors.Join(sealed.save(), n.halt(ctx, killed)); err != nil {
 		return err
@@ -121,7 +125,7 @@ func (n *node) abstainAndClone(ctx context.Context, p primary) error {
 	if err != nil {
 		return err
 	}
-	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), Mark: mark, position: mark}
+	word := promise{Token: p.token, To: p.address, InDoubt: true, Mark: mark, position: mark}
 	if err := save(promiseFile, word); err != nil {
 		return err
 	}

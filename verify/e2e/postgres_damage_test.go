@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tenure/verify/known"
 )
 
 const (
@@ -144,5 +146,23 @@ func TestAcceptancePostgresPromotesNoPrimaryWhoseWALWasReset(t *testing.T) {
 			d.commit(d.nodes...)
 			d.allAgree()
 		})
+	}
+}
+
+func TestAcceptancePostgresTakesNoIndexBuildForDamage(t *testing.T) {
+	bug := known.ByHand(t, "pg-sound-primary-is-condemned")
+	d, primary := idle(t, "TENURE_TTL=15s")
+	d.run(primary, "create table big as select md5(i::text) x from generate_series(1, 1000000) i", "checkpoint")
+	session := must(primary.dial(t.Context(), ""))
+	defer session.Close(t.Context())
+	send(session, "create index on big (x)")
+	eventually(t, "pages of the index to be written", func() bool {
+		return len(primary.column("select pid from pg_stat_progress_create_index where tuples_done > 10000")) > 0
+	})
+	d.cutPower(append([]*postgres{primary}, d.others(primary)...)...)
+	d.start(primary)
+	eventually(t, "it to run, or to refuse", func() bool { return primary.startedAt() != nil || d.has(primary, "data/damaged") })
+	if d.has(primary, "data/damaged") {
+		bug.Errorf("it is condemned, though it has all that it wrote")
 	}
 }

@@ -154,6 +154,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
+| [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | open |
+| [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | open |
 | [drain-deposes-after-an-election](bug-drain-deposes-after-an-election.md) | a primary is demoted though no standby can take over | open |
 | [first-to-restart-wins](bug-first-to-restart-wins.md) | a node that is slow to restart counts as dead | open |
@@ -235,7 +238,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [mixed-follower-reads-behind-a-watch](bug-mixed-follower-reads-behind-a-watch.md) | a read was stale during a rolling upgrade | fixed |
 | [old-hung-primary-blocks-failover](bug-old-hung-primary-blocks-failover.md) | a database that was left hung stopped the next failover | fixed |
 | [pause-is-confirmed-but-not-made](bug-pause-is-confirmed-but-not-made.md) | a pause of an hour was confirmed, and lasted two seconds | fixed |
-| [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | fixed |
 | [prefix-refuses-probes](bug-prefix-refuses-probes.md) | a node with a prefix trusts a server that is cut off from the leader | fixed |
 | [refused-retire-takes-effect](bug-refused-retire-takes-effect.md) | a retirement was refused, and made | fixed |
 | [retire-interrupted](bug-retire-interrupted.md) | an undo brought a shard back with only some of its keys | fixed |
@@ -264,13 +266,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [orderly-restarts-are-failures](bug-orderly-restarts-are-failures.md) | closing counted as dying | fixed |
 | [orderly-stop-drops-max-lag](bug-orderly-stop-drops-max-lag.md) | a bound was lost while its nodes were closing | fixed |
 | [pause-keeps-a-failed-target](bug-pause-keeps-a-failed-target.md) | a pause kept a shard for a node that never led | fixed |
-| [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | fixed |
 | [pg-damaged-node-never-rejoins](bug-pg-damaged-node-never-rejoins.md) | a node whose server could not start was never cloned | fixed |
 | [pg-damaged-wal-keeps-dead-pages](bug-pg-damaged-wal-keeps-dead-pages.md) | a node with damaged WAL rejoined with pages from records that it had lost | fixed |
 | [pg-logical-decoding-shows-a-lost-row](bug-pg-logical-decoding-shows-a-lost-row.md) | a logical consumer was told of a commit that was then lost | fixed |
 | [pg-new-addresses-stop-the-database](bug-pg-new-addresses-stop-the-database.md) | after a change of address, the last primary disowned its reign | fixed |
 | [pg-reset-primary-wins](bug-pg-reset-primary-wins.md) | a primary whose WAL had been reset was promoted, and the sound standbys cloned it | fixed |
-| [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | partly fixed |
 | [raft-term-falls-after-a-restore](bug-raft-term-falls-after-a-restore.md) | etcd's term halved | fixed |
 | [rebalance-deposes-a-primary](bug-rebalance-deposes-a-primary.md) | `hold` stepped down for a bound that nobody had set | fixed |
 | [rebalance-picks-a-laggard](bug-rebalance-picks-a-laggard.md) | standbys that lagged alike counted as caught up | fixed |

@@ -1,6 +1,6 @@
 # paused-holder-returns-empty: a pause gave a shard back to an empty disk
 
-**Fixed.** Found by a model that read e5991674. [The five rules](five-rules-of-choosing.md) have the design and the options.
+**Partly fixed.** Found by a model that read e5991674. [The five rules](five-rules-of-choosing.md) have the design and the options.
 
 **How it showed.** By reading: the manual said that the last holder gets its shards at any position.
 
@@ -11,3 +11,5 @@
 **Test.** `TestAPausedHolderThatReturnsBehindDoesNotGetItsShardBack` in `internal/core/placement`. The trial `paused-primary-returns-empty`.
 
 **Cost.** A restarted holder waits for its standbys' answers, as in a failover.
+
+**What is left.** With no `max_lag`, the empty holder still gets the shard back if every standby is stopped or down. Its last position ends or lengthens a wait, and is no floor. That has no test.

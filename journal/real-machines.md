@@ -69,3 +69,8 @@ The five that it shows are all held by nodes below 120, and a shard counts as un
 
 - **That the leader's loop would be the limit,** as it is on one machine. It was only once the links had room, and then mostly for stolen time.
 - **That a longer swap meant a slow download.** In run 66 one newcomer left its follower within seconds, and all three then shared the other at 50 MB/s each. With no load the same swap took 22 s. That is unmended.
+
+## Run 78's reports, on one machine
+
+A model that tested e5991674 played run 78's story at a tenth of its size. The whole record had no wrong answer, though 11,882 of 12,000 leases lapsed. Judged without one fleet machine's part, it had 1,259 breaches, and those shown were of tokens that nobody had asked for.
+A second run gave 0 and 1,203. So a missing record gives just those reports. Run 78's own records are gone, and it can have no verdict.

@@ -217,6 +217,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [survey-loses-its-connection](bug-survey-loses-its-connection.md) | `cluster status` said that a running server did not answer | fixed |
 | [emptied-by-demotion-ends-the-wait](bug-emptied-by-demotion-ends-the-wait.md) | a holder that its demotion had emptied let a laggard win | fixed |
 | [furthest-is-taken-for-abandoned](bug-furthest-is-taken-for-abandoned.md) | a drain passed over the furthest replica | fixed |
 | [audit-slowness-costs-a-lease](bug-audit-slowness-costs-a-lease.md) | short leases lapse when the leader dies beside a voter that is catching up | fixed |

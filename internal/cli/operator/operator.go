@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -171,14 +173,17 @@ func (o *Operator) describe(ctx context.Context, addresses []string, within time
 func callAt[Request, Response any](ctx context.Context, o *Operator, address string,
 	method func(pb.ClusterServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
 ) (*Response, error) {
-	server, err := o.Conn.Server(address)
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := o.withPatience(ctx)
 	defer cancel()
 	for {
+		server, err := o.Conn.Server(address)
+		if err != nil {
+			return nil, err
+		}
 		response, err := method(pb.NewClusterServiceClient(server), ctx, request, grpc.WaitForReady(true))
+		if status.Code(err) == codes.Canceled && Pause(ctx, pollEvery) == nil { // The Conn has dropped the connection, for another call's failure.
+			continue
+		}
 		refusal := pb.RefusalOf(err)
 		if refusal == nil {
 			return response, err

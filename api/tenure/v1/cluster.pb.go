@@ -734,8 +734,14 @@ type StatusResponse struct {
 	// The Raft addresses of running servers, members or not, that have committed history which the cluster lacks.
 	OtherHistories []string `protobuf:"bytes,21,rep,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
 	// The caller's certificate is for some prefixes only, so all that tells of nodes and shards is left out.
-	TotalsWithheld bool   `protobuf:"varint,40,opt,name=totals_withheld,json=totalsWithheld,proto3" json:"totals_withheld,omitempty"`
-	Version        uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
+	TotalsWithheld bool `protobuf:"varint,40,opt,name=totals_withheld,json=totalsWithheld,proto3" json:"totals_withheld,omitempty"`
+	// A newcomer may have the name of the server that it replaces.
+	LeaderId uint64 `protobuf:"fixed64,41,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// No majority has room on its disks, so puts are refused.
+	DisksFull bool `protobuf:"varint,42,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
+	// What needs attention at servers that do their work for now, such as a disk that is down to its reserve.
+	Warnings []string `protobuf:"bytes,43,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Version  uint32   `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent unless an operator has named spares.
 	Healing       *Healing `protobuf:"bytes,251,opt,name=healing,proto3" json:"healing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -910,6 +916,27 @@ func (x *StatusResponse) GetTotalsWithheld() bool {
 		return x.TotalsWithheld
 	}
 	return false
+}
+
+func (x *StatusResponse) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
+}
+
+func (x *StatusResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 func (x *StatusResponse) GetVersion() uint32 {
@@ -3437,7 +3464,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\x82\a\n" +
+	"\rStatusRequest\"\xda\a\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3461,7 +3488,11 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x05fleet\x18\xab\x01 \x01(\v2\x10.tenure.v1.FleetR\x05fleet\x129\n" +
 	"\flost_history\x18\x14 \x01(\v2\x16.tenure.v1.LostHistoryR\vlostHistory\x12'\n" +
 	"\x0fother_histories\x18\x15 \x03(\tR\x0eotherHistories\x12'\n" +
-	"\x0ftotals_withheld\x18( \x01(\bR\x0etotalsWithheld\x12\x19\n" +
+	"\x0ftotals_withheld\x18( \x01(\bR\x0etotalsWithheld\x12\x1b\n" +
+	"\tleader_id\x18) \x01(\x06R\bleaderId\x12\x1d\n" +
+	"\n" +
+	"disks_full\x18* \x01(\bR\tdisksFull\x12\x1a\n" +
+	"\bwarnings\x18+ \x03(\tR\bwarnings\x12\x19\n" +
 	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12-\n" +
 	"\ahealing\x18\xfb\x01 \x01(\v2\x12.tenure.v1.HealingR\ahealing\x1a/\n" +
 	"\x05Unled\x12\x14\n" +

@@ -80,6 +80,59 @@ func (Gossip_Claim) EnumDescriptor() ([]byte, []int) {
 	return file_wire_peer_proto_rawDescGZIP(), []int{3, 0}
 }
 
+// Which callers can make no new connection to it. A later value is worse.
+type Checkup_ShutOut int32
+
+const (
+	Checkup_SHUT_OUT_UNSPECIFIED Checkup_ShutOut = 0
+	Checkup_HTTP                 Checkup_ShutOut = 1
+	Checkup_GRPC                 Checkup_ShutOut = 2
+	Checkup_ALL                  Checkup_ShutOut = 3
+)
+
+// Enum value maps for Checkup_ShutOut.
+var (
+	Checkup_ShutOut_name = map[int32]string{
+		0: "SHUT_OUT_UNSPECIFIED",
+		1: "HTTP",
+		2: "GRPC",
+		3: "ALL",
+	}
+	Checkup_ShutOut_value = map[string]int32{
+		"SHUT_OUT_UNSPECIFIED": 0,
+		"HTTP":                 1,
+		"GRPC":                 2,
+		"ALL":                  3,
+	}
+)
+
+func (x Checkup_ShutOut) Enum() *Checkup_ShutOut {
+	p := new(Checkup_ShutOut)
+	*p = x
+	return p
+}
+
+func (x Checkup_ShutOut) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Checkup_ShutOut) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_peer_proto_enumTypes[1].Descriptor()
+}
+
+func (Checkup_ShutOut) Type() protoreflect.EnumType {
+	return &file_wire_peer_proto_enumTypes[1]
+}
+
+func (x Checkup_ShutOut) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Checkup_ShutOut.Descriptor instead.
+func (Checkup_ShutOut) EnumDescriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // An Envelope is everything that one replica has to say to another on one lane at one moment. Any
 // envelope may be lost, repeated or overtaken.
 type Envelope struct {
@@ -571,7 +624,8 @@ type Gossip struct {
 	// How late its pulses have lately been, while its process was running.
 	LatenessNanos int64 `protobuf:"varint,52,opt,name=lateness_nanos,json=latenessNanos,proto3" json:"lateness_nanos,omitempty"`
 	// How many more bytes its disk has for puts, if it can tell. It may be negative.
-	Room *int64 `protobuf:"zigzag64,60,opt,name=room,proto3,oneof" json:"room,omitempty"`
+	Room    *int64   `protobuf:"zigzag64,60,opt,name=room,proto3,oneof" json:"room,omitempty"`
+	Checkup *Checkup `protobuf:"bytes,300,opt,name=checkup,proto3" json:"checkup,omitempty"`
 	// Where it stands in Raft, synced or not.
 	Term   uint64   `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
@@ -857,6 +911,13 @@ func (x *Gossip) GetRoom() int64 {
 	return 0
 }
 
+func (x *Gossip) GetCheckup() *Checkup {
+	if x != nil {
+		return x.Checkup
+	}
+	return nil
+}
+
 func (x *Gossip) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -990,6 +1051,68 @@ func (x *Gossip) GetUnheard() *Unheard {
 	return nil
 }
 
+// A Checkup is what a server has found wrong with its own certificate and flags. Its links would not show that.
+type Checkup struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShutOut Checkup_ShutOut        `protobuf:"varint,1,opt,name=shut_out,json=shutOut,proto3,enum=tenure.wire.Checkup_ShutOut" json:"shut_out,omitempty"`
+	Why     string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	// How its flags differ from what the configuration has for it.
+	Mismatch      string `protobuf:"bytes,3,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkup) Reset() {
+	*x = Checkup{}
+	mi := &file_wire_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkup) ProtoMessage() {}
+
+func (x *Checkup) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkup.ProtoReflect.Descriptor instead.
+func (*Checkup) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Checkup) GetShutOut() Checkup_ShutOut {
+	if x != nil {
+		return x.ShutOut
+	}
+	return Checkup_SHUT_OUT_UNSPECIFIED
+}
+
+func (x *Checkup) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Checkup) GetMismatch() string {
+	if x != nil {
+		return x.Mismatch
+	}
+	return ""
+}
+
 // A Census finds runs to count when those that have the seats cannot commit.
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1003,7 +1126,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1138,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1151,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Census) GetAsked() map[uint64]uint64 {
@@ -1066,7 +1189,7 @@ type CensusBasis struct {
 
 func (x *CensusBasis) Reset() {
 	*x = CensusBasis{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1201,7 @@ func (x *CensusBasis) String() string {
 func (*CensusBasis) ProtoMessage() {}
 
 func (x *CensusBasis) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1214,7 @@ func (x *CensusBasis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusBasis.ProtoReflect.Descriptor instead.
 func (*CensusBasis) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CensusBasis) GetApplied() *EntryID {
@@ -1134,7 +1257,7 @@ type CensusAnswer struct {
 
 func (x *CensusAnswer) Reset() {
 	*x = CensusAnswer{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1269,7 @@ func (x *CensusAnswer) String() string {
 func (*CensusAnswer) ProtoMessage() {}
 
 func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1282,7 @@ func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusAnswer.ProtoReflect.Descriptor instead.
 func (*CensusAnswer) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CensusAnswer) GetRun() uint64 {
@@ -1208,7 +1331,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1343,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1356,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Silence) GetIncarnation() uint64 {
@@ -1263,7 +1386,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1398,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1411,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unheard) GetNodes() uint64 {
@@ -1323,7 +1446,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1458,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1471,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Abandoned) GetTerm() uint64 {
@@ -1381,7 +1504,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1516,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1529,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -1462,7 +1585,7 @@ type Renewals struct {
 
 func (x *Renewals) Reset() {
 	*x = Renewals{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1597,7 @@ func (x *Renewals) String() string {
 func (*Renewals) ProtoMessage() {}
 
 func (x *Renewals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1610,7 @@ func (x *Renewals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewals.ProtoReflect.Descriptor instead.
 func (*Renewals) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Renewals) GetTerm() uint64 {
@@ -1554,7 +1677,7 @@ type Renewed struct {
 
 func (x *Renewed) Reset() {
 	*x = Renewed{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1689,7 @@ func (x *Renewed) String() string {
 func (*Renewed) ProtoMessage() {}
 
 func (x *Renewed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1702,7 @@ func (x *Renewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewed.ProtoReflect.Descriptor instead.
 func (*Renewed) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Renewed) GetBoot() uint64 {
@@ -1631,7 +1754,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1766,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1779,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1712,7 +1835,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1847,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1860,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1803,7 +1926,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1938,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1951,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1903,7 +2026,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xbf\x10\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xf0\x10\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1942,7 +2065,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vpause_nanos\x18) \x01(\x03R\n" +
 	"pauseNanos\x12%\n" +
 	"\x0elateness_nanos\x184 \x01(\x03R\rlatenessNanos\x12\x17\n" +
-	"\x04room\x18< \x01(\x12H\x01R\x04room\x88\x01\x01\x12\x12\n" +
+	"\x04room\x18< \x01(\x12H\x01R\x04room\x88\x01\x01\x12/\n" +
+	"\acheckup\x18\xac\x02 \x01(\v2\x14.tenure.wire.CheckupR\acheckup\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
 	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
 	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1d\n" +
@@ -1980,7 +2104,16 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"_your_seatB\a\n" +
 	"\x05_roomJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"\xbb\x02\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"\xb2\x01\n" +
+	"\aCheckup\x127\n" +
+	"\bshut_out\x18\x01 \x01(\x0e2\x1c.tenure.wire.Checkup.ShutOutR\ashutOut\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1a\n" +
+	"\bmismatch\x18\x03 \x01(\tR\bmismatch\"@\n" +
+	"\aShutOut\x12\x18\n" +
+	"\x14SHUT_OUT_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04HTTP\x10\x01\x12\b\n" +
+	"\x04GRPC\x10\x02\x12\a\n" +
+	"\x03ALL\x10\x03\"\xbb\x02\n" +
 	"\x06Census\x124\n" +
 	"\x05asked\x18\x01 \x03(\v2\x1e.tenure.wire.Census.AskedEntryR\x05asked\x12.\n" +
 	"\x05basis\x18\x02 \x01(\v2\x18.tenure.wire.CensusBasisR\x05basis\x12:\n" +
@@ -2064,85 +2197,89 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
-	(*Envelope)(nil),          // 1: tenure.wire.Envelope
-	(*Raft)(nil),              // 2: tenure.wire.Raft
-	(*RaftEntry)(nil),         // 3: tenure.wire.RaftEntry
-	(*Gossip)(nil),            // 4: tenure.wire.Gossip
-	(*Census)(nil),            // 5: tenure.wire.Census
-	(*CensusBasis)(nil),       // 6: tenure.wire.CensusBasis
-	(*CensusAnswer)(nil),      // 7: tenure.wire.CensusAnswer
-	(*Silence)(nil),           // 8: tenure.wire.Silence
-	(*Unheard)(nil),           // 9: tenure.wire.Unheard
-	(*Abandoned)(nil),         // 10: tenure.wire.Abandoned
-	(*RelayedCall)(nil),       // 11: tenure.wire.RelayedCall
-	(*Renewals)(nil),          // 12: tenure.wire.Renewals
-	(*Renewed)(nil),           // 13: tenure.wire.Renewed
-	(*RelayedReply)(nil),      // 14: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 15: tenure.wire.Greeting
-	(*Welcome)(nil),           // 16: tenure.wire.Welcome
-	nil,                       // 17: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 18: tenure.wire.Census.AskedEntry
-	nil,                       // 19: tenure.wire.Census.AnswersEntry
-	(*Bans)(nil),              // 20: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 21: tenure.v1.Configuration
-	(*EntryID)(nil),           // 22: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 23: tenure.v1.Description.Stage
-	(*v1.Build)(nil),          // 24: tenure.v1.Build
-	(*HighWater)(nil),         // 25: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 26: tenure.v1.Download
-	(*v1.Call)(nil),           // 27: tenure.v1.Call
-	(*v1.Answer)(nil),         // 28: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 29: tenure.v1.Notice
-	(*v1.Description)(nil),    // 30: tenure.v1.Description
+	(Checkup_ShutOut)(0),      // 1: tenure.wire.Checkup.ShutOut
+	(*Envelope)(nil),          // 2: tenure.wire.Envelope
+	(*Raft)(nil),              // 3: tenure.wire.Raft
+	(*RaftEntry)(nil),         // 4: tenure.wire.RaftEntry
+	(*Gossip)(nil),            // 5: tenure.wire.Gossip
+	(*Checkup)(nil),           // 6: tenure.wire.Checkup
+	(*Census)(nil),            // 7: tenure.wire.Census
+	(*CensusBasis)(nil),       // 8: tenure.wire.CensusBasis
+	(*CensusAnswer)(nil),      // 9: tenure.wire.CensusAnswer
+	(*Silence)(nil),           // 10: tenure.wire.Silence
+	(*Unheard)(nil),           // 11: tenure.wire.Unheard
+	(*Abandoned)(nil),         // 12: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 13: tenure.wire.RelayedCall
+	(*Renewals)(nil),          // 14: tenure.wire.Renewals
+	(*Renewed)(nil),           // 15: tenure.wire.Renewed
+	(*RelayedReply)(nil),      // 16: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 17: tenure.wire.Greeting
+	(*Welcome)(nil),           // 18: tenure.wire.Welcome
+	nil,                       // 19: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 20: tenure.wire.Census.AskedEntry
+	nil,                       // 21: tenure.wire.Census.AnswersEntry
+	(*Bans)(nil),              // 22: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 23: tenure.v1.Configuration
+	(*EntryID)(nil),           // 24: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 25: tenure.v1.Description.Stage
+	(*v1.Build)(nil),          // 26: tenure.v1.Build
+	(*HighWater)(nil),         // 27: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 28: tenure.v1.Download
+	(*v1.Call)(nil),           // 29: tenure.v1.Call
+	(*v1.Answer)(nil),         // 30: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 31: tenure.v1.Notice
+	(*v1.Description)(nil),    // 32: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	2,  // 0: tenure.wire.Envelope.raft:type_name -> tenure.wire.Raft
-	4,  // 1: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	11, // 2: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	14, // 3: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	12, // 4: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
-	13, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
-	2,  // 6: tenure.wire.Envelope.tail:type_name -> tenure.wire.Raft
-	20, // 7: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
-	3,  // 8: tenure.wire.Raft.entries:type_name -> tenure.wire.RaftEntry
-	21, // 9: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	22, // 10: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	23, // 11: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	24, // 12: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
-	25, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	22, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	26, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	25, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	22, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
-	5,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	22, // 19: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 20: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	17, // 21: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	22, // 22: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	8,  // 23: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	9,  // 24: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	18, // 25: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	6,  // 26: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	19, // 27: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	22, // 28: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	22, // 29: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	22, // 30: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	10, // 31: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	22, // 32: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	27, // 33: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	28, // 34: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	29, // 35: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	30, // 36: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	7,  // 37: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	3,  // 0: tenure.wire.Envelope.raft:type_name -> tenure.wire.Raft
+	5,  // 1: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
+	13, // 2: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	16, // 3: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	14, // 4: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
+	15, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
+	3,  // 6: tenure.wire.Envelope.tail:type_name -> tenure.wire.Raft
+	22, // 7: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	4,  // 8: tenure.wire.Raft.entries:type_name -> tenure.wire.RaftEntry
+	23, // 9: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	24, // 10: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	25, // 11: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	26, // 12: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
+	27, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	24, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	28, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	27, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	24, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
+	7,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	6,  // 19: tenure.wire.Gossip.checkup:type_name -> tenure.wire.Checkup
+	24, // 20: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 21: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	19, // 22: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	24, // 23: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	10, // 24: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	11, // 25: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	1,  // 26: tenure.wire.Checkup.shut_out:type_name -> tenure.wire.Checkup.ShutOut
+	20, // 27: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	8,  // 28: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	21, // 29: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	24, // 30: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	24, // 31: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	24, // 32: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	12, // 33: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	24, // 34: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	29, // 35: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	30, // 36: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	31, // 37: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	32, // 38: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	9,  // 39: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2158,8 +2295,8 @@ func file_wire_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1273,7 +1273,10 @@ type MoveRequest struct {
 	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Optional, and the same in every copy: a revision from the status. If the shard has been moved since, or has come
 	// into use since, this changes nothing, and is TOO_OLD unless things already are as it asks. So a late copy undoes nothing.
-	IfNoneSince   *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	IfNoneSince *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	// If true, the node gets the shard at any position, whatever the max_lag. If false, it is only preferred among the furthest.
+	// If absent, it is true just if the shard is vacant or its lease is revoked. It needs a cluster at version 9.
+	AcceptLoss    *bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3,oneof" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1330,13 @@ func (x *MoveRequest) GetIfNoneSince() uint64 {
 		return *x.IfNoneSince
 	}
 	return 0
+}
+
+func (x *MoveRequest) GetAcceptLoss() bool {
+	if x != nil && x.AcceptLoss != nil {
+		return *x.AcceptLoss
+	}
+	return false
 }
 
 type MoveResponse struct {
@@ -1930,12 +1940,15 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\"R\n" +
 	"\x12FindLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"r\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xa8\x01\n" +
 	"\vMoveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12'\n" +
-	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
-	"\x0e_if_none_since\"\x0e\n" +
+	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01\x12$\n" +
+	"\vaccept_loss\x18\x04 \x01(\bH\x01R\n" +
+	"acceptLoss\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_sinceB\x0e\n" +
+	"\f_accept_loss\"\x0e\n" +
 	"\fMoveResponse\";\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +

@@ -74,7 +74,7 @@ type LeaseServiceClient interface {
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked. If it fails
 	// instead, or the named node has not caught up within 5 s of the release, the move is called off, and the furthest candidate is chosen.
-	// To move a shard that is vacant, or whose lease is revoked, is to accept the loss: the node gets it at any position, whatever the max_lag.
+	// Only a move that accepts the loss gives the shard to a replica that is behind.
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
@@ -310,7 +310,7 @@ type LeaseServiceServer interface {
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked. If it fails
 	// instead, or the named node has not caught up within 5 s of the release, the move is called off, and the furthest candidate is chosen.
-	// To move a shard that is vacant, or whose lease is revoked, is to accept the loss: the node gets it at any position, whatever the max_lag.
+	// Only a move that accepts the loss gives the shard to a replica that is behind.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.

@@ -1267,6 +1267,16 @@ func (m *MoveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptLoss != nil {
+		i--
+		if *m.AcceptLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IfNoneSince != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNoneSince))
 		i--
@@ -2100,6 +2110,9 @@ func (m *MoveRequest) SizeVT() (n int) {
 	}
 	if m.IfNoneSince != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfNoneSince))
+	}
+	if m.AcceptLoss != nil {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5334,6 +5347,27 @@ func (m *MoveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfNoneSince = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.AcceptLoss = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

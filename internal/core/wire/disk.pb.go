@@ -98,7 +98,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -262,6 +262,7 @@ type Command struct {
 	//	*Command_EndUnconfirmed
 	//	*Command_Remind
 	//	*Command_Reached
+	//	*Command_Learned
 	//	*Command_CountPauses
 	//	*Command_Pin
 	//	*Command_Bar
@@ -429,6 +430,15 @@ func (x *Command) GetReached() *Reached {
 	return nil
 }
 
+func (x *Command) GetLearned() *Learned {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Learned); ok {
+			return x.Learned
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCountPauses() *Pauses {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CountPauses); ok {
@@ -539,6 +549,10 @@ type Command_Reached struct {
 	Reached *Reached `protobuf:"bytes,40,opt,name=reached,proto3,oneof"`
 }
 
+type Command_Learned struct {
+	Learned *Learned `protobuf:"bytes,41,opt,name=learned,proto3,oneof"`
+}
+
 type Command_CountPauses struct {
 	CountPauses *Pauses `protobuf:"bytes,170,opt,name=count_pauses,json=countPauses,proto3,oneof"`
 }
@@ -585,6 +599,8 @@ func (*Command_EndUnconfirmed) isCommand_Kind() {}
 func (*Command_Remind) isCommand_Kind() {}
 
 func (*Command_Reached) isCommand_Kind() {}
+
+func (*Command_Learned) isCommand_Kind() {}
 
 func (*Command_CountPauses) isCommand_Kind() {}
 
@@ -979,6 +995,60 @@ func (x *Reached) GetShards() []*Reached_Shard {
 	return nil
 }
 
+// Learned has what a leader has found out about replicas, and a later one will need in order to choose among them.
+type Learned struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Learned_Shard       `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The nodes that have given a position.
+	Positioned    []string `protobuf:"bytes,2,rep,name=positioned,proto3" json:"positioned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Learned) Reset() {
+	*x = Learned{}
+	mi := &file_wire_disk_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Learned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Learned) ProtoMessage() {}
+
+func (x *Learned) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Learned.ProtoReflect.Descriptor instead.
+func (*Learned) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Learned) GetShards() []*Learned_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Learned) GetPositioned() []string {
+	if x != nil {
+		return x.Positioned
+	}
+	return nil
+}
+
 // Pauses is the one record of those that are in force. As a command it says how long each has left, and ends any that has nothing.
 type Pauses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -992,7 +1062,7 @@ type Pauses struct {
 
 func (x *Pauses) Reset() {
 	*x = Pauses{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1074,7 @@ func (x *Pauses) String() string {
 func (*Pauses) ProtoMessage() {}
 
 func (x *Pauses) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1087,7 @@ func (x *Pauses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pauses.ProtoReflect.Descriptor instead.
 func (*Pauses) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pauses) GetPauses() []*Pauses_Pause {
@@ -1046,7 +1116,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1128,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1141,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pin) GetAsOf() uint64 {
@@ -1102,7 +1172,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1184,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1197,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Evict) GetNodes() []string {
@@ -1161,7 +1231,7 @@ type EndUnconfirmed struct {
 
 func (x *EndUnconfirmed) Reset() {
 	*x = EndUnconfirmed{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1243,7 @@ func (x *EndUnconfirmed) String() string {
 func (*EndUnconfirmed) ProtoMessage() {}
 
 func (x *EndUnconfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1256,7 @@ func (x *EndUnconfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndUnconfirmed.ProtoReflect.Descriptor instead.
 func (*EndUnconfirmed) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndUnconfirmed) GetNodes() []string {
@@ -1206,7 +1276,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1288,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1301,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -1252,7 +1322,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1334,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1347,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptLoss) GetRevision() uint64 {
@@ -1303,7 +1373,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1385,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1398,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -1355,7 +1425,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1437,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1450,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Step) GetKeepsVoters() bool {
@@ -1478,7 +1548,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1560,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1573,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Seat) GetServer() uint64 {
@@ -1530,7 +1600,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1612,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1625,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -1597,7 +1667,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1679,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1692,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -1702,14 +1772,16 @@ type Orders struct {
 	SparesSetAt  uint64 `protobuf:"varint,1,opt,name=spares_set_at,json=sparesSetAt,proto3" json:"spares_set_at,omitempty"`
 	VotersKeptAt uint64 `protobuf:"varint,2,opt,name=voters_kept_at,json=votersKeptAt,proto3" json:"voters_kept_at,omitempty"`
 	// The last few dated calls that were carried out, oldest first.
-	Done          []*Orders_Done `protobuf:"bytes,3,rep,name=done,proto3" json:"done,omitempty"`
+	Done []*Orders_Done `protobuf:"bytes,3,rep,name=done,proto3" json:"done,omitempty"`
+	// The revision of the last move of any shard.
+	MovedAt       uint64 `protobuf:"varint,10,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1793,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1806,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Orders) GetSparesSetAt() uint64 {
@@ -1758,6 +1830,13 @@ func (x *Orders) GetDone() []*Orders_Done {
 	return nil
 }
 
+func (x *Orders) GetMovedAt() uint64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
+}
+
 // Rebalancing is what operators have asked for.
 type Rebalancing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1772,7 +1851,7 @@ type Rebalancing struct {
 
 func (x *Rebalancing) Reset() {
 	*x = Rebalancing{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1863,7 @@ func (x *Rebalancing) String() string {
 func (*Rebalancing) ProtoMessage() {}
 
 func (x *Rebalancing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1876,7 @@ func (x *Rebalancing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalancing.ProtoReflect.Descriptor instead.
 func (*Rebalancing) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rebalancing) GetAskedAt() uint64 {
@@ -1831,7 +1910,7 @@ type Rebalanced struct {
 
 func (x *Rebalanced) Reset() {
 	*x = Rebalanced{}
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1922,7 @@ func (x *Rebalanced) String() string {
 func (*Rebalanced) ProtoMessage() {}
 
 func (x *Rebalanced) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1935,7 @@ func (x *Rebalanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalanced.ProtoReflect.Descriptor instead.
 func (*Rebalanced) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rebalanced) GetAskedAt() uint64 {
@@ -1887,7 +1966,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1978,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1991,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1976,7 +2055,7 @@ type Spares struct {
 
 func (x *Spares) Reset() {
 	*x = Spares{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2067,7 @@ func (x *Spares) String() string {
 func (*Spares) ProtoMessage() {}
 
 func (x *Spares) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2080,7 @@ func (x *Spares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spares.ProtoReflect.Descriptor instead.
 func (*Spares) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Spares) GetAddresses() []string {
@@ -2054,14 +2133,16 @@ type Node struct {
 	// The candidacies in its pages from this place on are an earlier incarnation's, and are only kept. Absent if none is.
 	KeptFrom *uint32 `protobuf:"varint,130,opt,name=kept_from,json=keptFrom,proto3,oneof" json:"kept_from,omitempty"`
 	// All of its candidacies are those of an incarnation that was suspected. They are as a silent node's, until this one stands.
-	Unconfirmed   bool `protobuf:"varint,131,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,131,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// This incarnation has given a position, so its replicas can lag.
+	Positioned    bool `protobuf:"varint,41,opt,name=positioned,proto3" json:"positioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2154,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2167,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{26}
+	return file_wire_disk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Node) GetName() string {
@@ -2215,6 +2296,13 @@ func (x *Node) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Node) GetPositioned() bool {
+	if x != nil {
+		return x.Positioned
+	}
+	return false
+}
+
 // Forgotten has a hash of the name and the request id of each registration without a date, of the nodes that one command forgot.
 type Forgotten struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2226,7 +2314,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2326,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2339,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{27}
+	return file_wire_disk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -2287,8 +2375,9 @@ type Shard struct {
 	// A candidate has withdrawn while the holder was drained.
 	Deserted bool   `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
 	Known    *Known `protobuf:"bytes,23,opt,name=known,proto3" json:"known,omitempty"`
-	// Its holder has released it for the successor, so that move accepts no loss.
-	HandedOver bool `protobuf:"varint,24,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	// The move to the successor accepts no loss.
+	HandedOver bool        `protobuf:"varint,24,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	Succession *Succession `protobuf:"bytes,25,opt,name=succession,proto3" json:"succession,omitempty"`
 	// It is recorded only because kept candidacies name it, and is not listed.
 	OnlyKept bool `protobuf:"varint,130,opt,name=only_kept,json=onlyKept,proto3" json:"only_kept,omitempty"`
 	// The last holder of a vacant shard that is paused, or has been since it fell vacant. It keeps the shard recorded.
@@ -2301,7 +2390,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2402,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2415,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{28}
+	return file_wire_disk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Shard) GetName() string {
@@ -2427,6 +2516,13 @@ func (x *Shard) GetHandedOver() bool {
 	return false
 }
 
+func (x *Shard) GetSuccession() *Succession {
+	if x != nil {
+		return x.Succession
+	}
+	return nil
+}
+
 func (x *Shard) GetOnlyKept() bool {
 	if x != nil {
 		return x.OnlyKept
@@ -2463,7 +2559,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2571,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2584,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{29}
+	return file_wire_disk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -2519,6 +2615,149 @@ func (x *Known) GetOverruled() bool {
 	return false
 }
 
+// A Succession is what a shard's earlier leases demand of its next holder. It does not keep the shard recorded.
+type Succession struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position that a holder had reached when it gave the shard up by plan, and that holder's token.
+	Floor      uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	FloorToken uint64 `protobuf:"varint,2,opt,name=floor_token,json=floorToken,proto3" json:"floor_token,omitempty"`
+	// The present holder has stopped at the floor, which therefore stays however its lease ends.
+	Final bool `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
+	// The holder, or the last, if it has long led under a max_lag without giving a position.
+	Unmeasured    string   `protobuf:"bytes,4,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	Doubts        []*Doubt `protobuf:"bytes,5,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_wire_disk_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Succession) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Succession) GetFloorToken() uint64 {
+	if x != nil {
+		return x.FloorToken
+	}
+	return 0
+}
+
+func (x *Succession) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *Succession) GetUnmeasured() string {
+	if x != nil {
+		return x.Unmeasured
+	}
+	return ""
+}
+
+func (x *Succession) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+// A Doubt is a replica that may have writes which were given up when another was granted the shard.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The position of that other, or zero if an operator accepted the loss.
+	Beyond uint64 `protobuf:"varint,2,opt,name=beyond,proto3" json:"beyond,omitempty"`
+	// The position at which it has been shown to have such writes, or zero.
+	AbandonedAt   uint64 `protobuf:"varint,3,opt,name=abandoned_at,json=abandonedAt,proto3" json:"abandoned_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_wire_disk_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Doubt) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Doubt) GetBeyond() uint64 {
+	if x != nil {
+		return x.Beyond
+	}
+	return 0
+}
+
+func (x *Doubt) GetAbandonedAt() uint64 {
+	if x != nil {
+		return x.AbandonedAt
+	}
+	return 0
+}
+
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
 // how they change: a node that restarts rewrites one record, and not ninety.
 type CandidacyPage struct {
@@ -2532,7 +2771,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2783,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2796,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{30}
+	return file_wire_disk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -2590,7 +2829,7 @@ type KeyspaceHead struct {
 
 func (x *KeyspaceHead) Reset() {
 	*x = KeyspaceHead{}
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2841,7 @@ func (x *KeyspaceHead) String() string {
 func (*KeyspaceHead) ProtoMessage() {}
 
 func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2854,7 @@ func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceHead.ProtoReflect.Descriptor instead.
 func (*KeyspaceHead) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{31}
+	return file_wire_disk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyspaceHead) GetRevision() int64 {
@@ -2639,7 +2878,7 @@ type KeyspaceLease struct {
 
 func (x *KeyspaceLease) Reset() {
 	*x = KeyspaceLease{}
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2890,7 @@ func (x *KeyspaceLease) String() string {
 func (*KeyspaceLease) ProtoMessage() {}
 
 func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2903,7 @@ func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceLease.ProtoReflect.Descriptor instead.
 func (*KeyspaceLease) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{32}
+	return file_wire_disk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyspaceLease) GetId() int64 {
@@ -2708,7 +2947,7 @@ type KeyspaceSession struct {
 
 func (x *KeyspaceSession) Reset() {
 	*x = KeyspaceSession{}
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2959,7 @@ func (x *KeyspaceSession) String() string {
 func (*KeyspaceSession) ProtoMessage() {}
 
 func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2972,7 @@ func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceSession.ProtoReflect.Descriptor instead.
 func (*KeyspaceSession) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{33}
+	return file_wire_disk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyspaceSession) GetId() uint64 {
@@ -2772,7 +3011,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +3023,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +3036,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{34}
+	return file_wire_disk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -2845,7 +3084,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +3096,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3109,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{35}
+	return file_wire_disk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2921,7 +3160,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3172,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3185,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{36}
+	return file_wire_disk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2977,7 +3216,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3228,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,6 +3272,102 @@ func (x *Reached_Shard) GetMaxLag() uint64 {
 	return 0
 }
 
+// A change to a shard's Succession.
+type Learned_Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The lease that the next three are about.
+	Token      uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Floor      uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	Final      bool   `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
+	Unmeasured *bool  `protobuf:"varint,5,opt,name=unmeasured,proto3,oneof" json:"unmeasured,omitempty"`
+	// Each replaces any doubt of its node.
+	Doubts []*Doubt `protobuf:"bytes,6,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// The nodes that are doubted no more.
+	Cleared       []string `protobuf:"bytes,7,rep,name=cleared,proto3" json:"cleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Learned_Shard) Reset() {
+	*x = Learned_Shard{}
+	mi := &file_wire_disk_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Learned_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Learned_Shard) ProtoMessage() {}
+
+func (x *Learned_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Learned_Shard.ProtoReflect.Descriptor instead.
+func (*Learned_Shard) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Learned_Shard) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Learned_Shard) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Learned_Shard) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Learned_Shard) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *Learned_Shard) GetUnmeasured() bool {
+	if x != nil && x.Unmeasured != nil {
+		return *x.Unmeasured
+	}
+	return false
+}
+
+func (x *Learned_Shard) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *Learned_Shard) GetCleared() []string {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
+}
+
 type Pauses_Pause struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -3045,7 +3380,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3392,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3405,7 @@ func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pauses_Pause.ProtoReflect.Descriptor instead.
 func (*Pauses_Pause) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Pauses_Pause) GetPrefix() string {
@@ -3104,7 +3439,7 @@ type Pin_Shard struct {
 
 func (x *Pin_Shard) Reset() {
 	*x = Pin_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[39]
+	mi := &file_wire_disk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3451,7 @@ func (x *Pin_Shard) String() string {
 func (*Pin_Shard) ProtoMessage() {}
 
 func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[39]
+	mi := &file_wire_disk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3464,7 @@ func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin_Shard.ProtoReflect.Descriptor instead.
 func (*Pin_Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Pin_Shard) GetName() string {
@@ -3156,7 +3491,7 @@ type Orders_Done struct {
 
 func (x *Orders_Done) Reset() {
 	*x = Orders_Done{}
-	mi := &file_wire_disk_proto_msgTypes[40]
+	mi := &file_wire_disk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3503,7 @@ func (x *Orders_Done) String() string {
 func (*Orders_Done) ProtoMessage() {}
 
 func (x *Orders_Done) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[40]
+	mi := &file_wire_disk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3516,7 @@ func (x *Orders_Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders_Done.ProtoReflect.Descriptor instead.
 func (*Orders_Done) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Orders_Done) GetHash() uint64 {
@@ -3212,7 +3547,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[41]
+	mi := &file_wire_disk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3559,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[41]
+	mi := &file_wire_disk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3572,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{26, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -3282,7 +3617,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbe\a\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf0\a\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -3296,7 +3631,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12G\n" +
 	"\x0fend_unconfirmed\x18\x82\x01 \x01(\v2\x1b.tenure.wire.EndUnconfirmedH\x00R\x0eendUnconfirmed\x12-\n" +
 	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x120\n" +
-	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x129\n" +
+	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x120\n" +
+	"\alearned\x18) \x01(\v2\x14.tenure.wire.LearnedH\x00R\alearned\x129\n" +
 	"\fcount_pauses\x18\xaa\x01 \x01(\v2\x13.tenure.wire.PausesH\x00R\vcountPauses\x12%\n" +
 	"\x03pin\x18\xab\x01 \x01(\v2\x10.tenure.wire.PinH\x00R\x03pin\x12)\n" +
 	"\x03bar\x182 \x01(\v2\x15.tenure.v1.BarredNodeH\x00R\x03bar\x12:\n" +
@@ -3335,7 +3671,23 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\xb7\x01\n" +
+	"\b_max_lag\"\xb7\x02\n" +
+	"\aLearned\x122\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1a.tenure.wire.Learned.ShardR\x06shards\x12\x1e\n" +
+	"\n" +
+	"positioned\x18\x02 \x03(\tR\n" +
+	"positioned\x1a\xd7\x01\n" +
+	"\x05Shard\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x14\n" +
+	"\x05final\x18\x04 \x01(\bR\x05final\x12#\n" +
+	"\n" +
+	"unmeasured\x18\x05 \x01(\bH\x00R\n" +
+	"unmeasured\x88\x01\x01\x12*\n" +
+	"\x06doubts\x18\x06 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\x12\x18\n" +
+	"\acleared\x18\a \x03(\tR\aclearedB\r\n" +
+	"\v_unmeasured\"\xb7\x01\n" +
 	"\x06Pauses\x121\n" +
 	"\x06pauses\x18\x01 \x03(\v2\x19.tenure.wire.Pauses.PauseR\x06pauses\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x1a^\n" +
@@ -3404,11 +3756,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\x12\"\n" +
 	"\funretired_at\x18\xaa\x01 \x01(\x04R\vunretiredAt\x12;\n" +
 	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\x12,\n" +
-	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\"\xb8\x01\n" +
+	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\"\xd3\x01\n" +
 	"\x06Orders\x12\"\n" +
 	"\rspares_set_at\x18\x01 \x01(\x04R\vsparesSetAt\x12$\n" +
 	"\x0evoters_kept_at\x18\x02 \x01(\x04R\fvotersKeptAt\x12,\n" +
-	"\x04done\x18\x03 \x03(\v2\x18.tenure.wire.Orders.DoneR\x04done\x1a6\n" +
+	"\x04done\x18\x03 \x03(\v2\x18.tenure.wire.Orders.DoneR\x04done\x12\x19\n" +
+	"\bmoved_at\x18\n" +
+	" \x01(\x04R\amovedAt\x1a6\n" +
 	"\x04Done\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\x98\x01\n" +
@@ -3431,7 +3785,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Spares\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\"\n" +
 	"\rdead_after_ns\x18\x02 \x01(\x03R\vdeadAfterNs\x12'\n" +
-	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\x9e\x06\n" +
+	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xbe\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -3453,7 +3807,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06warned\x18\x0f \x01(\bR\x06warned\x12\x1a\n" +
 	"\bprefixes\x18( \x03(\tR\bprefixes\x12!\n" +
 	"\tkept_from\x18\x82\x01 \x01(\rH\x00R\bkeptFrom\x88\x01\x01\x12!\n" +
-	"\vunconfirmed\x18\x83\x01 \x01(\bR\vunconfirmed\x1ay\n" +
+	"\vunconfirmed\x18\x83\x01 \x01(\bR\vunconfirmed\x12\x1e\n" +
+	"\n" +
+	"positioned\x18) \x01(\bR\n" +
+	"positioned\x1ay\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -3464,7 +3821,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"_kept_from\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"\xe5\x03\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\x9e\x04\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3481,7 +3838,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bdeserted\x18\x16 \x01(\bR\bdeserted\x12(\n" +
 	"\x05known\x18\x17 \x01(\v2\x12.tenure.wire.KnownR\x05known\x12\x1f\n" +
 	"\vhanded_over\x18\x18 \x01(\bR\n" +
-	"handedOver\x12\x1c\n" +
+	"handedOver\x127\n" +
+	"\n" +
+	"succession\x18\x19 \x01(\v2\x17.tenure.wire.SuccessionR\n" +
+	"succession\x12\x1c\n" +
 	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\x12\x1c\n" +
 	"\tpinned_to\x18\xaa\x01 \x01(\tR\bpinnedTo\x12\x19\n" +
 	"\aretired\x18\xab\x01 \x01(\bR\aretired\"n\n" +
@@ -3489,7 +3849,21 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\"o\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xa5\x01\n" +
+	"\n" +
+	"Succession\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x1f\n" +
+	"\vfloor_token\x18\x02 \x01(\x04R\n" +
+	"floorToken\x12\x14\n" +
+	"\x05final\x18\x03 \x01(\bR\x05final\x12\x1e\n" +
+	"\n" +
+	"unmeasured\x18\x04 \x01(\tR\n" +
+	"unmeasured\x12*\n" +
+	"\x06doubts\x18\x05 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\"V\n" +
+	"\x05Doubt\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +
+	"\fabandoned_at\x18\x03 \x01(\x04R\vabandonedAt\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
@@ -3534,7 +3908,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),                 // 1: tenure.wire.Batch
@@ -3547,98 +3921,107 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Clear)(nil),                 // 8: tenure.wire.Clear
 	(*Revoke)(nil),                // 9: tenure.wire.Revoke
 	(*Reached)(nil),               // 10: tenure.wire.Reached
-	(*Pauses)(nil),                // 11: tenure.wire.Pauses
-	(*Pin)(nil),                   // 12: tenure.wire.Pin
-	(*Evict)(nil),                 // 13: tenure.wire.Evict
-	(*EndUnconfirmed)(nil),        // 14: tenure.wire.EndUnconfirmed
-	(*RaiseRevision)(nil),         // 15: tenure.wire.RaiseRevision
-	(*AcceptLoss)(nil),            // 16: tenure.wire.AcceptLoss
-	(*LiftEmbargo)(nil),           // 17: tenure.wire.LiftEmbargo
-	(*Step)(nil),                  // 18: tenure.wire.Step
-	(*Seat)(nil),                  // 19: tenure.wire.Seat
-	(*EntryID)(nil),               // 20: tenure.wire.EntryID
-	(*Head)(nil),                  // 21: tenure.wire.Head
-	(*Orders)(nil),                // 22: tenure.wire.Orders
-	(*Rebalancing)(nil),           // 23: tenure.wire.Rebalancing
-	(*Rebalanced)(nil),            // 24: tenure.wire.Rebalanced
-	(*Membership)(nil),            // 25: tenure.wire.Membership
-	(*Spares)(nil),                // 26: tenure.wire.Spares
-	(*Node)(nil),                  // 27: tenure.wire.Node
-	(*Forgotten)(nil),             // 28: tenure.wire.Forgotten
-	(*Shard)(nil),                 // 29: tenure.wire.Shard
-	(*Known)(nil),                 // 30: tenure.wire.Known
-	(*CandidacyPage)(nil),         // 31: tenure.wire.CandidacyPage
-	(*KeyspaceHead)(nil),          // 32: tenure.wire.KeyspaceHead
-	(*KeyspaceLease)(nil),         // 33: tenure.wire.KeyspaceLease
-	(*KeyspaceSession)(nil),       // 34: tenure.wire.KeyspaceSession
-	(*Identity)(nil),              // 35: tenure.wire.Identity
-	(*HighWater)(nil),             // 36: tenure.wire.HighWater
-	(*Bans)(nil),                  // 37: tenure.wire.Bans
-	(*Reached_Shard)(nil),         // 38: tenure.wire.Reached.Shard
-	(*Pauses_Pause)(nil),          // 39: tenure.wire.Pauses.Pause
-	(*Pin_Shard)(nil),             // 40: tenure.wire.Pin.Shard
-	(*Orders_Done)(nil),           // 41: tenure.wire.Orders.Done
-	(*Node_Registration)(nil),     // 42: tenure.wire.Node.Registration
-	(*v1.Call)(nil),               // 43: tenure.v1.Call
-	(*v1.BarredNode)(nil),         // 44: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),          // 45: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 46: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 47: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 48: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 49: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 50: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 51: tenure.v1.Ban
+	(*Learned)(nil),               // 11: tenure.wire.Learned
+	(*Pauses)(nil),                // 12: tenure.wire.Pauses
+	(*Pin)(nil),                   // 13: tenure.wire.Pin
+	(*Evict)(nil),                 // 14: tenure.wire.Evict
+	(*EndUnconfirmed)(nil),        // 15: tenure.wire.EndUnconfirmed
+	(*RaiseRevision)(nil),         // 16: tenure.wire.RaiseRevision
+	(*AcceptLoss)(nil),            // 17: tenure.wire.AcceptLoss
+	(*LiftEmbargo)(nil),           // 18: tenure.wire.LiftEmbargo
+	(*Step)(nil),                  // 19: tenure.wire.Step
+	(*Seat)(nil),                  // 20: tenure.wire.Seat
+	(*EntryID)(nil),               // 21: tenure.wire.EntryID
+	(*Head)(nil),                  // 22: tenure.wire.Head
+	(*Orders)(nil),                // 23: tenure.wire.Orders
+	(*Rebalancing)(nil),           // 24: tenure.wire.Rebalancing
+	(*Rebalanced)(nil),            // 25: tenure.wire.Rebalanced
+	(*Membership)(nil),            // 26: tenure.wire.Membership
+	(*Spares)(nil),                // 27: tenure.wire.Spares
+	(*Node)(nil),                  // 28: tenure.wire.Node
+	(*Forgotten)(nil),             // 29: tenure.wire.Forgotten
+	(*Shard)(nil),                 // 30: tenure.wire.Shard
+	(*Known)(nil),                 // 31: tenure.wire.Known
+	(*Succession)(nil),            // 32: tenure.wire.Succession
+	(*Doubt)(nil),                 // 33: tenure.wire.Doubt
+	(*CandidacyPage)(nil),         // 34: tenure.wire.CandidacyPage
+	(*KeyspaceHead)(nil),          // 35: tenure.wire.KeyspaceHead
+	(*KeyspaceLease)(nil),         // 36: tenure.wire.KeyspaceLease
+	(*KeyspaceSession)(nil),       // 37: tenure.wire.KeyspaceSession
+	(*Identity)(nil),              // 38: tenure.wire.Identity
+	(*HighWater)(nil),             // 39: tenure.wire.HighWater
+	(*Bans)(nil),                  // 40: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 41: tenure.wire.Reached.Shard
+	(*Learned_Shard)(nil),         // 42: tenure.wire.Learned.Shard
+	(*Pauses_Pause)(nil),          // 43: tenure.wire.Pauses.Pause
+	(*Pin_Shard)(nil),             // 44: tenure.wire.Pin.Shard
+	(*Orders_Done)(nil),           // 45: tenure.wire.Orders.Done
+	(*Node_Registration)(nil),     // 46: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 47: tenure.v1.Call
+	(*v1.BarredNode)(nil),         // 48: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),          // 49: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 50: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 51: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 52: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 53: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 54: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 55: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	43, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	47, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	17, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	18, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	15, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	18, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	19, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	16, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	9,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
 	7,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
-	13, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
-	14, // 11: tenure.wire.Command.end_unconfirmed:type_name -> tenure.wire.EndUnconfirmed
+	14, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
+	15, // 11: tenure.wire.Command.end_unconfirmed:type_name -> tenure.wire.EndUnconfirmed
 	6,  // 12: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 13: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
-	11, // 14: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
-	12, // 15: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
-	44, // 16: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
-	16, // 17: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	24, // 18: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	38, // 19: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	39, // 20: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
-	40, // 21: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
-	0,  // 22: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	45, // 23: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	46, // 24: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	19, // 25: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
-	20, // 26: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	23, // 27: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
-	22, // 28: tenure.wire.Head.orders:type_name -> tenure.wire.Orders
-	41, // 29: tenure.wire.Orders.done:type_name -> tenure.wire.Orders.Done
-	47, // 30: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	47, // 31: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	48, // 32: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	49, // 33: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	20, // 34: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	19, // 35: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
-	20, // 36: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	26, // 37: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
-	42, // 38: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	30, // 39: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	50, // 40: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	48, // 41: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	36, // 42: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	51, // 43: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	11, // 14: tenure.wire.Command.learned:type_name -> tenure.wire.Learned
+	12, // 15: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
+	13, // 16: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
+	48, // 17: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	17, // 18: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
+	25, // 19: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
+	41, // 20: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	42, // 21: tenure.wire.Learned.shards:type_name -> tenure.wire.Learned.Shard
+	43, // 22: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	44, // 23: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	0,  // 24: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	49, // 25: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	50, // 26: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	20, // 27: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
+	21, // 28: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	24, // 29: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
+	23, // 30: tenure.wire.Head.orders:type_name -> tenure.wire.Orders
+	45, // 31: tenure.wire.Orders.done:type_name -> tenure.wire.Orders.Done
+	51, // 32: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	51, // 33: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	52, // 34: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	53, // 35: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	21, // 36: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	20, // 37: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
+	21, // 38: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
+	27, // 39: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
+	46, // 40: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	31, // 41: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	32, // 42: tenure.wire.Shard.succession:type_name -> tenure.wire.Succession
+	33, // 43: tenure.wire.Succession.doubts:type_name -> tenure.wire.Doubt
+	54, // 44: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	52, // 45: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	39, // 46: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	55, // 47: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	33, // 48: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -3660,21 +4043,23 @@ func file_wire_disk_proto_init() {
 		(*Command_EndUnconfirmed)(nil),
 		(*Command_Remind)(nil),
 		(*Command_Reached)(nil),
+		(*Command_Learned)(nil),
 		(*Command_CountPauses)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Bar)(nil),
 		(*Command_AcceptLoss)(nil),
 		(*Command_Rebalanced)(nil),
 	}
-	file_wire_disk_proto_msgTypes[26].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[37].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[27].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[40].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

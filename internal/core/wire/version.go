@@ -34,6 +34,11 @@ var introduced = map[protoreflect.FullName]uint32{
 	"tenure.wire.Head.orders":                  9,
 	"tenure.wire.Step.keeps_voters":            9,
 
+	"tenure.v1.MoveRequest.accept_loss": 9,
+	"tenure.wire.Command.learned":       9,
+	"tenure.wire.Node.positioned":       9,
+	"tenure.wire.Shard.succession":      9,
+
 	"tenure.v1.KeyspaceRequest.RAISE": 9,
 	"tenure.wire.Step.EPOCH":          9,
 	"tenure.wire.Step.epoch":          9,

@@ -56,6 +56,8 @@ type host struct {
 	download   *download
 	unreported tally
 
+	downloadDropped bool // Nothing has been downloaded since its directory was deleted.
+
 	short    atomic.Bool // The disk has no room for puts.
 	littered atomic.Bool // Metadata may have been deleted or overwritten since the state was last compacted.
 

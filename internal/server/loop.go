@@ -176,6 +176,9 @@ func (h *host) tick() {
 	if now.Sub(h.publishedAt) >= publishEvery {
 		h.publish()
 	}
+	if h.status.Load().Ready {
+		h.dropDownload()
+	}
 	if h.stoppingSince != mono.Never && hosting.MayStop(now.Sub(h.stoppingSince), h.replica.Idle()) {
 		h.finish(&ending{})
 	}

@@ -85,9 +85,9 @@ func (m *machine) awaitMember(t *testing.T, running context.Context, o *operator
 	}
 }
 
-func TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID(t *testing.T) {
+// foundThree returns the last of the founders, and its id.
+func foundThree(t *testing.T) (o *operator.Operator, last *machine, id uint64) {
 	var addresses []string
-	var last *machine
 	var running context.Context
 	host := fmt.Sprintf("127.250.%d.%d", rand.N(256), 1+rand.N(254))
 	for i := range 3 {
@@ -97,11 +97,28 @@ func TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID(t *testi
 	}
 	o, err := operator.Dial(client.Cluster{Servers: addresses}, patience)
 	disktest.Must(t, err)
-	defer o.Close()
+	t.Cleanup(func() { o.Close() })
 	_, err = o.Init(t.Context())
 	disktest.Must(t, err)
-	id := last.awaitMember(t, running, o)
+	return o, last, last.awaitMember(t, running, o)
+}
 
+func TestAServerThatIsReadyDeletesWhatIsLeftOfADownload(t *testing.T) {
+	const left = "dir/data/download"
+	_, last, _ := foundThree(t)
+	last.stop()
+	disktest.Must(t, last.Disk.FS.MkdirAll(left+"/files", 0o700))
+	ctx, cancel := context.WithTimeout(last.start(t), patience)
+	defer cancel()
+	for exists := true; exists; exists, _ = last.Disk.Exists(left) {
+		if operator.Pause(ctx, 20*time.Millisecond) != nil {
+			t.Fatalf("the download is still there: %v", context.Cause(ctx))
+		}
+	}
+}
+
+func TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID(t *testing.T) {
+	o, last, id := foundThree(t)
 	last.stop()
 	last.unreadable.Store(true)
 	if now := last.awaitMember(t, last.start(t), o); now != id || last.unreadable.Load() {

@@ -142,10 +142,25 @@ func (v *View) release() error {
 type writer struct {
 	store   *Store
 	changes changes
+	// The bytes that were left when overwritten changes were last dropped, and those of the values that have been set since.
+	kept, added int
 }
 
-func (w *writer) Set(key, value []byte) { w.changes.set(key, value) }
-func (w *writer) Delete(key []byte)     { w.changes.delete(key) }
+// overwrittenBytes is more than an update of the largest entries sets, unless it sets values that are not in them.
+const overwrittenBytes = 64 << 20
+
+// Set keeps an update's memory in proportion to what it leaves. The size of its entries is no bound: a put of fifty bytes can write
+// a key's megabyte again.
+func (w *writer) Set(key, value []byte) {
+	w.changes.set(key, value)
+	w.added += len(value)
+	if w.added > max(w.kept, overwrittenBytes) {
+		w.changes.dropOverwritten()
+		w.kept, w.added = w.changes.lastBytes, 0
+	}
+}
+
+func (w *writer) Delete(key []byte) { w.changes.delete(key) }
 
 func (w *writer) Get(key []byte) ([]byte, bool, error) {
 	w.changes.index() // Most updates are never read, and are spared it.

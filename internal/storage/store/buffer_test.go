@@ -152,3 +152,29 @@ func TestAScanOfOneShardSeesItsChangesAndLeavesThoseOfOthersInTheBuffer(t *testi
 		t.Errorf("a scan of both shards finds %d keys of 3", got)
 	}
 }
+
+// As when one entry of the log has many small puts that each keep a large value.
+func TestAnUpdateTakesMemoryForWhatItLeavesAndNotForAllThatItWrites(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	value, held := make([]byte, 1<<20), 0
+	must(t, s.Update(func(w state.Writer) error { w.Set([]byte("deleted"), nil); return nil }))
+	must(t, s.Update(func(w state.Writer) error {
+		w.Set([]byte("early"), []byte("kept"))
+		w.Delete([]byte("deleted"))
+		for round := range 200 {
+			value[0] = byte(round)
+			w.Set([]byte("large"), value)
+			held = max(held, len(w.(*writer).changes.chunks))
+		}
+		return nil
+	}))
+	if held > 100 {
+		t.Errorf("the update held %d copies of one value", held)
+	}
+	for key, want := range map[string][]byte{"early": []byte("kept"), "deleted": nil, "large": value} {
+		if got, found, err := s.Get([]byte(key)); err != nil || found != (want != nil) || !bytes.Equal(got, want) {
+			t.Errorf("%s has %d bytes (found: %t, error: %v)", key, len(got), found, err)
+		}
+	}
+}

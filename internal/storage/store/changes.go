@@ -205,6 +205,21 @@ func (cs *changes) last(key []byte) change {
 	return nil
 }
 
+// dropOverwritten leaves only the last change to each key. No change that has been returned may be used again.
+func (cs *changes) dropOverwritten() {
+	var kept changes
+	cs.index()
+	for _, s := range cs.slots {
+		if s != 0 {
+			c := cs.at(s.place())
+			copy(kept.extend(len(c)), c)
+		}
+	}
+	kept.index()
+	cs.clear()
+	*cs = kept
+}
+
 // clear empties the list. No change that it has returned may be used again.
 func (cs *changes) clear() {
 	for _, chunk := range cs.chunks {

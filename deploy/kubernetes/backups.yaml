@@ -1,12 +1,3 @@
-apiVersion: v1
-kind: PersistentVolumeClaim
-metadata:
-  name: tenure-backups
-spec:
-  accessModes: [ReadWriteOnce]
-  resources:
-    requests: {storage: 100Gi} # Nine times the state, for --keep=8.
----
 apiVersion: batch/v1
 kind: CronJob
 metadata:

@@ -5,9 +5,12 @@ groups:
     rules:
       - alert: TenureNoLeader
         # Service discovery may drop a dead cluster's targets, and a server whose loop has hung goes on saying that it leads.
+        # Servers are scraped at different moments, so after a handover none may be seen to lead for a whole interval. The followers' word stands in.
         expr: >
           (group by (job) (last_over_time(up{job=~"tenure.*"}[1d])) or absent_over_time(up{job=~"tenure.*"}[1d]))
           unless on (job) (tenure_is_leader == 1 unless rate(tenure_loop_turn_seconds_count[2m]) == 0)
+          unless on (job) (
+            (tenure_has_leader == 1 unless rate(tenure_loop_turn_seconds_count[2m]) == 0) and on (job) max_over_time(tenure_is_leader[2m]) == 1)
         for: 15s
         labels: {severity: page}
         annotations:
@@ -37,6 +40,13 @@ groups:
         annotations:
           summary: One more failure would stop the cluster.
 
+      - alert: TenureDisksFull
+        expr: max by (job) (tenure_disks_full) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Puts are refused, since no majority has room on its disks.
+
       - alert: TenureRenewalsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tenure_wait_seconds_bucket{class="renewals"}[2m]))) > 0.25
         for: 5m
@@ -65,6 +75,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A reshape is past the point of cancelling, and has not finished.
+
+      - alert: TenureDegraded
+        expr: max by (job) (tenure_problems) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Something has needed attention for 15 minutes. `tenure health` says what.
 
       - alert: TenureFillingSlowly
         expr: max by (job) (max_over_time(tenure_granting_saturated_seconds[10m])) > 10

@@ -41,6 +41,8 @@ tests:
       - {series: 'tenure_leader_changes_total{job="tenure", instance="s1"}', values: 0+1x30}
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x14 1x15}
       - {series: 'tenure_unled_shards{job="tenure", instance="s1"}', values: 3x30}
+      - {series: 'tenure_disks_full{job="tenure", instance="s1"}', values: 1x30}
+      - {series: 'tenure_problems{job="tenure", instance="s1"}', values: 2x30}
       - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s1"}', values: 0x14 25 0x14}
       - {series: 'tenure_failures_tolerated{job="tenure", instance="s1"}', values: 0x30}
       - {series: 'tenure_change_phase{job="tenure", phase="catching_up"}', values: 1x30}
@@ -64,6 +66,8 @@ tests:
           - {labels: '{alertname="TenureCallerAhead"}', value: 1}
           - {labels: '{alertname="TenureShardsUnled"}', value: 1}
           - {labels: '{alertname="TenureNoFailureTolerated"}', value: 1}
+          - {labels: '{alertname="TenureDisksFull"}', value: 1}
+          - {labels: '{alertname="TenureDegraded"}', value: 1}
           - {labels: '{alertname="TenureRenewalsSlow"}', value: 1}
           - {labels: '{alertname="TenureRefusingCalls"}', value: 1}
           - {labels: '{alertname="TenureHoldingBackWrites"}', value: 1}
@@ -161,3 +165,23 @@ tests:
       - {expr: 'count(ALERTS{alertname="TenureNoSpareReady", alertstate="firing"})', eval_time: 40m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished", alertstate="pending"})', eval_time: 21m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: 'count(ALERTS{alertname="TenureUpgradeUnfinished"})', eval_time: 40m, exp_samples: []}
+
+  - name: the new leader is scraped 45 s after the old one, and later cannot be scraped at all
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tenure", instance="s1"}', values: 1x40}
+      - {series: 'tenure_has_leader{job="tenure", instance="s1"}', values: 1x40}
+      - {series: 'tenure_is_leader{job="tenure", instance="s1"}', values: 1 _x3 1 _x3 0x32}
+      - {series: 'tenure_is_leader{job="tenure", instance="s2"}', values: _x3 0 _x3 0 _x3 1 _x3 1 _x3 stale}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[5m])', eval_time: 4m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TenureNoLeader", alertstate="firing"})', eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: the leader is lost, and the survivor knows of no other
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tenure", instance="s1"}', values: 1x20}
+      - {series: 'tenure_has_leader{job="tenure", instance="s1"}', values: 1x7 0x12}
+      - {series: 'tenure_is_leader{job="tenure", instance="s2"}', values: 1x7 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureNoLeader", alertstate="firing"})', eval_time: 2m15s, exp_samples: [{labels: '{}', value: 1}]}

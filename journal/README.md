@@ -573,6 +573,14 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-reboot-beside-an-empty-node](bug-pg-reboot-beside-an-empty-node.md) | after a reboot, no PostgreSQL node is promoted while another is empty | open |
 | [pg-replaced-while-running](bug-pg-replaced-while-running.md) | the upgrade's steps let `tenure-postgres` be replaced while it ran, and the next failover left no primary | fixed |
 | [vouch-for-a-link](bug-vouch-for-a-link.md) | `vouch` said to delete the original, of which only a symbolic link had been copied | fixed |
+| [kubectl-deletes-backups](bug-kubectl-deletes-backups.md) | `kubectl delete -k` deleted the claim that had the backups | fixed |
+| [expired-server-stays-leader](bug-expired-server-stays-leader.md) | a server whose certificate had expired went on leading, and no new caller was served | fixed |
+| [foreign-certificate-is-taken](bug-foreign-certificate-is-taken.md) | a server took up another authority's certificate, and nobody could reach it | fixed |
+| [changed-flag-is-ignored](bug-changed-flag-is-ignored.md) | a member restarted with another port, and callers were still sent to the old one | fixed |
+| [full-disks-are-healthy](bug-full-disks-are-healthy.md) | every put was refused, and neither the status nor any alert said so | fixed |
+| [team-is-told-healthy](bug-team-is-told-healthy.md) | `tenure health` took the counts that a team may not see for zero | fixed |
+| [handover-pages-no-leader](bug-handover-pages-no-leader.md) | an orderly change of leader set off `TenureNoLeader` | fixed |
+| [two-servers-one-name](bug-two-servers-one-name.md) | messages confused a newcomer with the server whose name it had | fixed |
 | [disk-fails-without-a-word](bug-disk-fails-without-a-word.md) | some failed syncs ended the server in a panic that did not say why | fixed |
 | [one-server-ends-a-watch](bug-one-server-ends-a-watch.md) | a restarted follower, or another program at a seed's address, ended a watch for good | fixed |
 | [router-keeps-lost-history](bug-router-keeps-lost-history.md) | a router kept routes from lost history after the loss was accepted | fixed |

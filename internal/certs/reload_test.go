@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +44,31 @@ func TestAReplacementThatCouldNotBeUsedIsPassedOver(t *testing.T) {
 		store.reread()
 		if store.current.Load() != before || !strings.Contains(log.String(), cause) {
 			t.Errorf("want the old certificate kept because of %q; the log says %s", cause, log)
+		}
+	}
+}
+
+func TestAServerWithPeersTakesAnotherAuthoritysFilesOnlyIfTheyTrustTheOneInUse(t *testing.T) {
+	ours, theirs := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+	for name, c := range map[string]struct {
+		trusted        []byte
+		expired, taken bool
+	}{
+		"foreign":            {trusted: theirs.trusted},
+		"two steps at once":  {trusted: slices.Concat(theirs.trusted, ours.trusted), taken: true},
+		"nothing to be lost": {trusted: theirs.trusted, expired: true, taken: true},
+	} {
+		store := storeOf(t, ours, Server, "before")
+		store.SetHasPeers(true)
+		if c.expired {
+			store.current.Load().expires = time.Time{}
+		}
+		if err := errors.Join(theirs.Issue(store.dir, Request{Role: Server, Name: "after"}), writeFiles(store.dir, file{AuthorityFile, c.trusted, public})); err != nil {
+			t.Fatal(err)
+		}
+		store.reread()
+		if taken := store.Owner().Name == "after"; taken != c.taken {
+			t.Errorf("%s: the files were taken: %t", name, taken)
 		}
 	}
 }

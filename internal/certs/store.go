@@ -32,8 +32,9 @@ type Store struct {
 	// Log, if it is set before the first handshake, is told of replacements.
 	Log *slog.Logger
 
-	dir     string
-	current atomic.Pointer[credentials]
+	dir      string
+	current  atomic.Pointer[credentials]
+	hasPeers atomic.Bool
 
 	rereading sync.Mutex
 	readAt    time.Time
@@ -44,6 +45,7 @@ type credentials struct {
 	files       files
 	authorities *x509.CertPool
 	own         tls.Certificate
+	chain       []*x509.Certificate // That of own.
 	owner       Caller
 	expires     time.Time // The first of own and the authorities that vouch for it.
 }
@@ -82,6 +84,10 @@ func (s *Store) Owner() Caller { return s.credentials().owner }
 
 // Expires returns when the store's own certificate will cease to be believed, which is sooner if its authority expires first.
 func (s *Store) Expires() time.Time { return s.credentials().expires }
+
+// SetHasPeers has the store pass over files from another authority. Its owner must then use it every few seconds: one that slept
+// through a whole rotation would take the last step for such files.
+func (s *Store) SetHasPeers(has bool) { s.hasPeers.Store(has) }
 
 // ServerConfig returns a new configuration that accepts callers of every role; see CallerOf.
 func (s *Store) ServerConfig() *tls.Config {
@@ -157,6 +163,9 @@ func (s *Store) reread() {
 	if err == nil {
 		err = c.owner.mayReplace(s.current.Load().owner)
 	}
+	if err == nil && s.hasPeers.Load() {
+		err = c.mayFollow(s.current.Load())
+	}
 	if err != nil {
 		if err.Error() != s.complaint {
 			s.complaint = err.Error()
@@ -177,6 +186,19 @@ func (c Caller) mayReplace(old Caller) error {
 		return fmt.Errorf("%s is the certificate of %v, and this is %v", CertFile, c, old)
 	}
 	return nil
+}
+
+// mayFollow refuses files that are no step of a rotation, each of which leaves one side trusting the other.
+func (c *credentials) mayFollow(old *credentials) error {
+	if time.Now().Before(old.expires) && !old.trusts(c) && !c.trusts(old) {
+		return fmt.Errorf("%s is from another authority, and %s lacks the one in use; list both there until every certificate has been replaced", CertFile, AuthorityFile)
+	}
+	return nil
+}
+
+func (c *credentials) trusts(other *credentials) bool {
+	_, err := c.verify(other.chain, x509.ExtKeyUsageClientAuth)
+	return err == nil
 }
 
 // checkOwn makes the checks that peers will make of our certificate, at both ends of a connection, and notes its owner and when it expires.
@@ -234,7 +256,7 @@ func readCredentials(dir string, last *credentials) (*credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}
-	c := &credentials{files: read, own: own}
+	c := &credentials{files: read, own: own, chain: chain}
 	c.authorities, err = parseAuthorities(read.authorities)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/problems"
 )
 
 type clusterCommands struct {
@@ -90,6 +91,12 @@ func statusSummary(s *pb.StatusResponse) string {
 	if !s.TotalsWithheld {
 		summary += fmt.Sprintf("%s, %s, %s\n", count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
 	}
+	if s.DisksFull {
+		summary += problems.DisksFull + "\n"
+	}
+	for _, warning := range s.Warnings {
+		summary += warning + "\n"
+	}
 	summary += describeFleet(s)
 	for _, unled := range s.SomeUnled {
 		summary += fmt.Sprintf("%s is unled: %s\n", unled.Shard, unled.Why)
@@ -102,7 +109,7 @@ func statusSummary(s *pb.StatusResponse) string {
 		summary += describeRebalancing(r) + "\n"
 	}
 	if s.Change != nil {
-		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
+		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, s.Change.Describe(), words(s.Change.Phase))
 	}
 	return summary + describeVersions(s) + describeHealing(s) + describeLoss(s.LostHistory) + describeOtherHistories(s.OtherHistories)
 }
@@ -119,9 +126,9 @@ func stateOf(s *pb.StatusResponse, server *pb.Server) string {
 		return "not heard from; " + s.Progress[i].Reason
 	case !s.Progress[i].Live:
 		return "not heard from"
-	case server.Name == s.Leader && s.Progress[i].Reason != "":
+	case s.LedBy(server.Id, server.Name) && s.Progress[i].Reason != "":
 		return "leader; " + s.Progress[i].Reason
-	case server.Name == s.Leader:
+	case s.LedBy(server.Id, server.Name):
 		return "leader"
 	}
 	progress := s.Progress[i]
@@ -188,7 +195,7 @@ func (clusterCancel) Run(ctx context.Context, p *program, o *operator.Operator) 
 	if err != nil {
 		return err
 	}
-	return p.print(response, fmt.Sprintf("cancelled change %d, %s", response.Change.GetId(), describeChange(response.Change)))
+	return p.print(response, fmt.Sprintf("cancelled change %d, %s", response.Change.GetId(), response.Change.Describe()))
 }
 
 type clusterHistory struct{}
@@ -204,19 +211,9 @@ func (clusterHistory) Run(ctx context.Context, p *program, o *operator.Operator)
 		if !c.InFlight() {
 			ended = fmt.Sprint(c.EndedAt)
 		}
-		t.add(c.Id, ended, words(c.Phase), c.By, describeChange(c))
+		t.add(c.Id, ended, words(c.Phase), c.By, c.Describe())
 	}
 	return p.print(history, t)
-}
-
-func describeChange(c *pb.Change) string {
-	text := names(c.GetFrom()) + " -> " + names(c.GetTo())
-	if len(c.GetSpares()) > 0 {
-		text += " (a spare for a dead voter)"
-	} else if c.GetRepair() {
-		text += " (a repair)"
-	}
-	return text
 }
 
 func names(servers []*pb.Server) string {

@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/problems"
 )
 
 type health struct {
@@ -31,15 +33,13 @@ func (v verdict) String() string {
 	return strings.Join(append([]string{v.Health}, v.Problems...), "\n  ")
 }
 
-// Run asks for the status, which a leader gives only once a majority has confirmed that it leads.
 func (c *health) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	v := verdict{Health: healthy}
-	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	status, err := examine(ctx, p, o)
 	if err != nil {
-		err = p.explainNoLeader(ctx, o, err)
 		v = verdict{unavailable, []string{explain(err)}}
-	} else if problems := problemsIn(status); problems != nil {
-		v = verdict{degraded, problems}
+	} else if found := problems.In(status); found != nil {
+		v = verdict{degraded, found}
 	}
 	if c.Strict && v.Health == degraded {
 		err = errors.New("the cluster is degraded; `tenure cluster status` says more")
@@ -47,33 +47,29 @@ func (c *health) Run(ctx context.Context, p *program, o *operator.Operator) erro
 	return errors.Join(err, p.print(v, v))
 }
 
-func problemsIn(s *pb.StatusResponse) (problems []string) {
-	if s.LostHistory != nil {
-		problems = append(problems, "history is lost, which bars "+count(s.LostHistory.Barred, "node"))
+// examine asks for the status, which a leader gives only once a majority has confirmed that it leads. A certificate for some prefixes
+// is not told the totals, so its own unled shards are sought.
+func examine(ctx context.Context, p *program, o *operator.Operator) (*pb.StatusResponse, error) {
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return nil, p.explainNoLeader(ctx, o, err)
 	}
-	for _, address := range s.OtherHistories {
-		problems = append(problems, "the server at "+address+" has history that the cluster has lost")
+	if !status.TotalsWithheld {
+		return status, nil
 	}
-	for _, progress := range s.Progress {
-		switch {
-		case !progress.Live && !progress.Deaf:
-			problems = append(problems, progress.Name+" is not heard from")
-		case !progress.Ready:
-			problems = append(problems, progress.Name+" cannot be counted on: "+progress.Reason)
+	own, err := certs.Load(p.Certs)
+	if err != nil {
+		return nil, err
+	}
+	for _, prefix := range own.Owner().Prefixes() {
+		unled, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: prefix, Unled: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range unled {
+			status.Unled++
+			status.SomeUnled = append(status.SomeUnled, &pb.StatusResponse_Unled{Shard: l.Shard, Why: l.WhyUnled})
 		}
 	}
-	if s.Tolerates == 0 {
-		problems = append(problems, "one more failure would stop the cluster")
-	}
-	if s.Change != nil {
-		problems = append(problems, "a reshape is in flight: "+describeChange(s.Change))
-	}
-	if s.Unled > 0 {
-		problem := "it has " + count(s.Unled, "unled shard")
-		if len(s.SomeUnled) > 0 {
-			problem += " (" + s.SomeUnled[0].Shard + ": " + s.SomeUnled[0].Why + ")"
-		}
-		problems = append(problems, problem)
-	}
-	return problems
+	return status, nil
 }

@@ -19,6 +19,9 @@ func describeLoss(lost *pb.LostHistory) string {
 	if lost == nil {
 		return ""
 	}
+	if lost.Barred == 0 {
+		return "\nHISTORY IS LOST: a certificate for all shards is shown which nodes are barred.\n"
+	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "\nHISTORY IS LOST: the cluster lacks what it once told %s, now barred from leases and writes:\n", count(lost.Barred, "node"))
 	for _, n := range lost.Nodes {

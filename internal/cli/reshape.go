@@ -85,11 +85,11 @@ func (f *reshapeFlags) follow(ctx context.Context, p *program, o *operator.Opera
 	case !r.Change.InFlight():
 		return p.print(r, "the voters already are "+names(r.Change.GetTo()))
 	case f.DryRun:
-		return p.print(r, "would change "+describeChange(r.Change)+"\n", toleranceTable(r))
+		return p.print(r, "would change "+r.Change.Describe()+"\n", toleranceTable(r))
 	case f.NoWait:
-		return p.print(r, fmt.Sprintf("change %d has begun: %s", r.Change.Id, describeChange(r.Change)))
+		return p.print(r, fmt.Sprintf("change %d has begun: %s", r.Change.Id, r.Change.Describe()))
 	}
-	p.say("change %d: %s", r.Change.Id, describeChange(r.Change))
+	p.say("change %d: %s", r.Change.Id, r.Change.Describe())
 	progress := narrator{program: p}
 	r.Change, err = o.Await(ctx, r.Change, func(status *pb.StatusResponse, err error) {
 		if err != nil {
@@ -101,9 +101,9 @@ func (f *reshapeFlags) follow(ctx context.Context, p *program, o *operator.Opera
 	if err != nil {
 		return err
 	}
-	result := "done: the voters are " + names(r.Change.To)
+	result := "done: the voters are " + r.Change.Names(r.Change.To)
 	if removed := removedBy(r.Change); len(removed) > 0 {
-		result += "\nsafe to switch off now: " + names(removed)
+		result += "\nsafe to switch off now: " + r.Change.Names(removed)
 	}
 	return p.print(r, result)
 }

@@ -141,11 +141,19 @@ func (s *server) vetHTTP(ctx context.Context, newcomer *pb.Server) error {
 	if err := s.lookUpNewcomer(ctx, newcomer.HttpAddress, nil); err != nil {
 		return err
 	}
+	if err := s.knock(ctx, newcomer.HttpAddress); err != nil {
+		return membership.RefuseHTTPAddress(newcomer, err)
+	}
+	return nil
+}
+
+// knock fails unless something takes connections at an address.
+func (s *server) knock(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, sightingTimeout)
 	defer cancel()
-	conn, err := s.dial(ctx, newcomer.HttpAddress)
+	conn, err := s.dial(ctx, address)
 	if err != nil {
-		return membership.RefuseHTTPAddress(newcomer, err)
+		return err
 	}
 	_ = conn.Close()
 	return nil

@@ -74,6 +74,7 @@ func (h *host) startWorkers() {
 	h.workers.Go(h.reclaim)
 	h.workers.Go(h.scrub)
 	h.workers.Go(h.seekOriginal)
+	h.workers.Go(h.checkUp)
 }
 
 func (h *host) saveIdentity(all []*wire.Identity) error {

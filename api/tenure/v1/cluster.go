@@ -2,6 +2,8 @@ package tenurev1
 
 import (
 	"net"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -41,4 +43,35 @@ func (s *Server) ReachedAt(address string) *Server {
 // InFlight reports whether the change exists and has not ended.
 func (c *Change) InFlight() bool {
 	return c != nil && c.Phase != Change_DONE && c.Phase != Change_CANCELLED
+}
+
+// Describe puts a change into words.
+func (c *Change) Describe() string {
+	text := c.Names(c.GetFrom()) + " -> " + c.Names(c.GetTo())
+	if len(c.GetSpares()) > 0 {
+		text += " (a spare for a dead voter)"
+	} else if c.GetRepair() {
+		text += " (a repair)"
+	}
+	return text
+}
+
+// Names lists some of a change's servers. One that has a namesake elsewhere in the change is given with its address.
+func (c *Change) Names(servers []*Server) string {
+	var names []string
+	all := slices.Concat(c.GetFrom(), c.GetTo())
+	for _, s := range servers {
+		name := s.Name
+		if slices.ContainsFunc(all, func(other *Server) bool { return other.Name == s.Name && other.Address != s.Address }) {
+			name += "@" + s.Address
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return strings.Join(names, " ")
+}
+
+// LedBy tells the leader from a namesake, unless it is of a release that gives only its name.
+func (s *StatusResponse) LedBy(id uint64, name string) bool {
+	return name == s.Leader && (id == s.LeaderId || s.LeaderId == 0)
 }

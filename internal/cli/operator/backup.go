@@ -76,7 +76,7 @@ func (o *Operator) NoteBackup(ctx context.Context, cluster string) error {
 
 // beginAtFollower spares the leader, if the follower that lags least can be reached and soon begins.
 func (o *Operator) beginAtFollower(ctx context.Context, status *pb.StatusResponse) (pb.ClusterService_BackupClient, *pb.BackupChunk, error) {
-	followers := slices.DeleteFunc(slices.Clone(status.Progress), func(p *pb.Progress) bool { return !p.Ready || p.Name == status.Leader })
+	followers := slices.DeleteFunc(slices.Clone(status.Progress), func(p *pb.Progress) bool { return !p.Ready || status.LedBy(p.Id, p.Name) })
 	if len(followers) == 0 {
 		return nil, nil, errors.New("no follower is ready")
 	}

@@ -254,6 +254,9 @@ func (r *Replica) Trimmed(base *wire.EntryID) {
 // Measured takes how many more bytes this server's disk has for puts, or nil if the host cannot tell.
 func (r *Replica) Measured(room *int64) { r.post.Room = room }
 
+// CheckedUp takes what the host has found wrong with this server's certificate and flags, or nil.
+func (r *Replica) CheckedUp(c *wire.Checkup) { r.peers.SetCheckup(c) }
+
 // Reserve binds a spare to a cluster that is about to be founded. The host answers once the Identity
 // that follows is saved.
 func (r *Replica) Reserve(first *pb.Configuration) *pb.Refusal { return r.life.Reserve(first) }

@@ -19,6 +19,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
+	"tenure/internal/problems"
 )
 
 // A Reading is what a server can say of itself at any moment.
@@ -184,6 +185,8 @@ func (s scrape) load(l replica.Load) {
 }
 
 func (s scrape) cluster(c *pb.StatusResponse) {
+	s.gauge("problems", "How many problems `tenure health` would name.", float64(len(problems.In(c))))
+	s.flag("disks_full", "Whether puts are refused because no majority has room on its disks.", c.DisksFull)
 	s.gauge("failures_tolerated", "How many more voters may fail, whichever they are.", float64(c.Tolerates))
 	s.gauge("nodes", "Registered nodes.", float64(c.Nodes))
 	s.gauge("barred_nodes", "Nodes that were told of history which the cluster lacks, until an operator accepts the loss.", float64(c.LostHistory.GetBarred()))

@@ -57,6 +57,11 @@ function drawLoss({ lost_history: lost }) {
     table(["Node", "Told of revision", "Said so at revision"], lost.nodes.map((n) => [n.name, n.seen_revision, n.noticed_at])));
 }
 
+function drawWarnings({ warnings, disks_full: full }) {
+  if (!warnings) return show("#warnings");
+  show("#warnings", full ? el("h2.bad", "Puts are refused") : el("h2.warn", "Warnings"), ...warnings.map((w) => el("p", w)));
+}
+
 const someOf = (shown, all, command) => shown < all ? `${shown} of ${number(all)} · \`${command}\` lists them all` : "";
 
 function drawPauses({ pauses }) {
@@ -134,7 +139,7 @@ function stateOf(progress) {
 function drawServers(status) {
   show("#servers", table(["Server", "Role", "Address", "Zone", "Lag", "State"], byName(status.servers).map((s) => {
     const progress = progressOf(status, s);
-    const role = s.name === status.leader && progress.live ? el("span.chip.accent", "leader") : el("span.chip", s.role);
+    const role = s.name === status.leader && s.id === (status.leader_id ?? s.id) && progress.live ? el("span.chip.accent", "leader") : el("span.chip", s.role);
     return [s.name, [role, el("small", s.joining && "joining", s.leaving && "leaving")], s.address, s.zone,
       duration(parseFloat(progress.lag ?? 0)), stateOf(progress)];
   })));
@@ -184,6 +189,7 @@ async function refresh() {
     show("#identity", `cluster ${status.cluster_id} · configuration ${status.config} · seen through ${self.server.name}`);
     drawLoss(status);
     drawFigures(status);
+    drawWarnings(status);
     drawPauses(status);
     drawUnled(status);
     drawChange(status);

@@ -157,6 +157,7 @@ func (h *host) tick() {
 	if h.w.now >= h.choresAt {
 		h.choresAt = h.w.now + choresEvery
 		h.replica.Measured(h.Room)
+		h.replica.CheckedUp(h.Checkup)
 		h.checkCalls()
 		h.publish()
 		h.trim()

@@ -22,6 +22,8 @@ type Server struct {
 	Timeless bool
 	// Room is how many bytes its disk says that it has for puts, or nil. Nothing that is written changes it.
 	Room *int64
+	// Checkup is what its host finds wrong with its certificate and flags. Callers reach it all the same.
+	Checkup *wire.Checkup
 	// SlowQueries is added to each read of its store that a caller has asked for.
 	SlowQueries Range
 	// SlowFetches is added to each read of its log.

@@ -65,6 +65,8 @@ type Health struct {
 	Saturation time.Duration
 	// Its links to a majority lose large packets.
 	Choked bool
+	// Some callers can make no new connection to it.
+	ShutsOut bool
 	// A change of servers is removing it.
 	Leaving bool
 
@@ -229,7 +231,9 @@ func (j *Judge) benched(v View, h Health) bool {
 	return awaited && h.Claim == wire.Gossip_ELECTABLE && (j.accounts[h.ID].accusedIn != 0 || j.badlyLinked(v, h))
 }
 
-func (j *Judge) badlyLinked(v View, h Health) bool { return h.Choked || j.lapses.singleOut(v, h.ID) }
+func (j *Judge) badlyLinked(v View, h Health) bool {
+	return h.Choked || h.ShutsOut || j.lapses.singleOut(v, h.ID)
+}
 
 // compare puts first the server that we would rather back.
 func (j *Judge) compare(v View, a, b Health) int {

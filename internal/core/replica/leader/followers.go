@@ -230,8 +230,10 @@ func (f *followers) tolerated() int {
 }
 
 // sound is what both readiness and the count of failures ask of a server, beside its links. While nothing is written, its lag would not
-// show that it is deaf, or that its disk has hung.
-func (f *followers) sound(id uint64) bool { return f.keepsUp(id) && !f.deaf(id) && !f.Disks.Hung(id) }
+// show that it is deaf, or that its disk has hung. One that callers cannot reach could not lead, or link with a server that restarted.
+func (f *followers) sound(id uint64) bool {
+	return f.keepsUp(id) && !f.deaf(id) && !f.Disks.Hung(id) && f.Peers.ShutOut(id) == 0
+}
 
 // CountsOn is the rule of readiness. A bad link counts against both its ends, unless one of them has no good link, and so is as good as down.
 func (t *Term) CountsOn(id uint64) bool {
@@ -240,7 +242,7 @@ func (t *Term) CountsOn(id uint64) bool {
 		return f.badLinks(s.Id, func(a, b uint64) bool { return a != b && !f.useless(a, b) }) != nil
 	}
 	cutFrom := f.badLinks(id, f.useless)
-	return f.sound(id) && (cutFrom == nil || linked(t.State.Members.Config().Server(id)) && !slices.ContainsFunc(cutFrom, linked))
+	return f.sound(id) && !t.desk.room.leansOnOthers(id) && (cutFrom == nil || linked(t.State.Members.Config().Server(id)) && !slices.ContainsFunc(cutFrom, linked))
 }
 
 func (f *followers) takesPart(id uint64) bool { return f.Peers.Live(id) && !f.deaf(id) }
@@ -274,6 +276,9 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case p.Live && f.Disks.Hung(s.Id):
 		p.Ready = false
 		p.Reason = "its disk has stalled"
+	case p.Live && f.Peers.ShutOut(s.Id) != 0:
+		p.Ready = false
+		p.Reason = "new callers cannot reach it: " + f.Peers.Checkup(s.Id).Why
 	case health.KeepingUp() && f.walledIn(s, health) && (s.Joining || choked != nil || f.State.Members.Config().Joint):
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(health.CutFrom)

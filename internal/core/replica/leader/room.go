@@ -111,6 +111,10 @@ func (r *room) ofMajority() int64 {
 	return least
 }
 
+// leansOnOthers reports whether puts go on only because the other voters have room, so that they might end if one of those were stopped.
+// Once they have ended it is false: if every server were unready, nobody could be sent a delete.
+func (r *room) leansOnOthers(id uint64) bool { return r.ofServer(id) <= 0 && r.ofMajority() > 0 }
+
 // ofServer takes a server that cannot measure its disk to have room.
 func (r *room) ofServer(id uint64) int64 {
 	said := r.Room

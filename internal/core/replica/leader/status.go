@@ -25,7 +25,11 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 	if c.Within().All() {
 		status.SomeUnled = d.chooser.SomeUnled(d.now())
 	} else {
+		lost := status.LostHistory != nil
 		status = withoutTotals(status, c.Within())
+		if lost { // That bears on every team, whoever's nodes have noticed it.
+			status.LostHistory = &pb.LostHistory{}
+		}
 	}
 	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}
 }
@@ -45,6 +49,8 @@ func (d *desk) status() *pb.StatusResponse {
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
 	status.OtherHistories = d.Peers.PartedAddresses()
+	status.LeaderId = d.Env.ID
+	status.DisksFull = d.room.full
 	status.Version = config.VersionInForce()
 	status.Healing = d.reshape.healer.status()
 	status.Rebalancing = d.balancer.Status(d.now())
@@ -57,8 +63,21 @@ func (d *desk) status() *pb.StatusResponse {
 			p.Reason += ", but " + trouble
 		}
 		status.Progress = append(status.Progress, p)
+		if p.Live {
+			status.Warnings = append(status.Warnings, d.warnings(s)...)
+		}
 	}
 	return status
+}
+
+func (d *desk) warnings(s *pb.Server) (all []string) {
+	if d.room.ofServer(s.Id) <= 0 {
+		all = append(all, "the disk of "+s.Name+" is down to its reserve; delete metadata, or enlarge it")
+	}
+	if mismatch := d.Peers.Checkup(s.Id).GetMismatch(); mismatch != "" {
+		all = append(all, s.Name+" "+mismatch)
+	}
+	return all
 }
 
 // listNodes costs a step for each node on the page, and a far smaller one for each that the caller may not see.

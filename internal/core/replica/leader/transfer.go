@@ -47,6 +47,10 @@ func (t *transferrer) tick() {
 	switch {
 	case t.Disks.Stopping():
 		t.start(t.successor(raft.None), "it is stopping")
+	case t.Peers.ShutOut(t.Env.ID) != 0: // Until another would serve more callers, we serve those that have connections.
+		if to := t.successor(raft.None); t.proven(to) && t.Peers.ShutOut(to) < t.Peers.ShutOut(t.Env.ID) {
+			t.start(to, "new callers cannot reach it")
+		}
 	case t.Disks.UsuallySlower(t.Env.ID): // Every write waits for our disk, though too briefly to be held against us.
 		if to := t.successor(raft.None); t.proven(to) {
 			t.start(to, "its disk is much slower than the others'")
@@ -73,7 +77,7 @@ func (t *transferrer) successor(only uint64) (best uint64) {
 			continue
 		}
 		// One that looks well may still fail, so each is tried in turn.
-		rank := []uint64{1, ^t.transfers[s.Id], ^t.Election.Turn(s.Id), t.Raft.Progress(s.Id).Match}
+		rank := []uint64{1, ^uint64(t.Peers.ShutOut(s.Id)), ^t.transfers[s.Id], ^t.Election.Turn(s.Id), t.Raft.Progress(s.Id).Match}
 		if s.Leaving {
 			rank[0] = 0
 		}
@@ -91,11 +95,18 @@ func (t *transferrer) maySucceed(id uint64) bool {
 	if id == t.Env.ID || !t.Peers.InTouch(id) || !t.followers.keepsUp(id) {
 		return false
 	}
+	if t.shutsOutMore(id) && !t.Disks.Stopping() {
+		return false
+	}
 	config := t.State.Members.Config()
 	if t.Peers.Get(id).Gossip.Applied.GetIndex() < t.State.Members.Entry.GetIndex() || t.Disks.Outclassed(id) || t.Peers.Choked(id) && !t.Peers.Choked(t.Env.ID) {
 		return false
 	}
 	return membership.IsQuorum(config, func(other uint64) bool { return t.Peers.Linked(id, other) && t.Raft.Counts(other) })
+}
+
+func (t *transferrer) shutsOutMore(id uint64) bool {
+	return t.Peers.ShutOut(id) > t.Peers.ShutOut(t.Env.ID)
 }
 
 func (t *transferrer) start(to uint64, why string) {
@@ -151,6 +162,8 @@ func (t *transferrer) decide(c *requests.Call) *pb.Answer {
 		return t.Requests.WhoLeads()
 	case c.GetTransfer().IfTerm != 0 && c.GetTransfer().IfTerm != t.Raft.Role().Term:
 		return pb.Refuse(pb.Reason_TOO_OLD, "the leader has changed since the term given; look at the cluster's status again").Answer()
+	case to == raft.None && !c.InDoubt && only != raft.None && t.shutsOutMore(only):
+		return pb.Refuse(pb.Reason_INVALID, "new callers cannot reach %s: %s", name, t.Peers.Checkup(only).Why).Answer()
 	case to == raft.None && !c.InDoubt && t.Env.Since(c.Arrived) > timing.CallTimeout/2:
 		return pb.Refuse(pb.Reason_NO_QUORUM, "the voter to hand over to is down or behind").After(t.Requests.Policy.RetryHint()).Answer()
 	}

@@ -108,6 +108,7 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 		PartedBoot:  p.PartedBoot,
 		CommitHint:  t.hint,
 		Build:       t.env.Build,
+		Checkup:     t.checkup,
 
 		LatenessNanos: int64(t.lateness),
 	}

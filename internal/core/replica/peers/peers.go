@@ -33,6 +33,8 @@ type Table struct {
 	peers  map[uint64]*Peer
 	others []*Peer // Those but this server, in order of id.
 
+	checkup *wire.Checkup // This server's latest.
+
 	timeout    time.Duration
 	doublings  int
 	lateness   time.Duration

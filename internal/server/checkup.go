@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/wire"
+)
+
+// This file finds out whether a new caller could reach this server, which the connections that it has do not show.
+
+// checkupEvery is as often as certificates are read again.
+const checkupEvery = time.Second
+
+func (h *host) checkUp() {
+	defer h.setHasPeers(false)
+	var last *wire.Checkup
+	for again := true; again; again = h.rest(checkupEvery) {
+		view := h.status.Load().View
+		h.setHasPeers(view.Configuration.Server(view.Server) != nil)
+		found := h.examine(h.ctx, view)
+		if h.ctx.Err() != nil || proto.Equal(found, last) {
+			continue
+		}
+		last = found
+		h.post(func(r *replica.Replica, _ mono.Instant) { r.CheckedUp(found) })
+		if found.GetMismatch() != "" {
+			h.Log.Warn("this server " + found.Mismatch)
+		}
+		if found.GetShutOut() != 0 {
+			h.Log.Error("new callers cannot reach this server, so it leads only if no other can", "because", found.Why)
+		}
+	}
+}
+
+func (s *server) setHasPeers(has bool) {
+	if s.Certs != nil {
+		s.Certs.SetHasPeers(has)
+	}
+}
+
+// examine returns nil if all is well. An address is tried only if its flags have changed, since not every network lets a machine
+// reach itself as others do.
+func (s *server) examine(ctx context.Context, view *pb.View) *wire.Checkup {
+	recorded := view.Configuration.Server(view.Server)
+	if recorded == nil {
+		return nil
+	}
+	running := s.self.ReachedAt(recorded.Address)
+	c := &wire.Checkup{Mismatch: mismatch(running, recorded)}
+	switch {
+	case s.Certs != nil && time.Now().After(s.Certs.Expires()):
+		c.ShutOut, c.Why = wire.Checkup_ALL, "its certificate has expired; renew it"
+	case s.Certs != nil && s.distrusted(ctx, view):
+		c.ShutOut, c.Why = wire.Checkup_ALL, "it and the other servers no longer accept each other's certificates; give it the authorities that they have, and a certificate from one"
+	case running.Address != recorded.Address && s.knock(ctx, recorded.Address) != nil:
+		c.ShutOut, c.Why = wire.Checkup_GRPC, "they are sent to "+recorded.Address+", where it no longer listens"
+	case running.HttpAddress != recorded.HttpAddress && s.knock(ctx, recorded.HttpAddress) != nil:
+		c.ShutOut, c.Why = wire.Checkup_HTTP, "those that use JSON are sent to "+recorded.HttpAddress+", where it no longer listens"
+	case c.Mismatch == "":
+		return nil
+	}
+	return c
+}
+
+// mismatch compares a server's flags with the record that was made when it joined, which nothing changes.
+func mismatch(running, recorded *pb.Server) string {
+	var differences []string
+	for _, field := range [][3]string{
+		{"name", running.Name, recorded.Name}, {"zone", running.Zone, recorded.Zone}, {"address", running.Address, recorded.Address},
+		{"Raft address", running.RaftAddress, recorded.RaftAddress}, {"HTTP address", running.HttpAddress, recorded.HttpAddress},
+	} {
+		if what, now, then := field[0], field[1], field[2]; now != then {
+			differences = append(differences, fmt.Sprintf("the %s %q, but joined with %q", what, now, then))
+		}
+	}
+	if differences == nil {
+		return ""
+	}
+	return "runs with " + strings.Join(differences, ", and with ") + ", which the cluster still goes by; put its flags back, or replace it"
+}
+
+// distrusted reports whether certificates now keep this server from more of those that it hears than are on its side, itself included.
+// That is how one fares which was missed when the authority was replaced.
+func (s *server) distrusted(ctx context.Context, view *pb.View) bool {
+	var refused, accepted atomic.Int32
+	var trying sync.WaitGroup
+	for _, other := range view.Configuration.Servers {
+		if other.Id == view.Server || slices.Contains(view.Silent, other.Id) {
+			continue
+		}
+		trying.Go(func() {
+			if err := s.probe(ctx, other.HttpAddress); blamesACertificate(err) {
+				refused.Add(1)
+			} else {
+				accepted.Add(1)
+			}
+		})
+	}
+	trying.Wait()
+	return refused.Load() > accepted.Load()+1
+}
+
+// probe makes a new connection. It sends a request, since in TLS 1.3 a caller's handshake ends before its certificate has been judged.
+func (s *server) probe(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, sightingTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/livez", nil)
+	if err != nil {
+		return err
+	}
+	transport := &http.Transport{
+		TLSClientConfig: s.Certs.ClientConfig(), DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return s.dial(ctx, address) },
+	}
+	defer transport.CloseIdleConnections() // Which also ends a dial that has outlasted the request.
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// blamesACertificate is true if either end refused the other's authority. A server that is slow or far away proves nothing.
+func blamesACertificate(err error) bool {
+	alert, _ := errors.AsType[*net.OpError](err)
+	return alert != nil && alert.Op == "remote error" || errors.As(err, new(x509.UnknownAuthorityError))
+}

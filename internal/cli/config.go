@@ -21,6 +21,22 @@ import (
 // first, then a variable, and then the file; and a flag that has no variable, such as a confirmation, cannot be set in one.
 type settings map[string]*yaml.Node
 
+// BeforeReset keeps the variable of a flag that is given from being read at all, since it may be one that would be refused.
+// What `tenure hold` starts inherits that variable without the flag, and must start all the same.
+func (p *program) BeforeReset(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		if command := parsed.Selected(); command != nil && command.Hidden && flag.Reset() != nil {
+			flag.Tag.Envs = nil
+		}
+	}
+	for _, step := range parsed.Path {
+		if step.Flag != nil {
+			step.Flag.Tag.Envs = nil
+		}
+	}
+	return nil
+}
+
 // BeforeResolve reads the file. It is the program's hook and not the flag's, which would miss TENURE_CONFIG.
 func (p *program) BeforeResolve(parsed *kong.Context) error {
 	flags := parsed.Flags()

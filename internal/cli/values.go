@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 // asTyped reads values as people type them. A field chooses one of the named kinds with a tag, such as `type:"size"`.
 var asTyped = []kong.Option{
 	kong.TypeMapper(reflect.TypeFor[time.Duration](), one(parseDuration)),
+	kong.PostBuild(expandHomes),
 	kong.NamedMapper("size", one(parseSize)),
 	kong.NamedMapper("rate", one(func(text string) (int64, error) { return parseSize(strings.TrimSuffix(text, "/s")) })),
 	kong.NamedMapper("address", one(hostport.Parse)),
@@ -59,6 +62,37 @@ func several(parse func(string) (string, error)) kong.MapperFunc {
 		}
 		return nil
 	}
+}
+
+// expandHomes reads a leading ~ in every flag that the help shows as a path. No shell does so in a file, in a unit's variable, or after an =.
+func expandHomes(parser *kong.Kong) error {
+	return kong.Visit(parser.Model, func(node kong.Visitable, next kong.Next) error {
+		if flag, ok := node.(*kong.Flag); ok && flag.Target.Kind() == reflect.String && slices.Contains([]string{"DIR", "FILE", "PATH"}, flag.PlaceHolder) {
+			flag.Mapper = kong.MapperFunc(decodePath)
+		}
+		return next(nil)
+	})
+}
+
+func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
+	var path string
+	if err := ctx.Scan.PopValueInto("path", &path); err != nil {
+		return err
+	}
+	if first, _, _ := strings.Cut(path, "/"); first == "~" {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return fmt.Errorf("%q begins with ~, but %w; write the path in full", path, err)
+		}
+		if _, err := os.Stat(path); err == nil { // To look elsewhere would be to start a server without its data.
+			return fmt.Errorf("%q could mean the home folder, or the folder named ~ that is here; write the path in full, or begin it with ./", path)
+		}
+		path = home + path[1:]
+	} else if strings.HasPrefix(first, "~") {
+		return fmt.Errorf("%q may mean another user's home; write the path in full, or begin it with ./", path)
+	}
+	target.SetString(path)
+	return nil
 }
 
 func parseDuration(text string) (time.Duration, error) {

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -61,6 +62,31 @@ func TestAFlagComesBeforeAVariableAndThatBeforeTheConfigurationFile(t *testing.T
 	health := launch(t, nil, "health", "--config", file)
 	health.fails(m.address())
 	matches(t, health.stdout.String(), `^{"health":"unavailable"`)
+}
+
+func TestABadVariableIsRefusedOnlyIfNoFlagOverridesIt(t *testing.T) {
+	t.Parallel()
+	env := []string{"TENURE_TIMEOUT=5"}
+	launch(t, env, "version").fails("TENURE_TIMEOUT")
+	launch(t, env, "version", "--timeout=1s").succeeds()
+	launch(t, env, "scribe", "promote").succeeds() // As `tenure hold` starts it.
+}
+
+func TestATildeIsTheHomeFolderInAFileAVariableAndAFlag(t *testing.T) {
+	t.Parallel()
+	home, here := t.TempDir(), t.TempDir()
+	initCerts := func(variable string, flags ...string) *process {
+		cmd := exec.Command(must(os.Executable()), append([]string{"certs", "init"}, flags...)...)
+		cmd.Dir, cmd.Env = here, []string{asTenure + "=1", "HOME=" + home, variable}
+		return start(t, cmd)
+	}
+	initCerts("TENURE_CONFIG=" + saved(t, "dir: ~/file")).succeeds()
+	initCerts("TENURE_DIR=~/variable").succeeds()
+	initCerts("TENURE_DIR=unused", "--dir=~/flag").succeeds()
+	equal(t, [2]int{len(must(os.ReadDir(home))), len(must(os.ReadDir(here)))}, [2]int{3, 0})
+	initCerts("TENURE_DIR=~ann/certs").fails("another user's home")
+	check(t, os.MkdirAll(here+"/~/old", 0o700))
+	initCerts("TENURE_DIR=~/old").fails("the folder named ~")
 }
 
 func TestAMistakeInTheConfigurationFileIsRefusedByLine(t *testing.T) {

@@ -4,7 +4,7 @@
 // A backup holds the metadata, etcd's keyspace, the revision and the bans. It leaves out the servers, the nodes and the shards' leases,
 // all of which a new cluster must learn afresh.
 //
-//	"tenure backup 1\n"
+//	"tenure backup 6\n"
 //	frame      a wire.BackupHeader
 //	frames     records, in the order of their keys:  uvarint length, key, uvarint length, value
 //	frame      empty
@@ -34,12 +34,26 @@ import (
 const (
 	magic = "tenure backup "
 	// format changes only with the file itself, so that a backup outlives changes to the protocol and to the data directory.
-	format = 5
+	format = 6
+	// formatOf8 has the same layout. But some programs that read it do not look at the header's version, and would drop what they do not know.
+	// It is written only for a cluster that may yet go back to a build of version 8.
+	formatOf8 = 5
 	// frameTarget is when a frame is full. With one more record it is still far below frame.MaxPayload.
 	frameTarget = 256 << 10
 )
 
-var firstLine = fmt.Sprintf("%s%d\n", magic, format)
+func firstLine(format int) string { return fmt.Sprintf("%s%d\n", magic, format) }
+
+func knownFormat(line []byte) bool {
+	return string(line) == firstLine(format) || string(line) == firstLine(formatOf8)
+}
+
+func formatAt(version uint32) int {
+	if version <= 8 {
+		return formatOf8
+	}
+	return format
+}
 
 // ErrDamaged means that a file is not a whole backup, as it was written.
 var ErrDamaged = errors.New("the backup is truncated or altered")
@@ -83,7 +97,7 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	header.Bans = banned.GetBans()
 	summary, digest := summarize(header), sha256.New()
 	hashed := io.MultiWriter(digest, w)
-	if _, err := io.WriteString(hashed, firstLine); err != nil {
+	if _, err := io.WriteString(hashed, firstLine(formatAt(config.Version))); err != nil {
 		return Summary{}, err
 	}
 	if err := frame.WriteMessage(hashed, header); err != nil {
@@ -164,8 +178,8 @@ func read(file io.Reader, useBans func([]*pb.Ban), use func(records []byte) erro
 	line, _ := r.ReadSlice('\n')
 	if version, ok := strings.CutPrefix(string(line), magic); !ok {
 		return Summary{}, errors.New("the file is not a Tenure backup")
-	} else if string(line) != firstLine {
-		return Summary{}, fmt.Errorf("the backup is in format %.10q, and this program knows only format %d", strings.TrimSpace(version), format)
+	} else if !knownFormat(line) {
+		return Summary{}, fmt.Errorf("the backup is in format %.10q, and this program knows only formats %d and %d", strings.TrimSpace(version), formatOf8, format)
 	}
 	digest.Write(line)
 	hashed, header := io.TeeReader(r, digest), new(wire.BackupHeader)

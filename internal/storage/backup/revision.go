@@ -11,9 +11,9 @@ import (
 
 // RevisionOf reads only the start of a file. It returns the revision that the backup claims, or zero if it is no backup.
 func RevisionOf(file io.Reader) (uint64, error) {
-	line, header := make([]byte, len(firstLine)), new(wire.BackupHeader)
+	line, header := make([]byte, len(firstLine(format))), new(wire.BackupHeader)
 	_, err := io.ReadFull(file, line)
-	if err == nil && string(line) == firstLine {
+	if err == nil && knownFormat(line) {
 		err = frame.ReadMessage(file, header)
 	}
 	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {

@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
+	"tenure/internal/storage/datadir"
+	"tenure/internal/storage/disk/disktest"
+)
+
+// The first line is all that the oldest readers look at.
+func TestOnlyABackupOfVersion8BeginsAsTheOldestReadersExpect(t *testing.T) {
+	for version, line := range map[uint32]string{0: "tenure backup 5\n", 8: "tenure backup 5\n", 9: "tenure backup 6\n"} {
+		dir, err := datadir.Open(disktest.On(vfs.NewMem()), "dir")
+		must(t, err)
+		defer dir.Close()
+		must(t, dir.Found(func(w state.Writer) error {
+			return state.Found(w, &pb.Configuration{ClusterId: "ours", Number: 1, Version: version})
+		}))
+		var file bytes.Buffer
+		_, err = Write(&file, dir.Store(), takenAt)
+		must(t, err)
+		summary, err := Verify(bytes.NewReader(file.Bytes()))
+		must(t, err)
+		revision, err := RevisionOf(bytes.NewReader(file.Bytes()))
+		must(t, err)
+		if !strings.HasPrefix(file.String(), line) || revision != summary.Revision {
+			t.Errorf("at version %d it begins with %.16q, and its revision is %d or %d", version, file.String(), revision, summary.Revision)
+		}
+	}
+}

@@ -15,6 +15,9 @@ const blockBytes = 8 << 20
 // Use covers the next so many bytes of this process's heap, and at most a quarter of the machine's memory. Go has no setting for
 // that, so the heap is grown by blocks that are never touched, and which the next collection frees for everything else.
 func Use(bytes int) {
+	if limited(unix.RLIMIT_DATA) || limited(unix.RLIMIT_AS) { // The blocks count towards those, and the runtime dies at either.
+		return
+	}
 	var machine unix.Sysinfo_t
 	// Under strict accounting even a block that is never touched takes memory from other programs.
 	if mode, _ := os.ReadFile("/proc/sys/vm/overcommit_memory"); strings.TrimSpace(string(mode)) == "2" || unix.Sysinfo(&machine) != nil {
@@ -27,4 +30,9 @@ func Use(bytes int) {
 		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // Without them the process is only slower.
 	}
 	runtime.GC()
+}
+
+func limited(resource int) bool {
+	var limit unix.Rlimit
+	return unix.Getrlimit(resource, &limit) != nil || limit.Cur != unix.RLIM_INFINITY
 }

@@ -446,6 +446,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [decoded-before-checked](bug-decoded-before-checked.md) | a reader made every lease expire, with calls that it may not make | fixed |
 | [unbounded-memory](bug-unbounded-memory.md) | headers, refusals and sessions that do not read took a server's memory | fixed |
 | [no-share-for-each-caller](bug-no-share-for-each-caller.md) | one certificate's valid calls cost the others their leases and writes | fixed |
+| [newcomer-with-a-blocked-port](bug-newcomer-with-a-blocked-port.md) | a newcomer that the servers could not link with was accepted, and stayed a learner | partly fixed |
+| [old-restore-takes-a-new-backup](bug-old-restore-takes-a-new-backup.md) | the `restore` of `6f57596e` accepted a later backup, and dropped its bans | partly fixed |
 | [full-disks](bug-full-disks.md) | one node's puts filled every disk, and no server could start again | fixed |
 | [plain-text-everywhere](bug-plain-text-everywhere.md) | an empty `--listen` served plain text on every interface | fixed |
 | [dead-nodes-use-the-limits](bug-dead-nodes-use-the-limits.md) | dead candidates, one node's candidacies or dead names shut others out for good | fixed |
@@ -581,6 +583,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [team-is-told-healthy](bug-team-is-told-healthy.md) | `tenure health` took the counts that a team may not see for zero | fixed |
 | [handover-pages-no-leader](bug-handover-pages-no-leader.md) | an orderly change of leader set off `TenureNoLeader` | fixed |
 | [two-servers-one-name](bug-two-servers-one-name.md) | messages confused a newcomer with the server whose name it had | fixed |
+| [livez-is-closed-in-a-mend](bug-livez-is-closed-in-a-mend.md) | `/livez` did not answer while a server fetched a state in place of a damaged one | fixed |
+| [tilde-in-the-configuration](bug-tilde-in-the-configuration.md) | `data-dir: ~/tenure` made a folder named `~` | fixed |
+| [bad-variable-beats-a-flag](bug-bad-variable-beats-a-flag.md) | a bad `TENURE_*` variable was refused though a flag overrode it | fixed |
+| [data-limit-stops-a-start](bug-data-limit-stops-a-start.md) | a server did not start under a limit on its data segment | fixed |
 | [disk-fails-without-a-word](bug-disk-fails-without-a-word.md) | some failed syncs ended the server in a panic that did not say why | fixed |
 | [one-server-ends-a-watch](bug-one-server-ends-a-watch.md) | a restarted follower, or another program at a seed's address, ended a watch for good | fixed |
 | [router-keeps-lost-history](bug-router-keeps-lost-history.md) | a router kept routes from lost history after the loss was accepted | fixed |

@@ -7,6 +7,6 @@
 **The cure.** A dial is bound only if the listening address can reach the destination: it is of the same family, and is not loopback when the destination
 is elsewhere. The vetting uses the same rule. Never binding was simpler, but would break the firewall rules of machines with several addresses.
 
-**What remains.** The vetting tries the gRPC port only. A newcomer whose Raft port is blocked is accepted, and stays a learner until that is mended or the change is cancelled.
+**What remains.** The vetting tried the gRPC port only; see [newcomer-with-a-blocked-port](bug-newcomer-with-a-blocked-port.md).
 
 **The test.** `TestADialIsBoundOnlyToAnAddressThatCanReachItsDestination`.

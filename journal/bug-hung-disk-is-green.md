@@ -11,4 +11,8 @@
 
 **Test.** `TestAVoterWhoseDiskHangsInAQuietClusterIsNotCountedOn` in `internal/server`, and `TestADiskThatIsSteadilySlowHasNotHung` in `internal/core/replica/latency`. The tester's case was run again on real servers.
 
-**Cost.** A new field in the gossip, which an older server ignores. The status still counts on such a disk for its first 5 s, and for good if only the log's files hang.
+**Cost.** A new field in the gossip, which an older server ignores. The status still counts on such a disk for its first 5 s.
+
+**The log alone.** At first the status counted for good on a voter of which only the log's files hung. Now a log that has had no write for a second has its newest file synced, and that is timed like a save (`raftlog/probe.go`).
+An empty append would have done too, but it would have to take turns with real ones, and would make an idle disk differ from its copy. It costs one sync a second while nothing is written.
+`TestAVoterWhoseLogAloneHangsInAQuietClusterIsNotCountedOn` shows it.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -128,7 +129,8 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 		if member != nil || !seen.Found.Build.Knows(config.VersionInForce()) { // The plan refuses the second, and says more.
 			return nil
 		}
-		return s.vetHTTP(ctx, found.ReachedAt(seen.Address))
+		newcomer := found.ReachedAt(seen.Address)
+		return cmp.Or(s.vetHTTP(ctx, newcomer), s.vetRaft(ctx, newcomer))
 	case member != nil:
 		return pb.Refuse(pb.Reason_INVALID, "%s answers at %s, but is a member at %s; to change its address, start it on an empty directory under another name",
 			found.Name, seen.Address, recorded)
@@ -143,6 +145,17 @@ func (s *server) vetHTTP(ctx context.Context, newcomer *pb.Server) error {
 	}
 	if err := s.knock(ctx, newcomer.HttpAddress); err != nil {
 		return membership.RefuseHTTPAddress(newcomer, err)
+	}
+	return nil
+}
+
+// vetRaft refuses a newcomer that could never catch up. Silence proves nothing, since a cut may heal: the status then names it.
+func (s *server) vetRaft(ctx context.Context, newcomer *pb.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
+	if err := s.knock(ctx, newcomer.RaftAddress); errors.Is(err, syscall.ECONNREFUSED) {
+		return pb.Refuse(pb.Reason_INVALID, "%s does not answer at %s, where the other servers would reach it (%v); open that port, or correct its --raft-advertise",
+			newcomer.Name, newcomer.RaftAddress, err)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -75,16 +76,32 @@ func (h *host) startWorkers() {
 	h.workers.Go(h.scrub)
 	h.workers.Go(h.seekOriginal)
 	h.workers.Go(h.checkUp)
+	h.workers.Go(func() { h.every(checkupEvery, "write the log", h.probeLog) })
 }
 
 func (h *host) saveIdentity(all []*wire.Identity) error {
-	h.post((*replica.Replica).Saving)
-	defer h.post((*replica.Replica).Saved)
+	defer h.saving(latency.Identity)()
 	return h.dir.SaveIdentity(all[len(all)-1])
+}
+
+// probeLog finds out whether a log that has been idle has hung.
+func (h *host) probeLog() error {
+	if h.logWritten.Swap(false) {
+		return nil
+	}
+	defer h.saving(latency.IdleLog)()
+	return h.log.Probe()
+}
+
+// saving has the replica time what the disk does.
+func (h *host) saving(what latency.Save) (done func()) {
+	h.post(func(r *replica.Replica, now mono.Instant) { r.Saving(now, what) })
+	return func() { h.post(func(r *replica.Replica, now mono.Instant) { r.Saved(now, what) }) }
 }
 
 // writeLog is the group commit: all that came during one sync shares the next.
 func (h *host) writeLog(appends []replica.Append) error {
+	h.logWritten.Store(true)
 	began := time.Now()
 	for i, a := range appends {
 		if err := h.dir.Append(a.Hard, a.Entries, i == len(appends)-1); err != nil {

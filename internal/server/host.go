@@ -66,7 +66,8 @@ type host struct {
 
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
-	tickDue atomic.Bool
+	tickDue    atomic.Bool
+	logWritten atomic.Bool // Since it was last due to be probed.
 
 	workload      workload
 	stoppingSince mono.Instant

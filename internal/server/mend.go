@@ -45,6 +45,7 @@ func (s *server) serveOrMend(ctx context.Context, mayMend bool) error {
 			return err
 		}
 	}
+	s.standIn.start(s)
 	damage := s.dir.Quarantined()
 	if mayMend && s.dir.OnlyStateDamaged() {
 		s.Log.Error("this server's state is damaged; it will be down until it has fetched another, and keep its id. Check its disk", "damage", damage)

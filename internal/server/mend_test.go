@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -126,6 +127,43 @@ func TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID(t *testi
 	}
 }
 
+func TestAServerThatIsFetchingAStateIsAliveAndNotReady(t *testing.T) {
+	var addresses []string
+	var machines []*machine
+	var running context.Context
+	host := fmt.Sprintf("127.249.%d.%d", rand.N(256), 1+rand.N(254))
+	for i := range 3 {
+		addresses = append(addresses, fmt.Sprint(host, ":", 17410+3*i))
+		machines = append(machines, newMachine(fmt.Sprint("s", i+1), addresses[i]))
+		running = machines[i].start(t)
+	}
+	o, err := operator.Dial(client.Cluster{Servers: addresses}, patience)
+	disktest.Must(t, err)
+	defer o.Close()
+	_, err = o.Init(t.Context())
+	disktest.Must(t, err)
+	machines[2].awaitMember(t, running, o)
+	for _, m := range machines {
+		m.stop()
+	}
+	await := func(path string, status int) {
+		t.Helper()
+		for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+			response, err := (&http.Client{Timeout: patience}).Get("http://" + host + ":17418" + path)
+			if err == nil && response.Body.Close() == nil && response.StatusCode == status {
+				return
+			} else if time.Since(began) > patience {
+				t.Fatalf("%s does not say %d: %v", path, status, err)
+			}
+		}
+	}
+	machines[2].unreadable.Store(true)
+	machines[2].start(t) // Nobody can give it a state.
+	await("/livez", http.StatusOK)
+	await("/readyz", http.StatusServiceUnavailable)
+	await("/metrics", http.StatusServiceUnavailable) // A replica would have served that.
+}
+
 func TestAFounderWithABadSectorInItsRestoredBackupStartsFromTheOthers(t *testing.T) {
 	var addresses []string
 	var last *machine
@@ -230,6 +268,14 @@ func TestASpareThatCannotReadItsIdentityTakesAnother(t *testing.T) {
 
 // A fleet that only renews writes nothing to the log, so no voter falls behind.
 func TestAVoterWhoseDiskHangsInAQuietClusterIsNotCountedOn(t *testing.T) {
+	testAHungDisk(t, "identity")
+}
+
+func TestAVoterWhoseLogAloneHangsInAQuietClusterIsNotCountedOn(t *testing.T) {
+	testAHungDisk(t, "/log/")
+}
+
+func testAHungDisk(t *testing.T, files string) {
 	t.Parallel()
 	var addresses []string
 	var hanging sync.RWMutex
@@ -238,7 +284,7 @@ func TestAVoterWhoseDiskHangsInAQuietClusterIsNotCountedOn(t *testing.T) {
 		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
 		m := newMachine(fmt.Sprint("s", i+1), addresses[i])
 		m.Disk = disktest.On(errorfs.Wrap(m.Disk.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if i == 2 && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "identity") {
+			if i == 2 && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.Contains(op.Path, files) {
 				hanging.RLock()
 				defer hanging.RUnlock()
 			}

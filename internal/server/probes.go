@@ -1,14 +1,19 @@
 package server
 
 import (
+	"crypto/tls"
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 
 	pb "tenure/api/tenure/v1"
 )
 
+func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }
+
 func (s *server) handleProbes(mux *http.ServeMux) {
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /livez", alive)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !s.ready() {
 			http.Error(w, fmt.Sprintf("not ready until it keeps up with a leader: stage %v", s.status.Load().Description.Stage), http.StatusServiceUnavailable)
@@ -33,5 +38,49 @@ func (s *server) onlyProbesForStrangers(next http.Handler) http.HandlerFunc {
 		}
 		w.Header().Set("Connection", "close")
 		probes.ServeHTTP(w, r)
+	}
+}
+
+// A standIn keeps the HTTP port while a server that has met damage runs no replica. A supervisor would otherwise kill it for
+// not answering, and it might never finish fetching a state.
+type standIn struct {
+	listener net.Listener // Nil unless it is standing in.
+	http     *http.Server
+}
+
+func (i *standIn) start(s *server) {
+	if i.listener != nil {
+		return
+	}
+	_, _, address := s.addresses()
+	listener, err := s.listenAt(address)
+	if err != nil {
+		s.Log.Warn("probes will not be answered meanwhile", "error", err)
+		return
+	}
+	i.listener = s.callers.Listen(listener)
+	if s.Certs != nil {
+		i.listener = tls.NewListener(i.listener, s.Certs.ServerConfigForProbes())
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", alive)
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "1")
+		writeJSON(w, http.StatusServiceUnavailable, pb.Refuse(pb.Reason_NOT_LEADER, "this server is replacing a damaged state; ask another").After(retryHint()))
+	})
+	i.http = &http.Server{
+		Handler: mux, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: handshakeTimeout, WriteTimeout: handshakeTimeout,
+	}
+	i.http.SetKeepAlivesEnabled(false)
+	go i.http.Serve(i.listener)
+}
+
+// stop frees the port before it returns.
+func (i *standIn) stop() {
+	if i.listener != nil {
+		i.listener.Close()
+		i.http.Close()
+		i.listener = nil
 	}
 }

@@ -112,6 +112,7 @@ type server struct {
 	metrics   *metrics.Metrics
 	itself    *callers.Conn
 	budget    *budget.Budget
+	standIn   *standIn
 
 	baton       mailbox.Baton // See loop.go.
 	batonPassed mailbox.Bell  // To the goroutine in run.
@@ -141,11 +142,14 @@ func Run(ctx context.Context, opts Options) error {
 			opts.Witness = folder
 		}
 	}
+	between := new(standIn)
+	defer between.stop()
 	for mended := 0; ; mended++ {
 		s, err := open(opts)
 		if err != nil {
 			return err
 		}
+		s.standIn = between
 		if err := s.serveOrMend(ctx, mended < maxMends); !errors.Is(err, errStateDamaged) {
 			return errors.Join(err, s.dir.Close())
 		}
@@ -190,7 +194,7 @@ func open(opts Options) (s *server, err error) {
 	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
 		return nil, fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
 	}
-	s = &server{Options: opts, started: time.Now(), disk: opts.Disk}
+	s = &server{Options: opts, started: time.Now(), disk: opts.Disk, standIn: new(standIn)}
 	if s.disk.FS == nil {
 		s.disk = disk.Real(s.Log)
 	}
@@ -213,6 +217,7 @@ func (s *server) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.standIn.stop()
 	// Only now. Loading takes seconds, and a node whose connection the kernel has accepted waits before it tries another server.
 	ports, err := s.listen()
 	if err != nil {

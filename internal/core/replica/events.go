@@ -9,6 +9,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/wire"
@@ -156,15 +157,15 @@ func (r *Replica) Echoed(queued time.Duration) { r.requests.Echoed(queued) }
 // Late takes how late the host's pulses have lately been, though its process was running.
 func (r *Replica) Late(by time.Duration) { r.peers.SetLateness(by) }
 
-// Saving notes that the host has begun to save an Identity, and Saved that it has finished. Only the status goes by them.
-func (r *Replica) Saving(now mono.Instant) {
+// Saving notes that the host has begun to save something, and Saved that it has finished. Only the status goes by them.
+func (r *Replica) Saving(now mono.Instant, what latency.Save) {
 	r.env.Now = now
-	r.disks.Saving()
+	r.disks.Saving(what)
 }
 
-func (r *Replica) Saved(now mono.Instant) {
+func (r *Replica) Saved(now mono.Instant, what latency.Save) {
 	r.env.Now = now
-	r.disks.Saved()
+	r.disks.Saved(what)
 }
 
 // OwnPause is for how long this server is frozen between its slices. Its links must bear silences of that order.

@@ -30,7 +30,9 @@ const maxMemTables = 4
 
 // A Log is the entries after a base. The base is the last entry that was cut, and is (0, 0) at first.
 type Log struct {
-	db *pebble.DB
+	db   *pebble.DB
+	disk disk.Disk
+	dir  string
 
 	// cutting is held while the base moves, and shared by whatever needs it to stay.
 	cutting sync.RWMutex
@@ -85,7 +87,7 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
-	l := &Log{db: db}
+	l := &Log{db: db, disk: d, dir: dir}
 	err = l.look(l.findEnds)
 	if err == nil && !o.ReadOnly {
 		err = l.look(l.checkNewest)

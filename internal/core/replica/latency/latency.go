@@ -30,7 +30,7 @@ type Gauge struct {
 
 	syncs       syncTimes
 	pauses      pauses
-	saves       saves
+	saves       [IdleLog + 1]saves
 	usualCommit time.Duration // As of our last tick as leader.
 	stopping    bool
 }

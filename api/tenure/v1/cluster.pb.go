@@ -718,7 +718,7 @@ type StatusResponse struct {
 	Nodes     uint32 `protobuf:"varint,10,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Leases    uint32 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	// Shards that have a candidate and no holder, and those whose holder cannot lead: its lease is revoked, or it is late.
-	// A shard that keeps changing hands counts too, until a holder lasts.
+	// A shard that keeps changing hands counts too, until a holder lasts, and so does one whose candidates have all died.
 	Unled uint32 `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
 	// Up to five of those that are vacant or keep changing hands.
 	SomeUnled []*StatusResponse_Unled `protobuf:"bytes,25,rep,name=some_unled,json=someUnled,proto3" json:"some_unled,omitempty"`

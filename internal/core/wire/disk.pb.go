@@ -2134,6 +2134,8 @@ type Node struct {
 	KeptFrom *uint32 `protobuf:"varint,130,opt,name=kept_from,json=keptFrom,proto3,oneof" json:"kept_from,omitempty"`
 	// All of its candidacies are those of an incarnation that was suspected. They are as a silent node's, until this one stands.
 	Unconfirmed bool `protobuf:"varint,131,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Its kept candidacies were not withdrawn, as they are in an orderly stop, and it has not stood since.
+	CutShort bool `protobuf:"varint,140,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
 	// This incarnation has given a position, so its replicas can lag.
 	Positioned    bool `protobuf:"varint,41,opt,name=positioned,proto3" json:"positioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2292,6 +2294,13 @@ func (x *Node) GetKeptFrom() uint32 {
 func (x *Node) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Node) GetCutShort() bool {
+	if x != nil {
+		return x.CutShort
 	}
 	return false
 }
@@ -3785,7 +3794,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Spares\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\"\n" +
 	"\rdead_after_ns\x18\x02 \x01(\x03R\vdeadAfterNs\x12'\n" +
-	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xbe\x06\n" +
+	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xdc\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -3807,7 +3816,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06warned\x18\x0f \x01(\bR\x06warned\x12\x1a\n" +
 	"\bprefixes\x18( \x03(\tR\bprefixes\x12!\n" +
 	"\tkept_from\x18\x82\x01 \x01(\rH\x00R\bkeptFrom\x88\x01\x01\x12!\n" +
-	"\vunconfirmed\x18\x83\x01 \x01(\bR\vunconfirmed\x12\x1e\n" +
+	"\vunconfirmed\x18\x83\x01 \x01(\bR\vunconfirmed\x12\x1c\n" +
+	"\tcut_short\x18\x8c\x01 \x01(\bR\bcutShort\x12\x1e\n" +
 	"\n" +
 	"positioned\x18) \x01(\bR\n" +
 	"positioned\x1ay\n" +

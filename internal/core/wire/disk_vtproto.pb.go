@@ -2517,6 +2517,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutShort {
+		i--
+		if m.CutShort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Unconfirmed {
 		i--
 		if m.Unconfirmed {
@@ -4612,6 +4624,9 @@ func (m *Node) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KeptFrom))
 	}
 	if m.Unconfirmed {
+		n += 3
+	}
+	if m.CutShort {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10558,6 +10573,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unconfirmed = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutShort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutShort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,7 @@ var introduced = map[protoreflect.FullName]uint32{
 	"tenure.v1.BanRequest.if_none_since":       9,
 	"tenure.v1.SetSparesRequest.if_none_since": 9,
 	"tenure.wire.Head.orders":                  9,
+	"tenure.wire.Node.cut_short":               9,
 	"tenure.wire.Step.keeps_voters":            9,
 
 	"tenure.v1.MoveRequest.accept_loss": 9,

@@ -24,7 +24,6 @@ import (
 
 const (
 	authorityKeyFile = "ca.key"
-	fencedFile       = "fenced"
 
 	authorityLifetime = 10 * 365 * 24 * time.Hour
 	defaultLifetime   = 365 * 24 * time.Hour
@@ -80,20 +79,6 @@ func OpenAuthority(dir string) (*Authority, error) {
 		return nil, fmt.Errorf("authority in %s: %w", dir, err)
 	}
 	return &Authority{dir: dir, trusted: trusted, own: own}, nil
-}
-
-// Fence records that the authority's users say which shards their certificates are for.
-func (a *Authority) Fence() error {
-	if a.Fenced() {
-		return nil
-	}
-	return writeFiles(a.dir, file{fencedFile, []byte("While this file is here, a new node or reader needs --prefix or --all-shards.\n"), public})
-}
-
-// Fenced reports whether Fence has ever been called.
-func (a *Authority) Fenced() bool {
-	_, err := os.Stat(filepath.Join(a.dir, fencedFile))
-	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // A Request describes a certificate to be issued.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -43,23 +42,13 @@ func (l *lifetime) UnmarshalText(text []byte) error {
 
 // A scope is the flags that say which shards a node's or a reader's certificate is for.
 type scope struct {
-	Prefix []string `sep:"none" placeholder:"PREFIX" help:"Keep a node or a reader to the shards that start with this, or the role etcd to such keys. Repeat it for several (default: those of the certificate that is renewed)."`
+	Prefix []string `type:"whole" placeholder:"PREFIX" help:"Keep a node or a reader to the shards that start with this, or the role etcd to such keys. Repeat it for several, since a comma is part of the prefix (default: those of the certificate that is renewed)."`
 	// AllShards gains one certificate for every team's shards. It is off because its owner may then take or read any of them. Turn it on for
 	// monitoring, or in a cluster that one team has to itself. See journal/teams.md.
 	AllShards bool `help:"Let a node or a reader reach every shard."`
 }
 
 func (s scope) stated() bool { return len(s.Prefix) > 0 || s.AllShards }
-
-// prefixes keeps an empty one, such as an unset variable gives, so that it is refused.
-func (s scope) prefixes() (all pb.Prefixes) {
-	for _, list := range s.Prefix {
-		for prefix := range strings.SplitSeq(list, ",") {
-			all = append(all, strings.TrimSpace(prefix))
-		}
-	}
-	return all
-}
 
 type certsInit struct {
 	Nodes []string `type:"names" placeholder:"NAME" help:"Also make certificates for these nodes."`
@@ -73,7 +62,7 @@ func (c *certsInit) Run(p *program) error {
 		wanted = append(wanted, order{Role: role, Name: string(role), Dir: filepath.Join(flags.Dir, string(role))})
 	}
 	wanted = append(wanted, flags.place(certs.Node, c.Nodes)...)
-	if err := flags.confine(wanted[2:], c.scope, false); err != nil { // The reader and the nodes.
+	if err := flags.confine(wanted[2:], scope{Prefix: c.Prefix, AllShards: c.AllShards || !c.stated()}); err != nil { // The reader and the nodes.
 		return err
 	}
 	if err := flags.refuseUsed(); err != nil {
@@ -83,10 +72,12 @@ func (c *certsInit) Run(p *program) error {
 	if err != nil {
 		return err
 	}
-	if err := flags.issue(p, authority, wanted, c.scope); err != nil {
+	if err := flags.issue(p, authority, wanted); err != nil {
 		return err
 	}
-	p.warnOfUnstated(wanted[3:])
+	if len(c.Nodes) > 0 && !c.stated() {
+		p.say("warning: with no --prefix, these nodes reach every shard. That will do only while one team has the cluster to itself.")
+	}
 	p.say("\nPass a directory as --certs. Keep %s private: it is needed only to issue more, as with", flags.authorityDir())
 	p.say("  tenure certs issue node NAME --prefix PREFIX --dir %s", flags.Dir)
 	return nil
@@ -122,15 +113,14 @@ func (c *certsIssue) Run(p *program) error {
 	if err != nil {
 		return fmt.Errorf("%w; put it back if it was moved, give --dir, or make a first one with `tenure certs init`", err)
 	}
-	wanted, fenced := flags.place(c.Role, c.Names), authority.Fenced()
-	if err := flags.confine(wanted, c.scope, fenced); err != nil {
+	wanted := flags.place(c.Role, c.Names)
+	if err := flags.confine(wanted, c.scope); err != nil {
 		return err
 	}
-	if err := flags.issue(p, authority, wanted, c.scope); err != nil {
+	if err := flags.issue(p, authority, wanted); err != nil {
 		return err
 	}
-	p.warnOfUnstated(wanted)
-	if len(c.Prefix) > 0 && !fenced && c.Role != certs.Etcd {
+	if len(c.Prefix) > 0 && c.Role != certs.Etcd {
 		p.warnOfOlder(flags.issuedSoFar())
 	}
 	return nil
@@ -142,8 +132,6 @@ type order struct {
 	Name     string      `json:"name"`
 	Dir      string      `json:"dir"`
 	Prefixes pb.Prefixes `json:"prefixes,omitempty"`
-
-	unstated bool // It is for all shards, though nobody has said so.
 }
 
 func (c *certsCommands) authorityDir() string { return filepath.Join(c.Dir, "authority") }
@@ -157,12 +145,12 @@ func (c *certsCommands) place(role certs.Role, names []string) (wanted []order) 
 }
 
 // confine settles the prefixes of each order, and checks them all before any is issued.
-func (c *certsCommands) confine(wanted []order, s scope, fenced bool) error {
+func (c *certsCommands) confine(wanted []order, s scope) error {
 	if len(s.Prefix) > 0 && s.AllShards {
 		return errors.New("give --prefix or --all-shards, not both")
 	}
 	for i := range wanted {
-		if err := wanted[i].confine(s, fenced); err != nil {
+		if err := wanted[i].confine(s); err != nil {
 			return err
 		}
 		if err := c.request(wanted[i]).Validate(); err != nil {
@@ -173,9 +161,9 @@ func (c *certsCommands) confine(wanted []order, s scope, fenced bool) error {
 }
 
 // confine never lets a renewal widen a certificate unasked.
-func (o *order) confine(s scope, fenced bool) error {
+func (o *order) confine(s scope) error {
 	if s.stated() || !o.Role.TakesPrefixes() {
-		o.Prefixes = s.prefixes()
+		o.Prefixes = s.Prefix
 		return nil
 	}
 	const ask = "give --prefix PREFIX, or --all-shards"
@@ -186,10 +174,8 @@ func (o *order) confine(s scope, fenced bool) error {
 		return fmt.Errorf("%w, so its prefixes cannot be kept; %s", err, ask)
 	case o.Role == certs.Etcd:
 		return fmt.Errorf("say which keys %s %s may use: give --prefix PREFIX, or --all-shards for every key", o.Role, o.Name)
-	case fenced:
-		return fmt.Errorf("say which shards %s %s may reach: %s", o.Role, o.Name, ask)
 	default:
-		o.unstated = true
+		return fmt.Errorf("say which shards %s %s may reach: %s", o.Role, o.Name, ask)
 	}
 	return nil
 }
@@ -211,12 +197,7 @@ func (c *certsCommands) hostsFor(o order) []string {
 	return shared.Hosts
 }
 
-func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []order, s scope) error {
-	if s.stated() && wanted[0].Role != certs.Etcd {
-		if err := authority.Fence(); err != nil {
-			return err
-		}
-	}
+func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []order) error {
 	t := newTable("ROLE", "NAME", "DIRECTORY", "FOR")
 	for _, o := range wanted {
 		if last, err := certs.Inspect(o.Dir); err == nil && !o.Prefixes.Include(last.Prefixes()) {
@@ -242,14 +223,7 @@ func (c *certsCommands) issuedSoFar() (all []certs.Issued) {
 	return all
 }
 
-func (p *program) warnOfUnstated(issued []order) {
-	if slices.ContainsFunc(issued, func(o order) bool { return o.unstated }) {
-		p.say("warning: with no --prefix, a certificate reaches every shard. That will do only while one team has the cluster to itself. " +
-			"Give --prefix PREFIX or --all-shards; from then on this authority requires one of them.")
-	}
-}
-
-// warnOfOlder is for the moment at which a cluster comes to be shared.
+// warnOfOlder is for a cluster that has come to be shared.
 func (p *program) warnOfOlder(all []certs.Issued) {
 	wide := slices.DeleteFunc(all, func(c certs.Issued) bool { return c.Role != certs.Node || !c.Prefixes().All() })
 	if len(wide) > 0 {

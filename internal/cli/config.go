@@ -138,7 +138,7 @@ func (s settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, 
 		if !flag.IsSlice() || value.Decode(&items) != nil {
 			return nil, fmt.Errorf("line %d of the configuration file has a list or a map; if it is text, put it in quotes", value.Line)
 		}
-		return strings.Join(items, ","), nil
+		return items, nil
 	}
 	return nil, nil
 }

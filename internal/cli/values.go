@@ -24,9 +24,12 @@ var asTyped = []kong.Option{
 	kong.NamedMapper("size", one(parseSize)),
 	kong.NamedMapper("rate", one(func(text string) (int64, error) { return parseSize(strings.TrimSuffix(text, "/s")) })),
 	kong.NamedMapper("address", one(hostport.Parse)),
-	kong.NamedMapper("addresses", several(hostport.Parse)),
-	kong.NamedMapper("names", several(func(name string) (string, error) { return name, nil })),
+	kong.NamedMapper("addresses", several(hostport.Split, hostport.Parse)),
+	kong.NamedMapper("names", several(hostport.Split, verbatim)),
+	kong.NamedMapper("whole", several(func(text string) []string { return []string{text} }, verbatim)),
 }
+
+func verbatim(text string) (string, error) { return text, nil }
 
 func one[T any](parse func(string) (T, error)) kong.MapperFunc {
 	return func(ctx *kong.DecodeContext, target reflect.Value) error {
@@ -41,7 +44,7 @@ func one[T any](parse func(string) (T, error)) kong.MapperFunc {
 }
 
 // several takes a flag's one value, or all of the arguments. Each may be a list.
-func several(parse func(string) (string, error)) kong.MapperFunc {
+func several(split func(string) []string, parse func(string) (string, error)) kong.MapperFunc {
 	return func(ctx *kong.DecodeContext, target reflect.Value) error {
 		for more := true; more; more = ctx.Value.Flag == nil && ctx.Scan.Peek().IsValue() {
 			token, err := ctx.Scan.PopValue("a")
@@ -52,7 +55,11 @@ func several(parse func(string) (string, error)) kong.MapperFunc {
 			if ctx.Value.Flag == nil && strings.TrimSpace(token.String()) == "" {
 				return errors.New("an argument is empty")
 			}
-			for _, text := range hostport.Split(token.String()) {
+			items, apart := token.Value.([]string) // As those of a configuration file's list are.
+			if !apart {
+				items = split(token.String())
+			}
+			for _, text := range items {
 				item, err := parse(text)
 				if err != nil {
 					return err

@@ -20,7 +20,7 @@ func (c *cluster) authority() string { return filepath.Join(c.dir, "data", "cert
 
 // issue makes a certificate, and returns the configuration that presents it.
 func issue(authority, role, name string) *tls.Config {
-	run("", *program, "certs", "issue", role, name, "--dir", authority)
+	run("", *program, "certs", "issue", role, name, "--dir", authority, "--all-shards")
 	config, err := client.LoadTLS(filepath.Join(authority, role+"-"+name))
 	must(err)
 	return config

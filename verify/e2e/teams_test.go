@@ -163,8 +163,9 @@ func TestIssuingCertificatesForTeams(t *testing.T) {
 		return launch(t, nil, append([]string{"certs", "issue", "--dir", dir}, args...)...)
 	}
 	launch(t, nil, "certs", "init", "--dir", dir).succeeds()
-	issue("node", "old").succeeds("all shards").prints("warning: with no --prefix")
-	issue("node", "a", "--prefix", "kv/, web/", "--lifetime", "90d").succeeds().prints("1 node can still take any shard, such as node old")
+	issue("node", "old").fails("--prefix PREFIX, or --all-shards")
+	issue("node", "old", "--all-shards").succeeds("all shards")
+	issue("node", "a", "--prefix", "kv/", "--prefix", "web/", "--lifetime", "90d").succeeds().prints("1 node can still take any shard, such as node old")
 	equal(t, time.Until(must(certs.Inspect(filepath.Join(dir, "node-a"))).Expires).Round(time.Hour), 90*24*time.Hour)
 	issue("node", "a", "old").succeeds("node-a +shards that start with kv/ or web/", "node-old +all shards")
 	issue("node", "old", "--prefix", "kv/").succeeds().prints("tenure certs ban node old --older-than")
@@ -181,6 +182,21 @@ func TestIssuingCertificatesForTeams(t *testing.T) {
 		issue(strings.Fields(args)...).fails(cause)
 	}
 	equal(t, must(os.ReadFile(filepath.Join(dir, "node-a", certs.CertFile))), before)
+}
+
+func TestAPrefixIsWhatWasTyped(t *testing.T) {
+	t.Parallel()
+	dir, list, text := t.TempDir(), filepath.Join(t.TempDir(), "list.yaml"), filepath.Join(t.TempDir(), "text.yaml")
+	equal(t, os.WriteFile(list, []byte(`prefix: ["/c,d/"]`), 0o600), nil)
+	equal(t, os.WriteFile(text, []byte(`prefix: /c,d/`), 0o600), nil)
+	launch(t, nil, "certs", "init", "--dir", dir).succeeds()
+	for name, way := range map[string]struct{ env, args []string }{
+		"flag": {args: []string{"--prefix", "/c,d/"}}, "variable": {env: []string{"TENURE_PREFIX=/c,d/"}},
+		"list": {args: []string{"--config", list}}, "text": {args: []string{"--config", text}},
+	} {
+		launch(t, way.env, append([]string{"certs", "issue", "etcd", name, "--dir", dir}, way.args...)...).succeeds()
+		equal(t, must(certs.Inspect(filepath.Join(dir, "etcd-"+name))).Prefixes(), pb.Prefixes{"/c,d/"})
+	}
 }
 
 // A node probes its idle session, to learn whether that server reaches the leader.

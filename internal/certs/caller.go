@@ -78,6 +78,9 @@ func ownerOf(cert *x509.Certificate) (Caller, error) {
 	if len(units) != 1 || !Role(units[0]).known() || name == "" {
 		return Caller{}, fmt.Errorf("the certificate of %q needs a name (CN) and one role (OU): %s", cert.Subject, roleNames)
 	}
+	if refusal := pb.ValidCallerName(name); refusal != nil {
+		return Caller{}, errors.New(refusal.Message)
+	}
 	prefixes, err := prefixesIn(Role(units[0]), cert.URIs)
 	if err != nil {
 		return Caller{}, fmt.Errorf("the certificate of %q: %w", cert.Subject, err)

@@ -107,7 +107,15 @@ func (certsBans) Run(ctx context.Context, p *program, o *operator.Operator) erro
 	}
 	t := newTable("ROLE", "NAME", "BY", "CERTIFICATES")
 	for _, b := range list.Bans {
-		t.add(b.Role, b.Name, b.By, banned(b.BeforeUnix))
+		t.add(b.Role, legible(b.Name), legible(b.By), banned(b.BeforeUnix))
 	}
 	return p.print(list, t)
+}
+
+// legible quotes a name that a terminal would act on.
+func legible(name string) string {
+	if pb.ValidLine("name", name) != nil {
+		return fmt.Sprintf("%q", name)
+	}
+	return name
 }

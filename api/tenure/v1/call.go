@@ -226,7 +226,16 @@ func (r *BanRequest) validate() *Refusal {
 	if r.BeforeUnix < 0 {
 		return Refuse(Reason_INVALID, "before_unix is negative, which would ban no certificate")
 	}
-	return ValidName(r.Role, r.Name)
+	return ValidCallerName(r.Name)
+}
+
+// ValidCallerName is the one rule for the names that are served and those that can be banned. An authority that is not
+// Tenure's may issue any name, so it refuses only what a ban could not hold, or a command line could not say.
+func ValidCallerName(name string) *Refusal {
+	if name == "" || len(name) > MaxNameBytes || !utf8.ValidString(name) || strings.Contains(name, "\x00") {
+		return Refuse(Reason_INVALID, "%.255q is no name for a certificate, which must be 1 to %d bytes of UTF-8 with no NUL", name, MaxNameBytes)
+	}
+	return nil
 }
 
 func itself(shard string) string { return shard }

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -97,13 +98,19 @@ func (s *server) againstRebinding(at net.Addr, next http.Handler) http.Handler {
 	own := (&url.URL{Host: s.self.HttpAddress}).Hostname()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		host := (&url.URL{Host: r.Host}).Hostname()
-		fromPage := r.Header.Get("Origin") != "" // A browser sends it with every POST, and so with every call.
-		if fromPage && host != own && host != "localhost" && net.ParseIP(host) == nil {
-			s.writeRefusal(w, r, s.refused(pb.Refuse(pb.Reason_FORBIDDEN, "a page from %.255q may not call a server in plain text; browse to %s", host, s.self.HttpAddress)))
+		ours := host == "" || strings.EqualFold(host, own) || strings.EqualFold(host, "localhost") || net.ParseIP(host) != nil
+		if !ours && worthGuarding(r) {
+			s.writeRefusal(w, r, s.refused(pb.Refuse(pb.Reason_FORBIDDEN, "a server in plain text does not answer to %.255q, which a web page could have chosen; ask %s", host, s.self.HttpAddress)))
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// worthGuarding leaves out what no page can have sent, since a browser gives every POST an Origin, and the probes, which tell no secret.
+func worthGuarding(r *http.Request) bool {
+	probe := slices.Contains([]string{"/livez", "/readyz", "/health", "/version"}, r.URL.Path)
+	return r.Header.Get("Origin") != "" || r.Method != http.MethodPost && !probe
 }
 
 // costOf takes only calls and probes to be cheap.

@@ -65,6 +65,23 @@ func TestAPageFromAnotherSiteCannotCallAServerInPlainText(t *testing.T) {
 	}
 }
 
+// A browser sends no Origin with a GET to what it takes for the page's own site.
+func TestAPageFromAnotherSiteCannotReadAServerInPlainText(t *testing.T) {
+	r := newRig(t)
+	listener := r.listen()
+	defer r.startHTTP(listener)()
+	for path, want := range map[string]int{"/metrics": http.StatusForbidden, "/debug/pprof/heap": http.StatusForbidden, "/": http.StatusForbidden, "/livez": http.StatusOK} {
+		request, _ := http.NewRequest(http.MethodGet, "http://"+listener.Addr().String()+path, nil)
+		request.Host = "rebound.example:7402"
+		response, err := http.DefaultClient.Do(request)
+		disktest.Must(t, err)
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("%s got %s", path, response.Status)
+		}
+	}
+}
+
 // dialRig connects to the gRPC port of a new server.
 func dialRig(t *testing.T) (context.Context, *grpc.ClientConn) {
 	r := newRig(t)

@@ -377,7 +377,7 @@ func (f *following) tryExit() {
 }
 
 func (f *following) open(address string) *tap {
-	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Within: f.within, Packed: true}
+	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Within: new(f.within), Packed: true}
 	if f.relist && f.lacks[address] {
 		request.AfterRevision = 0
 	}

@@ -24,26 +24,26 @@ var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silen
 // some have nothing else.
 //
 // If the caller's certificate is for only a part of the prefix, and that part changes, the error is [ErrRevisionGone].
+// Each message has that part as its Within. A caller that resumes from a revision which it has saved should compare that itself.
 //
 // It asks the leader, and takes over ten times the bytes of a [Router] or of [Conn.Follow]. Use those if only the present holders matter.
 //
 // It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal such as [ErrRevisionGone].
 func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func(*pb.WatchResponse) error) error {
-	var within string
+	var within *string // Of the stream that has brought us to after, if we have read it.
 	return c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
 		var opening []*pb.Lease // Held back until it is whole: a stream that breaks starts it over.
-		if after == 0 {
-			within = ""
-		}
+		var served string
 		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after, Within: within}, func(message *pb.WatchResponse) error {
-			within = cmp.Or(message.Within, within)
+			served = cmp.Or(message.Within, served)
 			opening = append(opening, message.Holders...)
 			if message.Revision == 0 {
 				return nil
 			}
 			message.Holders = opening
 			opening = nil
-			after = message.Revision
+			after, within = message.Revision, &served
+			message.Within = served
 			return each(message)
 		})
 	}, ErrSupplanted)

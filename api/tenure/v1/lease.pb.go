@@ -1477,7 +1477,8 @@ type WatchRequest struct {
 	// shard's node, address and token. Of the changes that a shard goes through within a moment they have only the last.
 	Packed bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// With after_revision: the within of the stream that is resumed. If the caller's certificate now gives another, the watch is REVISION_GONE.
-	Within        string `protobuf:"bytes,4,opt,name=within,proto3" json:"within,omitempty"`
+	// Set it even if it was empty. A plain watch that leaves it out is resumed for whatever the certificate now gives.
+	Within        *string `protobuf:"bytes,4,opt,name=within,proto3,oneof" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,8 +1535,8 @@ func (x *WatchRequest) GetPacked() bool {
 }
 
 func (x *WatchRequest) GetWithin() string {
-	if x != nil {
-		return x.Within
+	if x != nil && x.Within != nil {
+		return *x.Within
 	}
 	return ""
 }
@@ -1953,12 +1954,13 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x10\n" +
-	"\x0eRevokeResponse\"}\n" +
+	"\x0eRevokeResponse\"\x8d\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\x12\x16\n" +
-	"\x06within\x18\x04 \x01(\tR\x06within\"\x9b\x03\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\x12\x1b\n" +
+	"\x06within\x18\x04 \x01(\tH\x00R\x06within\x88\x01\x01B\t\n" +
+	"\a_within\"\x9b\x03\n" +
 	"\rWatchResponse\x12*\n" +
 	"\aholders\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\aholders\x129\n" +
 	"\achanges\x18\x02 \x03(\v2\x1f.tenure.v1.WatchResponse.ChangeR\achanges\x12\x1a\n" +
@@ -2115,6 +2117,7 @@ func file_tenure_v1_lease_proto_init() {
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tenure_v1_lease_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[22].OneofWrappers = []any{}
 	file_tenure_v1_lease_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1440,10 +1440,10 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Within) > 0 {
-		i -= len(m.Within)
-		copy(dAtA[i:], m.Within)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Within)))
+	if m.Within != nil {
+		i -= len(*m.Within)
+		copy(dAtA[i:], *m.Within)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Within)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -2171,8 +2171,8 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.Packed {
 		n += 2
 	}
-	l = len(m.Within)
-	if l > 0 {
+	if m.Within != nil {
+		l = len(*m.Within)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5724,7 +5724,8 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Within = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Within = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -10,7 +10,9 @@ func TestAPlainWatchResumesUnderATeamsCertificate(t *testing.T) {
 	if refusal := Narrowed(&pb.WatchRequest{Prefix: "kv/", AfterRevision: 7}, ""); refusal != nil {
 		t.Error(refusal)
 	}
-	if Narrowed(&pb.WatchRequest{Prefix: "kv/", AfterRevision: 7, Within: "pg/"}, "") == nil {
-		t.Error("a watch of other shards is resumed")
+	for _, was := range []string{"pg/", ""} {
+		if Narrowed(&pb.WatchRequest{Prefix: "kv/", AfterRevision: 7, Within: &was}, "") == nil {
+			t.Errorf("a watch of the prefix %q is resumed", was)
+		}
 	}
 }

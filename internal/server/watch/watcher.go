@@ -59,12 +59,12 @@ type watcher struct {
 // Narrowed takes a request whose prefix is what the caller's certificate leaves of the one asked for. It refuses to resume a stream
 // that was of other shards: the watcher would keep holders of which it hears no more, or lack some for good.
 func Narrowed(r *pb.WatchRequest, asked string) *pb.Refusal {
-	resumed := r.Within
-	r.Within = ""
+	resumed, stated := r.GetWithin(), r.Within != nil || r.Packed // A plain watcher need not say.
+	r.Within = nil
 	if r.Prefix != asked {
-		r.Within = r.Prefix
+		r.Within = &r.Prefix
 	}
-	if r.AfterRevision != 0 && r.Within != resumed && (r.Packed || resumed != "") { // A plain watcher need not say.
+	if r.AfterRevision != 0 && stated && r.GetWithin() != resumed {
 		return pb.Refuse(pb.Reason_REVISION_GONE, "the caller's certificate gives this watch the prefix %q, which the one that it resumes may not have had; start again", r.Prefix)
 	}
 	return nil
@@ -72,7 +72,7 @@ func Narrowed(r *pb.WatchRequest, asked string) *pb.Refusal {
 
 // Serve runs one watch, and returns why it ended.
 func (h *Hub) Serve(ctx context.Context, r *pb.WatchRequest, stream Stream) error {
-	w := &watcher{hub: h, stream: stream, prefix: r.Prefix, packed: r.Packed, began: time.Now(), news: mailbox.NewBell(), revision: r.AfterRevision, within: r.Within}
+	w := &watcher{hub: h, stream: stream, prefix: r.Prefix, packed: r.Packed, began: time.Now(), news: mailbox.NewBell(), revision: r.AfterRevision, within: r.GetWithin()}
 	w.ctx, w.end = context.WithCancelCause(ctx)
 	defer w.end(nil)
 	h.enter(w)

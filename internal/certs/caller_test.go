@@ -22,3 +22,10 @@ func TestWhoeverIsServedCanBeBanned(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryCallCarriesItsCertificateToTheLeader(t *testing.T) {
+	caller, put := member(), pb.CallOf(&pb.PutRequest{Node: "kv/1", Shard: "kv/1"})
+	if refusal := caller.Authorize(put); refusal != nil || put.Certificate != caller.Certificate {
+		t.Errorf("a put is refused with %v, and carries %v", refusal, put.Certificate)
+	}
+}

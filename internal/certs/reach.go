@@ -9,14 +9,12 @@ import (
 )
 
 // Authorize refuses a call that is not the caller's to make, and confines any other to the caller's prefixes. Every call from
-// outside goes through it once, at the server that has the caller's connection. The leader trusts the servers that relay.
+// outside goes through it once, at the server that has the caller's connection. What takes the state to tell is left to leader/fence.go.
 func (c Caller) Authorize(call *pb.Call) *pb.Refusal {
 	if refusal := c.May(call); refusal != nil {
 		return refusal
 	}
-	if call.GetBan() != nil {
-		call.Certificate = c.Certificate // Nobody may ban the certificate that asks.
-	}
+	call.Certificate = c.Certificate
 	if c.Prefixes().All() {
 		return nil
 	}
@@ -26,15 +24,11 @@ func (c Caller) Authorize(call *pb.Call) *pb.Refusal {
 // confine is the table of how far each call reaches. A call that it does not list is refused.
 func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	switch r := call.Request.(type) {
-	case *pb.Call_Heartbeat, *pb.Call_Leave, *pb.Call_Register, *pb.Call_Deregister, *pb.Call_ListNodes, *pb.Call_Status:
-		call.Certificate = c.Certificate // They name no shard, so only the leader can tell. See leader/fence.go.
+	case *pb.Call_Heartbeat, *pb.Call_Leave, *pb.Call_Register, *pb.Call_Deregister, *pb.Call_ListNodes, *pb.Call_Status: // They name no shard.
 	case *pb.Call_History: // It is of the servers alone.
 	case *pb.Call_Renew:
 		return reachEach(c, r.Renew.GetLeases(), (*pb.RenewRequest_Held).GetShard)
-	case *pb.Call_Stand:
-		if r.Stand.GetAsBefore() != nil {
-			call.Certificate = c.Certificate // Nor does a digest. See lease/kept.go.
-		}
+	case *pb.Call_Stand: // For a digest, see lease/kept.go.
 		return cmp.Or(reachEach(c, r.Stand.GetCandidacies(), (*pb.Candidacy).GetShard), c.reach(r.Stand.GetWithdrawn()...))
 	case *pb.Call_Bid:
 		return reachEach(c, r.Bid.GetBids(), (*pb.BidRequest_Bid).GetShard)
@@ -64,7 +58,6 @@ func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	case *pb.Call_ListLeases:
 		r.ListLeases.Prefix, refusal = c.Narrow(r.ListLeases.Prefix)
 	case *pb.Call_FindLeases:
-		call.Certificate = c.Certificate // Nor may it learn which nodes other teams have.
 		r.FindLeases.Prefix, refusal = c.Narrow(r.FindLeases.Prefix)
 	case *pb.Call_Failovers:
 		if r.Failovers.GetShard() == "" {

@@ -80,7 +80,7 @@ type Call struct {
 	// For a caller that has no stamp: the highest revision in any answer that it has had. It has the same effect, but only
 	// if the call arrives while the cluster is still behind that revision.
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
-	// The server that takes the call sets this where the leader needs it, and discards whatever the caller has put here.
+	// The server that takes the call sets this for the leader, and discards whatever the caller has put here.
 	Certificate *Certificate `protobuf:"bytes,52,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The call is UNSUPPORTED unless the cluster is at this version or a later one. A server drops the fields that it does not
 	// know, so a call that relies on one from after version 8 should say so. A unary call has the header tenure-version.

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"strings"
+
 	pb "tenure/api/tenure/v1"
 )
 
@@ -24,6 +26,7 @@ type Room struct {
 	renew     whole[pb.Call, pb.Call_Renew, renewal]
 	kept      whole[pb.Answer, pb.Answer_Heartbeat, pb.HeartbeatResponse]
 	renewed   whole[pb.Answer, pb.Answer_Renew, pb.RenewResponse]
+	by        pb.Certificate
 }
 
 // emptied returns a place in the room, or a new one.
@@ -41,6 +44,7 @@ func (r *Room) Call(f Fields) *pb.Call {
 	// Which object to make depends on the request, which generated code puts last.
 	var id, seen uint64
 	var stamp []byte
+	var by *pb.Certificate
 	var c *pb.Call
 	for f.Next() {
 		switch {
@@ -50,6 +54,11 @@ func (r *Room) Call(f Fields) *pb.Call {
 			seen = f.Number
 		case f.Tag == 40<<3|Sized:
 			stamp = f.Bytes()
+		case f.Tag == 52<<3|Sized:
+			if by == nil {
+				by = emptied(r, func() *pb.Certificate { return &r.by })
+			}
+			r.certificate(f.Inner(), by)
 		case c == nil:
 			c = r.request(&f)
 		default:
@@ -59,8 +68,32 @@ func (r *Room) Call(f Fields) *pb.Call {
 	if c == nil {
 		c = new(pb.Call)
 	}
-	c.Id, c.SeenRevision, c.Stamp = id, seen, stamp
+	c.Id, c.SeenRevision, c.Stamp, c.Certificate = id, seen, stamp, by
 	return c
+}
+
+// certificate copies the texts of one that outlasts a Room, since the state keeps some.
+func (r *Room) certificate(f Fields, c *pb.Certificate) {
+	text := func() string {
+		if r == nil {
+			return strings.Clone(f.Text())
+		}
+		return f.Text()
+	}
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			c.Role = text()
+		case 2<<3 | Sized:
+			c.Name = text()
+		case 3<<3 | Varint:
+			c.NotBeforeUnix = int64(f.Number)
+		case 4<<3 | Sized:
+			c.Prefixes = append(c.Prefixes, text())
+		default:
+			f.Merge(c)
+		}
+	}
 }
 
 // A whole is a message with the wrapper of its oneof and the message in that.

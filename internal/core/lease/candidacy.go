@@ -138,6 +138,7 @@ func (t *Table) admit(n *Node, s *Shard) Candidate {
 	entries[from], entries[to] = entries[to], entries[from]
 	s.Candidates = entries[:to+1]
 	n.Stands = n.Stands[:len(n.Stands)+1]
+	n.reach.extend(s)
 	s.kept--
 	n.keptStands--
 	t.noteCompany(s)

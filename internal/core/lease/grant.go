@@ -180,6 +180,7 @@ func (t *Table) hold(id ShardID, n *Node, token Token) {
 	s.Holder = n.ID
 	s.slot = int32(len(n.Held))
 	n.Held = append(n.Held, id)
+	n.reach.extend(s)
 	t.glances[n.ID].Held++
 	t.tokens.add(token, id)
 }

@@ -100,6 +100,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	n.tokenSum = 0
 	n.usable = 0
 	n.heard = now
+	n.reach = reach{within: within}
 	t.survey(n)
 
 	_, kept := n.Candidacies()

@@ -36,6 +36,7 @@ func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
 		x.nodes = append(x.nodes, n)
 		x.glances = append(x.glances, Glance{})
 	}
+	n.reach = reach{within: record.Prefixes}
 	x.nodeIDs[n.Name] = n.ID
 	x.byName = slices.Insert(x.byName, x.placeOf(n.Name), n)
 	return n

@@ -118,10 +118,12 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 	case *pb.Call_Accept:
 		i.revision += uint64(len(r.Accept.Shards))
 		i.unsummed[r.Accept.Node] = true
+	case *pb.Call_Ban: // If the name is not a node's, a namesake only has to wait.
+		i.changing[r.Ban.Name] = true
 	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
 	case *pb.Call_Forget: // As an Evict.
 	case *pb.Call_Pause, *pb.Call_Resume, *pb.Call_Retire, *pb.Call_Keyspace:
-	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_Ban, *pb.Call_SetSpares, *pb.Call_Put, *pb.Call_Delete:
+	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_SetSpares, *pb.Call_Put, *pb.Call_Delete:
 	default:
 		i.unknown = true
 	}

@@ -80,6 +80,7 @@ type Node struct {
 	paidAt  mono.Instant // When it will have paid for its costly calls.
 	horizon horizon
 	visit   visit
+	reach   reach
 
 	Absence     Absence      // Its last.
 	missedSince mono.Instant // When it was last heard, if the log has given it up.

@@ -50,6 +50,7 @@ func (t *Table) confirmAll(n *Node, digest *pb.CandidacyDigest, within pb.Prefix
 	}
 	for _, id := range n.Stands {
 		t.endPrivileges(id, n)
+		n.reach.extend(t.Shard(id))
 	}
 	t.editNode(n).Unconfirmed = false
 	return true

@@ -38,6 +38,7 @@ func newUpstream(host Host) *upstream {
 }
 
 func (u *upstream) ask(ctx context.Context, call *pb.Call) *pb.Answer {
+	call.Certificate = guestOf(ctx).account.Certificate() // The leader may know of a ban that we have yet to hear of.
 	if u.host.View().GetServing() {
 		return u.askReplica(ctx, call)
 	}
@@ -45,7 +46,6 @@ func (u *upstream) ask(ctx context.Context, call *pb.Call) *pb.Answer {
 	if config == nil {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server is a spare").Answer()
 	}
-	call.Certificate = guestOf(ctx).account.Certificate() // The member may know of a ban that we have yet to hear of.
 	return u.askMembers(ctx, config, call)
 }
 

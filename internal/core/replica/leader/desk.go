@@ -38,7 +38,6 @@ type desk struct {
 	balancer *balance.Balancer
 	routes   map[lease.NodeID]route
 
-	fence      fence
 	room       room
 	window     backpressure.Window[*requests.Call]
 	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
@@ -51,7 +50,6 @@ func newDesk(t *Term) *desk {
 	d := &desk{
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
 		routes: map[lease.NodeID]route{}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
-		fence: newFence(t.State.Leases),
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
@@ -81,7 +79,6 @@ func (d *desk) tick(slowLog bool) {
 	d.balancer.Tick(d.now(), slowLog || d.Requests.Behind() > tooBusyToRebalance)
 	d.sweepKeyspace()
 	d.room.tick()
-	d.fence.tick()
 	if d.Crowded {
 		d.office.EvictOldest(d.now(), d.Env.Rand.IntN(2) == 0)
 	}
@@ -97,7 +94,7 @@ func (d *desk) remind() {
 }
 
 func (d *desk) serve(c *requests.Call) {
-	if refusal := d.fence.refuseHeartbeat(c.Call); refusal != nil {
+	if refusal := refuseCertificate(d.State, c); refusal != nil {
 		d.Requests.AnswerAsItIs(c, refusal.Answer()) // Ours must not take the place of a stamp that we have yet to check.
 		return
 	}
@@ -166,7 +163,7 @@ func (d *desk) propose(c *requests.Call) {
 		d.Requests.Refuse(c, d.Requests.Policy.Costly())
 		return
 	}
-	if refusal := d.fence.refuseDeregister(c.Call); refusal != nil {
+	if refusal := refuseDeregister(d.State.Leases, c.Call); refusal != nil {
 		d.Requests.Refuse(c, refusal)
 		return
 	}
@@ -204,7 +201,7 @@ func commandOf(c *pb.Call) *wire.Command {
 		call    pb.Call
 	})
 	whole.command.Kind, whole.kind.Call = &whole.kind, &whole.call
-	whole.call.Request, whole.call.Certificate = c.Request, c.Certificate
+	whole.call.Request, whole.call.Certificate = c.Request, loggedCertificate(c)
 	return &whole.command
 }
 
@@ -356,7 +353,7 @@ func (d *desk) renew(c *requests.Call) {
 // renewAtOnce is serve and decide together, for a renewal that has been confirmed without being opened. It leaves
 // to those any that they might refuse or keep waiting.
 func (d *desk) renewAtOnce(c *requests.Call) *pb.Answer {
-	if d.fence.refuseHeartbeat(c.Call) != nil || d.estranged(c) || !d.office.Afford(d.now(), c.Call) {
+	if refuseCertificate(d.State, c) != nil || d.estranged(c) || !d.office.Afford(d.now(), c.Call) {
 		return nil
 	}
 	d.noteRoute(c)

@@ -4,75 +4,51 @@ import (
 	"slices"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/bans"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/requests"
 )
 
-// vettedInTick is how many shards a fence may look through in one tick, at under 0.1 µs each. A node that comes after that is
-// looked at in a later heartbeat, so a fleet that changes its certificates all at once does not hold up the loop.
-const vettedInTick = 4096
-
-// A fence keeps the calls that name no shard within their certificates' prefixes. Package certs does so for all other calls.
+// refuseCertificate is all that a leader asks of a call's certificate, in office or not. Package certs has checked the shards that the call names.
 //
-// A node can have shards outside its certificate's prefixes only if it has also used a wider certificate. So a heartbeat is
-// looked into only if its certificate is narrower than the one that the node registered with, and then once in a term.
-type fence struct {
-	table   *lease.Table
-	vetted  map[lease.NodeID]vetting
-	visited int // Shards, in this tick.
-}
-
-type vetting struct {
-	incarnation uint64
-	within      pb.Prefixes
-	strays      bool
-}
-
-func newFence(table *lease.Table) fence {
-	return fence{table: table, vetted: map[lease.NodeID]vetting{}}
-}
-
-func (f *fence) tick() { f.visited = 0 }
-
-// refuseHeartbeat keeps a node from renewing, or hearing of, shards that its certificate is no longer for. It cannot give
-// them up either, so it is told to start a new incarnation.
-func (f *fence) refuseHeartbeat(c *pb.Call) *pb.Refusal {
-	within := c.Within()
-	if within.All() || c.GetHeartbeat() == nil {
+// The server that took the call may not have heard of a ban. And a node must not renew, or hear of, shards that its certificate is no
+// longer for. It cannot give them up either, so it is told to start a new incarnation.
+func refuseCertificate(state *applier.Applier, c *requests.Call) *pb.Refusal {
+	if c.Certificate == nil || c.GetBan() != nil { // The log judges a ban.
 		return nil
 	}
-	n, stale := f.table.Current(c.Actor())
-	if stale != nil || within.Include(n.Prefixes) || !f.strays(n, within) {
+	if state.Bans.Covers(c.Certificate) {
+		return bans.Refusal(c.Certificate)
+	}
+	if c.Within().All() || c.Renews() == 0 {
 		return nil
 	}
-	return pb.Refuse(pb.Reason_STALE_INCARNATION, "the certificate of node %s is now for %v, and the node holds or stands for others; it must register again", n.Name, within)
+	n, stale := state.Leases.Current(c.Actor())
+	if stale != nil || !state.Leases.Strays(n, c.Within()) {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_STALE_INCARNATION, "the certificate of node %s is now for %v, and the node holds or stands for others; it must register again", n.Name, c.Within())
 }
 
-func (f *fence) strays(n *lease.Node, within pb.Prefixes) bool {
-	if v := f.vetted[n.ID]; v.incarnation == n.Incarnation && slices.Equal(v.within, within) {
-		return v.strays
-	}
-	if f.visited >= vettedInTick {
-		return false
-	}
-	f.visited += len(n.Held) + len(n.Stands)
-	strays := f.anyOutside(n.Held, within) || !n.Unconfirmed && f.anyOutside(n.Stands, within)
-	f.vetted[n.ID] = vetting{n.Incarnation, within, strays}
-	return strays
-}
-
-// refuseDeregister keeps a certificate from releasing leases that a wider one was granted. The call has paid for the walk.
-func (f *fence) refuseDeregister(c *pb.Call) *pb.Refusal {
+// refuseDeregister keeps a certificate from releasing leases that a wider one was granted, to any incarnation. The call has paid for the walk.
+func refuseDeregister(table *lease.Table, c *pb.Call) *pb.Refusal {
 	if c.Within().All() || c.GetDeregister().GetRelease() == nil {
 		return nil
 	}
-	if n := f.table.NodeNamed(c.GetDeregister().Node); n != nil && f.anyOutside(n.Held, c.Within()) {
+	outside := func(id lease.ShardID) bool { return !c.Within().Cover(table.Shard(id).Name) }
+	if n := table.NodeNamed(c.GetDeregister().Node); n != nil && slices.ContainsFunc(n.Held, outside) {
 		return pb.Refuse(pb.Reason_FORBIDDEN, "the certificate of node %s is for %v, and the node holds others; its leases will run out", n.Name, c.Within())
 	}
 	return nil
 }
 
-func (f *fence) anyOutside(shards []lease.ShardID, within pb.Prefixes) bool {
-	return slices.ContainsFunc(shards, func(id lease.ShardID) bool { return !within.Cover(f.table.Shard(id).Name) })
+// loggedCertificate returns nil unless the call is applied by its certificate.
+func loggedCertificate(c *pb.Call) *pb.Certificate {
+	if c.GetBan() != nil || !c.Within().All() && (c.GetRegister() != nil || c.GetStand().GetAsBefore() != nil) {
+		return c.Certificate
+	}
+	return nil
 }
 
 // shows reports whether a list of nodes may have this one in it.

@@ -136,6 +136,10 @@ func (i *interim) decide(c *requests.Call) {
 	if c.Answered() {
 		return
 	}
+	if refuseCertificate(i.state, c) != nil { // By a state that may be behind, so it is for the desk to say.
+		i.requests.Park(c)
+		return
+	}
 	answer := i.leases.Renew(c.Call)
 	if answer == nil || len(c.Stamp) > 0 && !i.history.Includes(c.Stamp) { // Our log may have lost data.
 		i.requests.Park(c)

@@ -10,14 +10,15 @@ function fail(test) {
 { all[NR] = substr($0, 1, 300) }
 /^=== (RUN|CONT|NAME) / { current = $3; next }
 /^ *--- FAIL: / { fail($3); next }
-/^(panic|fatal error): |^WARNING: DATA RACE/ { fail($0); stack = 12; next }
+/^(panic|fatal error|SIG[A-Z]+|signal|ThreadSanitizer): |^WARNING: DATA RACE/ { fail($0); stack = 12; next }
 stack-- > 0 || /^[ \t]/ && !/^ *--- / { keep(current, $0); next }
 { current = "" }
+/^FAIL\t/ && all[NR - 1] != "FAIL" { keep("verdicts", all[NR - 2]); keep("verdicts", all[NR - 1]) } # The process ended by itself.
 /FAIL|BROKEN|broke a promise/ { keep("verdicts", $0) }
 
 END {
 	for (i = 1; i <= lines["verdicts"] && i <= 10; i++) print said["verdicts", i]
-	for (i = NR - 29; i <= NR && !failures; i++) if (i > 0) print all[i]
+	for (i = NR - 14; i <= NR && !failures; i++) if (i > 0) print all[i]
 	for (f = 1; f <= failures; f++) {
 		n = lines[order[f]]
 		print order[f] " said:"

@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +16,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/core/timing"
+	"tenure/verify/bubble"
 )
 
 // A scriptedLeader gives the answers that a real one gives only at moments that are hard to hit.
@@ -250,7 +250,7 @@ func (s replaceableLeases) Watch(_ *pb.WatchRequest, stream pb.LeaseService_Watc
 }
 
 func TestAConnRefusesInTimeAndWithAHint(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		leader := &replaceableLeader{}
 		leader.down.Store(true)
 		leases := pb.NewLeaseServiceClient(leader.dial(t))
@@ -269,7 +269,7 @@ func TestAConnRefusesInTimeAndWithAHint(t *testing.T) {
 }
 
 func TestAConnLeavesADeadConnectionThoughItsCallersAreImpatient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		leader := &replaceableLeader{}
 		leases := pb.NewLeaseServiceClient(leader.dial(t))
 		get := func() error {
@@ -289,7 +289,7 @@ func TestAConnLeavesADeadConnectionThoughItsCallersAreImpatient(t *testing.T) {
 }
 
 func TestNoWatchOrRouterGoesOnShowingAClusterThatHasBeenSupplanted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		leader := &replaceableLeader{}
 		conn := leader.dial(t)
 		router, err := conn.Router(patient(t), "")

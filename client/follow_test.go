@@ -22,6 +22,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/verify/bubble"
 )
 
 // A stage is make-believe servers in a synctest bubble, whose names are their addresses.
@@ -173,7 +174,7 @@ func readWithin(conn *client.Conn, limit time.Duration) error {
 }
 
 func TestAConnAndARouterLeaveAConnectionWhoseCertificateHasExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a", "b", "c")
 		s.believe(1, "a", "a", "b", "c")
 		conn := s.dial(client.Cluster{Servers: []string{"a:1", "b:1", "c:1"}})
@@ -193,7 +194,7 @@ func TestAConnAndARouterLeaveAConnectionWhoseCertificateHasExpired(t *testing.T)
 }
 
 func TestAConnAsksItsSourceThoughALeftoverAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a", "b", "c", "d")
 		s.believe(1, "", "a", "b", "c")
 		s.stop("a", "b")
@@ -207,7 +208,7 @@ func TestAConnAsksItsSourceThoughALeftoverAnswers(t *testing.T) {
 }
 
 func TestAnIdleConnFollowsTheClusterOnceItsLeaderHasDied(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a", "b", "c", "d")
 		s.believe(1, "a", "a", "b", "c")
 		conn := s.dial(client.Cluster{Servers: []string{"a:1"}})
@@ -222,7 +223,7 @@ func TestAnIdleConnFollowsTheClusterOnceItsLeaderHasDied(t *testing.T) {
 }
 
 func TestAConnDoesNotWaitForALeaderThatHasBeenSucceeded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a", "b", "c")
 		s.believe(1, "a", "a", "b", "c")
 		conn := s.dial(client.Cluster{Servers: []string{"a:1"}})
@@ -234,7 +235,7 @@ func TestAConnDoesNotWaitForALeaderThatHasBeenSucceeded(t *testing.T) {
 }
 
 func TestAWriteWhoseStreamBreaksIsInDoubt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a")
 		s.believe(1, "a", "a")
 		s.change(func() { s.failure = status.Error(codes.Internal, "stream terminated by RST_STREAM") })
@@ -246,7 +247,7 @@ func TestAWriteWhoseStreamBreaksIsInDoubt(t *testing.T) {
 }
 
 func TestTheCopiesOfADrainShareADate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a")
 		s.believe(1, "a", "a")
 		_, err := pb.NewNodeServiceClient(s.dial(client.Cluster{Servers: []string{"a:1"}})).Drain(t.Context(), &pb.DrainRequest{Node: "n"})
@@ -265,7 +266,7 @@ func TestTheCopiesOfADrainShareADate(t *testing.T) {
 
 // On the stage every registration arrives after a later one.
 func TestAConnDatesARegistration(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a")
 		s.believe(1, "a", "a")
 		_, err := pb.NewNodeServiceClient(s.dial(client.Cluster{Servers: []string{"a:1"}})).Register(t.Context(), &pb.RegisterRequest{Node: "n"})
@@ -277,7 +278,7 @@ func TestAConnDatesARegistration(t *testing.T) {
 
 func TestAStateFileIsSavedOnceItCanBeWritten(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "away")
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStage(t, "a")
 		s.believe(1, "a", "a")
 		file := filepath.Join(dir, "tenure.json")

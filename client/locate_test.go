@@ -16,6 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/verify/bubble"
 )
 
 // A misledConn knows one server, which is down at first, and has a source that lists a thousand others.
@@ -66,7 +67,7 @@ func (m *misledConn) call(within time.Duration) error {
 }
 
 func TestHearsayDoesNotKeepAConnFromAServerThatItKnows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn := newMisledConn(t)
 		time.AfterFunc(100*time.Millisecond, func() { conn.up.Store(true) })
 		check(t, conn.call(time.Second))
@@ -74,7 +75,7 @@ func TestHearsayDoesNotKeepAConnFromAServerThatItKnows(t *testing.T) {
 }
 
 func TestAConnForgetsHearsayOnceItHasFoundTheCluster(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn := newMisledConn(t)
 		if err := conn.call(3 * time.Second); err == nil || len(err.Error()) > 4000 || !strings.Contains(err.Error(), "s1:1") {
 			t.Errorf("with the server down, the error is %.4000v", err)

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,6 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/verify/bubble"
 )
 
 // A shiftingLeader is of whichever cluster and configuration a test says, and serves whoever asks.
@@ -67,7 +67,7 @@ func (s *shiftingLeader) visit(t *testing.T, meanwhile func()) (saved string, er
 }
 
 func TestAConnRemembersTheNewestConfigurationOfItsOwnCluster(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newShiftingLeader(t)
 		expect := func(what, peer string, wantErr bool, meanwhile func()) {
 			t.Helper()
@@ -158,7 +158,7 @@ func TestAnOldServerThatAnswersFirstDoesNotKeepAConnFromTheRestoredCluster(t *te
 		{what: "with the old id", id: "old", addresses: same, want: "old"},
 		{what: "with the old id on file", saved: `{"cluster_id": "old"}`, addresses: same, want: "old"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			listener, server := bufconn.Listen(64<<10), grpc.NewServer()
 			pb.RegisterClusterServiceServer(server, restoredCluster{addresses: c.addresses})
 			go server.Serve(listener)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/bubble"
 	"tenure/verify/known"
 )
 
@@ -57,7 +58,7 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 		"a node hears only an old server":         {servers: servers{"a": old}, trouble: "too few"},
 		"an operator hears only one survivor":     {servers: servers{"a": old}, operator: true, want: "old"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			cluster := Cluster{Servers: []string{"a", "b", "c"}}
 			if c.source != nil {
 				cluster.Discovery = SourceFunc(func(context.Context) ([]string, error) { return c.source, nil })
@@ -82,7 +83,7 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 
 func TestALoneStrangerDoesNotCaptureANode(t *testing.T) {
 	bug := known.Bug(t, "lone-stranger-captures-a-node")
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		p := newPoll(Cluster{Servers: []string{"a", "b", "c"}}, func(_ *Cluster, _ context.Context, address string) claim {
 			if address == "c" {
@@ -101,7 +102,7 @@ func TestALoneStrangerDoesNotCaptureANode(t *testing.T) {
 }
 
 func TestADisputeIsLoggedAndOutlastsARestartOfOneSide(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var log strings.Builder
 		began, cluster := time.Now(), Cluster{Servers: []string{"ours", "other"}, Log: slog.New(slog.NewTextHandler(&log, nil))}
 		p := newPoll(cluster, func(_ *Cluster, _ context.Context, address string) claim {

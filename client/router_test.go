@@ -9,12 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/server/watch/watchtest"
+	"tenure/verify/bubble"
 )
 
 func dialHubs(t *testing.T, c *watchtest.Cluster) *client.Conn {
@@ -30,7 +30,7 @@ func dialThrough(t *testing.T, dialer func(context.Context, string) (net.Conn, e
 
 // withRouters runs a test in a bubble, once so many routers have settled at the servers that they like best.
 func withRouters(t *testing.T, count int, test func(*testing.T, *watchtest.Cluster, []*client.Router)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := watchtest.NewCluster(t)
 		c.Grant("first", watchtest.Shards("in/", 20)...)
 		var routers []*client.Router
@@ -228,7 +228,7 @@ func TestRoutersAreExactAndNeverGoBackWhateverTheServersSuffer(t *testing.T) {
 }
 
 func TestFollowEndsWithItsCallersErrorOrItsConn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn := dialHubs(t, watchtest.NewCluster(t))
 		wantError(t, conn.Follow(patient(t), "", func(*client.Update) error { return context.Canceled }), context.Canceled)
 		wantError(t, conn.Follow(patient(t), "", func(*client.Update) error { return conn.Close() }), client.ErrClosed)
@@ -246,7 +246,7 @@ func (w slowWire) Read(b []byte) (int, error) {
 
 // It moves from the leader, which is near, to a follower whose first message has been overtaken on its way.
 func TestFollowNeverGoesBackWhenItChangesServers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := watchtest.NewCluster(t)
 		conn, err := client.Dial(client.Cluster{Servers: []string{"s1:1"}, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := c.Dial(ctx, address)
@@ -301,7 +301,6 @@ func TestANewListIsNotWholeUntilItIsAsNewAsTheOldMap(t *testing.T) {
 }
 
 func TestARouterThatIsAheadOfItsClusterListsAgain(t *testing.T) {
-	t.Parallel()
 	withRouters(t, 3, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
 		kept := c.Grant("kept", "in/2")
 		c.Grant("lost", watchtest.Shards("in/", 30)...)
@@ -314,7 +313,6 @@ func TestARouterThatIsAheadOfItsClusterListsAgain(t *testing.T) {
 
 // One that resumed only after the fork had passed its revision has a wrong map, and nothing tells it from the others.
 func TestEveryRouterListsAgainWhenALossIsAccepted(t *testing.T) {
-	t.Parallel()
 	withRouters(t, 3, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
 		before := total(c, (*watchtest.Server).Lists)
 		c.AcceptLoss()

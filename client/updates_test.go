@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,6 +13,7 @@ import (
 	"tenure/client"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/watch/watchtest"
+	"tenure/verify/bubble"
 )
 
 // churn grants a shard twenty times a second for a minute. After each grant it calls look with the revision of three seconds before.
@@ -29,7 +29,7 @@ func churn(c *watchtest.Cluster, look func(old uint64)) {
 
 // Such a caller might reload a proxy for each update.
 func TestASlowCallerOfFollowSkipsAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := watchtest.NewCluster(t)
 		var token atomic.Uint64
 		go dialHubs(t, c).Follow(t.Context(), "", func(u *client.Update) error {
@@ -54,7 +54,7 @@ func (w narrowWire) Read(b []byte) (int, error) {
 }
 
 func TestNewsThatWasLongOnItsWayIsNotTakenToBeCurrent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := watchtest.NewCluster(t)
 		narrow := func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := c.Dial(ctx, address)
@@ -94,7 +94,7 @@ func TestNewsThatWasLongOnItsWayIsNotTakenToBeCurrent(t *testing.T) {
 
 // In an outage a router tries every address that it knows, and a seed may have gone to another program since.
 func TestAnotherProgramAtAnOldAddressDoesNotEndARouter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, listener, other := watchtest.NewCluster(t), bufconn.Listen(1<<16), grpc.NewServer()
 		go other.Serve(listener)
 		defer other.Stop()

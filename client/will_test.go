@@ -5,15 +5,15 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/bubble"
 )
 
 // When a rack dies and the cluster stalls, every copy is one more handshake for servers that are already behind.
 func TestAReportToAStalledClusterIsCopiedEverMoreSeldom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()
 		var copies atomic.Int32

@@ -8,13 +8,13 @@ import (
 	"net"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/bubble"
 	"tenure/verify/known"
 )
 
@@ -73,7 +73,7 @@ func TestAHolderThatIsSlowToSealGivesWayOnlyToPeersThatCanDoWithoutIt(t *testing
 		"one is in doubt":    {ahead, []promise{{InDoubt: true}}, nil},
 		"both lack the mark": {promise{Mark: ahead.position}, []promise{{Mark: ahead.position}}, nil},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			promises := make(chan promise, 2)
 			for _, p := range test.others {
 				promises <- p

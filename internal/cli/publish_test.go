@@ -9,13 +9,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/lookup"
+	"tenure/verify/bubble"
 )
 
 type namedCluster struct {
@@ -38,7 +38,7 @@ func (c *namedCluster) LookupHost(_ context.Context, host string) ([]string, err
 }
 
 func TestTheHostsFileFollowsTheServersNames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var cluster namedCluster
 		var said strings.Builder
 		w := publisher{

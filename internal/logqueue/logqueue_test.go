@@ -5,11 +5,12 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
+
+	"tenure/verify/bubble"
 )
 
 func TestABlockedLogCostsLinesAndNothingElse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, w := io.Pipe()
 		log, close := New(slog.New(slog.NewTextHandler(w, nil)))
 		log.With("disk", "sda").Error("first") // The queue's writer blocks on this one.

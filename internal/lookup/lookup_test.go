@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tenure/verify/bubble"
 )
 
 const patience = 50 * time.Millisecond
@@ -36,7 +38,7 @@ type world struct {
 }
 
 func inWorld(t *testing.T, first reply, story func(t *testing.T, w *world)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := new(world)
 		w.Resolver = New(w, patience)
 		w.says(first)

@@ -4,7 +4,8 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
+
+	"tenure/verify/bubble"
 )
 
 func rung(bell <-chan struct{}) bool {
@@ -90,7 +91,7 @@ func TestTheZeroBoxWorksWithoutABell(t *testing.T) {
 func TestEachSendersItemsArriveOnceAndInOrder(t *testing.T) {
 	const senders, each = 8, 2000
 	type item struct{ sender, number int }
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := New[item]()
 		for sender := range senders {
 			go func() {

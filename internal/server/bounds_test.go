@@ -26,6 +26,7 @@ import (
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 	"tenure/internal/storage/store"
+	"tenure/verify/bubble"
 )
 
 func TestUnknownFieldsAreDroppedAtTheDoor(t *testing.T) {
@@ -119,7 +120,7 @@ func TestNoReadWaitsBehindAList(t *testing.T) {
 }
 
 func TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, conn, read := idleServer(), newConn(), pb.CallOf(&pb.GetMetaRequest{})
 		takes := func(call *pb.Call) bool {
 			return s.submit(s.sessions.open(conn, func() {}), replica.Request{Call: call, Unary: true}) == nil
@@ -147,7 +148,7 @@ func TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent(t *testing.T) {
 }
 
 func TestALargeJSONReadWaitsForACoreOrIsRefusedInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, ledger := idleServer(), callers.NewLedger(callers.Limits{Cores: 1, Connections: 2, Bytes: 1 << 30})
 		s.status.Store(&replica.Status{View: &pb.View{}})
 		conn, other := enter(ledger), enter(ledger)
@@ -221,7 +222,7 @@ func TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead(t *testing.T) {
 		}})
 		return err
 	}))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h, conn := &host{server: new(server), store: s}, newConn()
 		var open []*session
 		fetches := func(key string, on *callers.Conn) bool {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -18,6 +17,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
 	"tenure/internal/server/callers"
+	"tenure/verify/bubble"
 )
 
 func renewals(n int, of *pb.RenewRequest_Held) *pb.RenewRequest {
@@ -146,7 +146,7 @@ func TestLargeReadsAreFewAndArePaidForEvenIfNeverSent(t *testing.T) {
 }
 
 func TestVeryManyCandidaciesHoldUpNoHeartbeat(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := streamOf(newConn(), certs.Node)
 		stand := frameOf(pb.CallOf(&pb.StandRequest{Node: "n", Withdrawn: slices.Repeat([]string{"s"}, pb.MaxShards)}))
 		for range 24 {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +22,7 @@ import (
 	"tenure/internal/mailbox"
 	"tenure/internal/server/watch/watchtest"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/verify/bubble"
 )
 
 // These tests are about what a host does to its disk, and what it tells the replica of that. Nothing runs but the step
@@ -135,7 +135,7 @@ func grants(n uint64) (updates []*state.Update) {
 }
 
 func TestWatchersHearOfEveryUpdateThatIsAppliedTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		updates, server := grants(100), watchtest.NewCluster(t).Servers[0]
 		h := &host{hub: server.Hub(), updates: mailbox.New[*state.Update]()}
 		watcher := server.Watch(&pb.WatchRequest{AfterRevision: 1})

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,6 +19,7 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
+	"tenure/verify/bubble"
 )
 
 // crowdOut has a thousand callers come at once to a server whose budget is one core and 10 MB a second. It returns how long they took.
@@ -36,7 +36,7 @@ func crowdOut(call func(*server, *callers.Conn)) time.Duration {
 }
 
 func TestManyCallersListsAreServedWithinTheBudgetOrRefusedInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var served atomic.Int64
 		took := crowdOut(func(s *server, conn *callers.Conn) {
 			err := s.payForPage(peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()}), time.Now(), 100_000)
@@ -53,7 +53,7 @@ func TestManyCallersListsAreServedWithinTheBudgetOrRefusedInTime(t *testing.T) {
 }
 
 func TestManyCallersScrapesKeepToTheBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		took := crowdOut(func(s *server, conn *callers.Conn) {
 			ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, conn.LocalAddr())
 			s.guard(certs.Caller.MayRead, http.NotFoundHandler())(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "/metrics", nil))
@@ -76,7 +76,7 @@ func (s slowStream) SendMsg(any) error {
 }
 
 func TestSharedBytesCountOnlyAgainstAWatcherThatHasStoppedReading(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const size = 1 << 20
 		ledger := callers.NewLedger(callers.Limits{Cores: 1, Connections: 1, Bytes: 1 << 30})
 		w := &watchStream{stream: slowStream{takes: 2 * stuckAfter}, conn: enter(ledger)}

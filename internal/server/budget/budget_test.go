@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tenure/verify/bubble"
 )
 
 // A crowd is so many goroutines that take turn after turn, on so many connections.
@@ -33,7 +35,7 @@ func TestCrowdsGetTheirShares(t *testing.T) {
 		"a server that is behind halves news":  {true, []crowd{{10, 10, News, milli, 500}}},
 		"and has little for bulk":              {true, []crowd{{10, 10, Bulk, milli, 125}}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const seconds = 4
 			b := New(Limits{Cores: 3, BytesPerSecond: 50e6, Behind: func() bool { return c.behind }})
 			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
@@ -60,7 +62,7 @@ func TestCrowdsGetTheirShares(t *testing.T) {
 }
 
 func TestATurnThatWasGivenUpCostsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b, began := New(Limits{Cores: 3, BytesPerSecond: 1, Behind: func() bool { return false }}), time.Now()
 		brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
@@ -76,7 +78,7 @@ func TestATurnThatWasGivenUpCostsNothing(t *testing.T) {
 }
 
 func TestWorkTakesAQuarterOfTheCoresAndBulkHoldsUpNoNews(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b, began := New(Limits{Cores: 8}), time.Now()
 		var running sync.WaitGroup
 		for range 10 {
@@ -93,7 +95,7 @@ func TestWorkTakesAQuarterOfTheCoresAndBulkHoldsUpNoNews(t *testing.T) {
 }
 
 func TestPortionsShrinkSoThatACrowdIsHeardFromInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const waiting, rate = 1000, 50e6
 		b := New(Limits{Cores: 3, BytesPerSecond: rate, Behind: func() bool { return false }})
 		if b.Portion() != maxPortion {
@@ -110,7 +112,7 @@ func TestPortionsShrinkSoThatACrowdIsHeardFromInTime(t *testing.T) {
 
 // So it is with a page of a list, which is refused after 1.5 s, beside routers that fill.
 func TestACallerThatGivesUpAndAsksAgainKeepsItsPlace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const others = 4
 		b := New(Limits{Cores: 3, BytesPerSecond: 1, Behind: func() bool { return false }})
 		for who := range others {

@@ -6,15 +6,15 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/verify/bubble"
 )
 
 func TestAFloodOfRefusalsNeitherFillsTheLogNorHidesAnotherCaller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := new(strings.Builder)
 		l := NewLedger(Limits{Cores: 1, Connections: 10, Bytes: 1 << 30, Log: slog.New(slog.NewTextHandler(log, nil))})
 		refuse := func(node string) {

@@ -20,6 +20,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
+	"tenure/verify/bubble"
 )
 
 // A chatterer has always just sent a byte.
@@ -54,7 +55,7 @@ func closed(conns ...*Conn) (n int) {
 
 // crowded runs a test on a fake clock, with a ledger that has enough callers for each to get the least pace.
 func crowded(t *testing.T, limits Limits, test func(l *Ledger, bystanders []*Conn)) {
-	synctest.Test(t, func(*testing.T) {
+	bubble.Test(t, func(*testing.T) {
 		limits.Cores = 1
 		l := NewLedger(limits)
 		var bystanders []*Conn

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +14,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/verify/bubble"
 )
 
 // A refuser gives every call one refusal, after holding it for a while.
@@ -44,7 +44,7 @@ func read(ctx context.Context, d *Door) (time.Duration, error) {
 }
 
 func TestASpareRefusesAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := openOn(t, &refuser{spare: true}, 4)
 		if took, err := read(calling(t, d), d); took > 0 || !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			t.Errorf("after %v: %v", took, err)
@@ -69,7 +69,7 @@ func TestASpareSendsAWatcherElsewhere(t *testing.T) {
 }
 
 func TestACallerThatNeedsALeaderIsToldInTimeThatThereIsNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := openOn(t, &refuser{reason: pb.Reason_NO_QUORUM, hold: 1900 * time.Millisecond}, 4)
 		ctx := metadata.NewIncomingContext(calling(t, d), metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
 		if took, err := read(ctx, d); took > timing.Promise+retrySoon || !errors.Is(err, rpctypes.ErrGRPCNoLeader) {

@@ -15,6 +15,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/server/callers"
+	"tenure/verify/bubble"
 	"tenure/verify/known"
 )
 
@@ -46,7 +47,7 @@ func flood(t *testing.T, g *guest, read *atomic.Int64) {
 
 func TestAllGuestsTogetherKeepToTheBudgetAndAQuietOneWaitsOneRound(t *testing.T) {
 	for nodes, perSecond := range map[bool]int64{false: 1000, true: 1000 / markup} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const flooders = 20
 			d := openOn(t, &keeper{}, 3)
 			d.GiveWay(nodes)
@@ -92,7 +93,7 @@ func TestAGuestIsNotReadWhileItsCallWaitsForRoomAndTheLeaderIsTold(t *testing.T)
 
 func TestOnlyALeaseWhoseConnectionIsLeftUnreadIsKeptAliveByTheDoor(t *testing.T) {
 	for _, floods := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			k := &keeper{}
 			d := openOn(t, k, 1)
 			ctx := calling(t, d)
@@ -116,7 +117,7 @@ func TestOnlyALeaseWhoseConnectionIsLeftUnreadIsKeptAliveByTheDoor(t *testing.T)
 
 func TestAConnectionThatIsLeftUnreadKeepsAHundredLeases(t *testing.T) {
 	bug := known.Bug(t, "busy-team-loses-its-leases")
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		k := &keeper{}
 		d := openOn(t, k, 1)
 		ctx := calling(t, d)
@@ -133,7 +134,7 @@ func TestAConnectionThatIsLeftUnreadKeepsAHundredLeases(t *testing.T) {
 }
 
 func TestOneGuestsDebtIsNotEverybodys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := openOn(t, &keeper{}, 3)
 		debtor, began := guestOf(calling(t, d)), time.Now()
 		debtor.owed.Add(int64(10 * time.Second))
@@ -150,7 +151,7 @@ func TestOneGuestsDebtIsNotEverybodys(t *testing.T) {
 }
 
 func TestACallerThatWaitsBehindItselfKeepsItsOwnLeasesAndPutsOffNobodyElses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		k, ledger := &keeper{}, callers.NewLedger(callers.Limits{Cores: 64, Connections: 10_000, Bytes: 1 << 30})
 		d := openOn(t, k, 1)
 		d.GiveWay(true)
@@ -181,7 +182,7 @@ func TestACallerThatWaitsBehindItselfKeepsItsOwnLeasesAndPutsOffNobodyElses(t *t
 }
 
 func TestLargeAnswersAreMadeNoFasterThanTheyAreSent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := openOn(t, &leader{}, 64)
 		ctx, link := calling(t, d), make(chan struct{}, 1)
 		account := guestOf(ctx).account
@@ -205,7 +206,7 @@ func TestLargeAnswersAreMadeNoFasterThanTheyAreSent(t *testing.T) {
 }
 
 func TestCallsThatWaitForRoomAreToldInTimeThatThereIsNoLeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		// With no hold, timers that are already due would fire on several goroutines at once. In a bubble that crashes the race detector.
 		d := openOn(t, &refuser{reason: pb.Reason_NO_QUORUM, hold: retrySoon}, 64)
 		ctx, began := calling(t, d), time.Now()
@@ -228,7 +229,7 @@ type talker struct{ *pipe }
 func (talker) RecvMsg(any) error { return nil }
 
 func TestAStreamPaysAsItGoesAndOneTooManyIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := openOn(t, &keeper{}, 3)
 		stream, began := talker{&pipe{ctx: calling(t, d)}}, time.Now()
 		g := guestOf(stream.ctx)

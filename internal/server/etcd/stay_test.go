@@ -5,12 +5,12 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/bubble"
 )
 
 // A wanderer can change its cluster, and be slow with events.
@@ -40,7 +40,7 @@ func TestAWatchEndsWhenItsServerCannotVouchForIt(t *testing.T) {
 		"is cut off":            func(w *wanderer) { w.change(func() { w.away = true }) },
 		"falls behind":          func(w *wanderer) { w.slow.Store(true) },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(time.Second) }) // For the answers that are on their way.
 			w := &wanderer{}
 			d, ended := openOn(t, w, 64), make(chan error, 1)

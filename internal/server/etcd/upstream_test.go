@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/bubble"
 )
 
 // A retiree is no member. Of those that are, only the last answers.
@@ -49,7 +49,7 @@ func (m member) Open(stream pb.SessionService_OpenServer) error {
 }
 
 func TestARetiredServerDoesNotWaitForSickMembers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := openOn(t, &retiree{t: t}, 4)
 		for _, limit := range []time.Duration{time.Second, 0} {
 			if took, err := read(calling(t, d), d); took > limit || err != nil {

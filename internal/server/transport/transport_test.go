@@ -10,7 +10,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,6 +19,7 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/server/callers"
+	"tenure/verify/bubble"
 )
 
 // patience is for things that take milliseconds on a machine with nothing else to do.
@@ -371,7 +371,7 @@ const slowDial = 700 * time.Millisecond
 // Nothing sends a relayed call or its answer again, so its node would wait until the relay gave up.
 func TestCallsAndAnswersOutwaitASlowDial(t *testing.T) {
 	for lane := wire.Relay; lane <= wire.Bulk; lane++ {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			links, delivered := startBehindAQueue(t, slowDial)
 			links.Send(2, "far", lane, &wire.Envelope{})
 			await(t, delivered, "the envelope that caused the dial")
@@ -380,7 +380,7 @@ func TestCallsAndAnswersOutwaitASlowDial(t *testing.T) {
 }
 
 func TestEveryLaneIsDialledAsSoonAsAServerIsReached(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		links, delivered := startBehindAQueue(t, slowDial)
 		links.Send(2, "far", wire.Control, &wire.Envelope{})
 		time.Sleep(2*slowDial + timing.Pulse)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -15,11 +14,12 @@ import (
 	"tenure/internal/server/budget"
 	"tenure/internal/server/watch"
 	"tenure/internal/server/watch/watchtest"
+	"tenure/verify/bubble"
 )
 
 // atAFollower runs a test in a bubble.
 func atAFollower(t *testing.T, test func(*testing.T, *watchtest.Cluster, *watchtest.Server)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := watchtest.NewCluster(t)
 		test(t, c, c.Servers[1])
 	})

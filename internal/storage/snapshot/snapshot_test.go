@@ -24,6 +24,7 @@ import (
 	"tenure/internal/frame"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/verify/bubble"
 )
 
 var must = disktest.Must
@@ -160,7 +161,7 @@ func TestABreakOrADamagedChunkCostsOnlyThatChunk(t *testing.T) {
 		"break":  func([]byte) error { return syscall.EPIPE },
 		"damage": func(p []byte) error { p[50] ^= 4; return nil },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			a := newServer(t, 7)
 			a.tamper = once(2*chunkSize, mishap)
 			fetches(t, fetcher(map[string]*server{"a": a, "b": newServer(t, 8)}, 0), 7, "a", "b")
@@ -172,7 +173,7 @@ func TestABreakOrADamagedChunkCostsOnlyThatChunk(t *testing.T) {
 }
 
 func TestSourcesThatAreGoneBehindSilentOrStalledArePassedOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		silent, stalled, slow := newServer(t, 6), newServer(t, 7), newServer(t, 8)
 		silent.tamper = once(2*chunkSize, func([]byte) error { time.Sleep(time.Hour); return nil })
 		stalled.delay, slow.delay = time.Hour, 3*time.Second
@@ -186,7 +187,7 @@ func TestSourcesThatAreGoneBehindSilentOrStalledArePassedOver(t *testing.T) {
 }
 
 func TestAFileThatHasRottedAtTheSourceIsNotSent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := newServer(t, 7)
 		a.rotten = true
 		fetches(t, fetcher(map[string]*server{"a": a, "b": newServer(t, 8)}, 0), 8, "a", "b")
@@ -199,7 +200,7 @@ func TestSourcesThatAreAllSlowStillGiveASnapshot(t *testing.T) {
 		"to verify a file":     func(s *server) { s.verify = func(string) error { time.Sleep(5 * time.Second); return nil } },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				servers := map[string]*server{"a": newServer(t, 7), "b": newServer(t, 7), "c": newServer(t, 7)}
 				for _, s := range servers {
 					slow(s)
@@ -211,7 +212,7 @@ func TestSourcesThatAreAllSlowStillGiveASnapshot(t *testing.T) {
 }
 
 func TestAReadThatFailsOnceAtTheOnlySourceIsTriedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a, reads := newServer(t, 7), new(atomic.Int64)
 		a.verify = func(path string) error {
 			if strings.HasSuffix(path, "000003.sst") && reads.Add(1) <= 2 {
@@ -227,7 +228,7 @@ func TestAReadThatFailsOnceAtTheOnlySourceIsTriedAgain(t *testing.T) {
 }
 
 func TestACheckpointThatCannotBeReadIsNotKeptByBeingAskedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := newServer(t, 7)
 		a.verify = func(path string) error {
 			if strings.HasSuffix(path, "000003.sst") && a.made.Load() == 1 {
@@ -253,7 +254,7 @@ func TestASlowSourceIsLeftForAQuickerOne(t *testing.T) {
 		{slow, slower, time.Minute},
 		{slow, slow, 30 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			servers := map[string]*server{"a": newServer(t, 8), "b": newServer(t, 8)}
 			for name, each := range map[string]time.Duration{"a": c.a, "b": c.b} {
 				servers[name].tamper = func(p []byte, _ int64) error {
@@ -271,7 +272,7 @@ func TestASlowSourceIsLeftForAQuickerOne(t *testing.T) {
 }
 
 func TestFetchersShareAFreshCheckpointAndItIsDeletedAfterThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := newServer(t, 7)
 		a.delay = time.Second
 		servers := map[string]*server{"a": a}
@@ -290,7 +291,7 @@ func TestFetchersShareAFreshCheckpointAndItIsDeletedAfterThem(t *testing.T) {
 }
 
 func TestThePaceCanChangeAndProgressIsReported(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := fetcher(map[string]*server{"a": newServer(t, 7)}, 10)
 		start := time.Now()
 		go func() {
@@ -309,7 +310,7 @@ func TestThePaceCanChangeAndProgressIsReported(t *testing.T) {
 }
 
 func TestAFetcherThatCrashesAtAnyWriteFinishesAfterItsRestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		// The first source dies halfway, so the files of two checkpoints pass through the directory.
 		a, b := newServer(t, 6), newServer(t, 7)
 		a.tamper = func(_ []byte, sent int64) error {

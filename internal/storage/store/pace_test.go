@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +11,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/verify/bubble"
 )
 
 // On a slowFlushes, a flush writes each file at 1 MB a second.
@@ -34,7 +34,7 @@ func (f slowFile) Write(b []byte) (int, error) {
 
 // The clock is synctest's. Each flush takes four seconds.
 func TestAFloodSlowsTheStoreAndNeverStopsIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := disktest.On(slowFlushes{vfs.NewMem()})
 		d.Budget = d.Shares()
 		d.Budget.MemTable = 3 << 20

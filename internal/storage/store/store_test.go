@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +21,7 @@ import (
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/verify/bubble"
 )
 
 var must = disktest.Must
@@ -127,7 +127,7 @@ func TestAClosedViewRefusesReads(t *testing.T) {
 }
 
 func TestAQuietStoreIsFlushedInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := create(t)
 		defer s.Close()
 		advance(t, s, 7)

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"tenure/verify/bubble"
 )
 
 func TestTheGateLetsTheMostUrgentThroughFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var g gate
 		var order []urgency
 		g.enter(reading)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -49,7 +50,8 @@ func main() {
 
 func search() {
 	var mu sync.Mutex
-	total, passed, failed := powercut.Tally{}, 0, 0
+	total, passed := powercut.Tally{}, 0
+	var failures []error
 	seeds, ctx := errgroup.WithContext(context.Background())
 	seeds.SetLimit(*parallel)
 	for seed := *first; seed < *first+*runs && ctx.Err() == nil; seed++ {
@@ -62,8 +64,7 @@ func search() {
 				passed++
 				total.Add(tally)
 			case ctx.Err() == nil:
-				failed++
-				fmt.Println(err)
+				failures = append(failures, err)
 			}
 			if *keepGoing {
 				return nil
@@ -72,9 +73,9 @@ func search() {
 		})
 	}
 	_ = seeds.Wait() // It has been printed.
-	fmt.Printf("%v%d seeds passed, and %d failed\n", total, passed, failed)
-	if failed > 0 {
-		os.Exit(1)
+	fmt.Printf("%v%d seeds passed, and %d failed\n", total, passed, len(failures))
+	if len(failures) > 0 {
+		log.Fatal(errors.Join(failures...)) // Last, since often only the end of the output is kept.
 	}
 }
 

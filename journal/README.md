@@ -595,3 +595,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [retired-server-serves-the-banned](bug-retired-server-serves-the-banned.md) | a banned certificate wrote through a retired server that had just started | fixed |
 | [waking-server-delays-expiry](bug-waking-server-delays-expiry.md) | a follower that woke from a pause kept every lease of etcd's API from ending | fixed |
 | [backups-delete-each-other](bug-backups-delete-each-other.md) | two runs of `backup --keep 1` at once left no backup | fixed |
+| [bubbles-crash-the-race-detector](bug-bubbles-crash-the-race-detector.md) | the client's tests died now and then under `-race` | fixed |

@@ -75,7 +75,8 @@ func search() {
 	_ = seeds.Wait() // It has been printed.
 	fmt.Printf("%v%d seeds passed, and %d failed\n", total, passed, len(failures))
 	if len(failures) > 0 {
-		log.Fatal(errors.Join(failures...)) // Last, since often only the end of the output is kept.
+		fmt.Println(errors.Join(failures...)) // Last, since often only the end of the output is kept.
+		os.Exit(1)
 	}
 }
 

@@ -29,4 +29,4 @@ Two gaps were reasoned and not run. Files that are older than the last checkpoin
 
 **The test.** `TestAcceptancePostgresKeepsNoPageThatIsAheadOfItsWAL` and `TestAcceptancePostgresKnowsHowMuchWALItHasFlushed`.
 
-**The cost.** A primary that has rebooted reads each table file that changed since its last checkpoint before it starts. That was not measured on a large database. A power cut during an index build may cost a needless clone, or [leave no primary](bug-pg-sound-primary-is-condemned.md).
+**The cost.** A primary that has rebooted reads each table file that changed since its last checkpoint before it starts. That was not measured on a large database. At first [an index build passed for damage](bug-pg-sound-primary-is-condemned.md).

@@ -40,7 +40,7 @@ func isDamage(err error) bool {
 	return errors.Is(err, errEndOfWAL) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
-// examine is for a server that is about to start, and condemns a crashed primary's data if that is ahead of its WAL. Recovery would
+// examine is for a server that is about to start, and notes which of a crashed primary's files are ahead of its WAL. Recovery would
 // erase the evidence. A standby notes in pg_control how far its pages go, and seal holds its WAL to that.
 func (n *node) examine(h history) error {
 	c, err := readControl()
@@ -50,9 +50,9 @@ func (n *node) examine(h history) error {
 	if exists(labelFile) || len(segments()) == 0 {
 		return nil // It is a new clone. Or the server cannot start, as until a volume is mounted.
 	}
-	switch file, err := n.fileAheadOfWAL(h, c); {
-	case file != "":
-		return n.condemn(fmt.Errorf("%w, in %s", errAheadOfWAL, file))
+	switch files, err := n.filesAheadOfWAL(h, c); {
+	case len(files) > 0:
+		return n.suspect(files)
 	case isDamage(err):
 		return n.condemn(err)
 	default:
@@ -60,16 +60,16 @@ func (n *node) examine(h history) error {
 	}
 }
 
-// fileAheadOfWAL is the first that has a page from beyond the WAL's end, if any has.
-func (n *node) fileAheadOfWAL(h history, c control) (string, error) {
+// filesAheadOfWAL are those that have a page from beyond the WAL's end.
+func (n *node) filesAheadOfWAL(h history, c control) (files []string, _ error) {
 	end, _, err := readEnd(h)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	// A record is flushed before its page is written. So the pages need not be read if the witness knows that no such record is missing.
 	if flushed := n.testimony().Flushed; flushed != 0 && !exists(doubtFile) {
 		if short, err := fallsShort(h, end, flushed); !short || err != nil {
-			return "", err
+			return nil, err
 		}
 	}
 	tables, _ := filepath.Glob(dataDir + "/base/*/*") // The patterns are well formed.
@@ -80,12 +80,12 @@ func (n *node) fileAheadOfWAL(h history, c control) (string, error) {
 			continue
 		}
 		if ahead, err := hasPageAfter(path, end, c.CheckpointTime); err != nil {
-			return "", err
+			return nil, err
 		} else if ahead {
-			return path, nil
+			files = append(files, path)
 		}
 	}
-	return "", nil
+	return files, nil
 }
 
 var relationFile = regexp.MustCompile(`^(.*/\d+)(_vm)?(\.\d+)?$`)
@@ -149,6 +149,9 @@ func (n *node) countLife(life time.Duration) {
 
 // cloneOnce is for data on which no server runs, whatever the reason. If that is not the cure, a second clone would not be.
 func (n *node) cloneOnce(ctx context.Context, p primary) error {
+	if exists(suspectsFile) {
+		return n.condemn(errAheadOfWAL)
+	}
 	before := identity(dataDir)
 	n.falseStarts.Store(math.MinInt64)
 	err := n.clone(ctx, p, errors.New("its server keeps ending as it recovers: see postgres.log"))

@@ -30,6 +30,9 @@ const (
 	promiseFile   = "promise"
 	ledFile       = "led"
 	damagedFile   = "data/damaged"
+	suspectsFile  = "data/suspects"
+	blankedFile   = "data/blanked"
+	trialDir      = "trial"
 	roleFile      = "role.conf"
 	rewindingFile = "rewinding"
 	piecesFile    = "data/rewinding"
@@ -54,7 +57,8 @@ include '../role.conf'     # Keep this last.
 // A role is the settings that make PostgreSQL lead, follow or do neither. It changes by a reload.
 //
 // The standbys that a server waits for are on its command line: see quorum.go. So that one which is started by hand
-// commits nothing, every role names a standby that does not exist.
+// commits nothing, every role names a standby that does not exist. So that a copy of a standby does not acknowledge as the original,
+// a follower's role names a slot that does not exist. The copy must not try again either, since each login ends the original's stream.
 type role string
 
 const (
@@ -66,7 +70,8 @@ restore_command = 'case %f in *.history) ;; *) : >../` + drainedFile + `;; esac;
 tenure.token = %d
 `
 	followingForm = `synchronous_standby_names = 'nobody'
-wal_retrieve_retry_interval = 200ms
+primary_slot_name = 'a_server_that_was_started_by_hand_may_not_follow'  # The command line has none,
+wal_retrieve_retry_interval = 20d  # and a short wait.
 primary_conninfo = '%s port=%s application_name=%s'
 `
 	followedForm = "# It follows token %d.\n"

@@ -107,6 +107,9 @@ func (n *node) follow(ctx context.Context, p primary) error {
 			return err
 		}
 	}
+	if mayNeedBlanked(ours, theirs.history, at.End) {
+		return n.clone(ctx, p, errAheadOfWAL)
+	}
 	switch ours.routeTo(theirs.history, at.End) {
 	case byCloning:
 		return n.clone(ctx, p, fmt.Errorf("the reign of token %d came to nothing, and its timeline has been used again", at.Reign))

@@ -3,7 +3,7 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks, and the server's parent.
 //
-// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go, mark.go, damage.go and fork.go, and the steps
+// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go, mark.go, damage.go, suspects.go and fork.go, and the steps
 // that keep them in seal.go, mute.go, lead.go, standin.go, relay.go, senders.go, receiver.go, gate.go, waiters.go, cancels.go, decoding.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
@@ -16,6 +16,8 @@
 //	doubt          if present, the data may be an old copy
 //	forked         if present, the WAL is not the primary's, and the node is about to be cloned
 //	data/damaged   if present, the data is ahead of its WAL, and the node is waiting to be cloned
+//	data/suspects  if present, these files are ahead of the WAL, and have yet to be tried. That server's socket is in trial/
+//	data/blanked   where the WAL ended when such files were last found to be no table's
 //	servers.json   Tenure's id and servers, as hold has last known them
 //	watch.json     the same, for this program
 //	addresses.json where the members' names last led

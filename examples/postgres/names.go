@@ -77,6 +77,13 @@ func logIn(ctx context.Context, conninfo string) (*pgx.Conn, error) {
 	return pgx.ConnectConfig(ctx, config)
 }
 
+// logInAt looks up no name.
+func logInAt(ctx context.Context, config *pgx.ConnConfig, socket pgconn.DialFunc) (*pgx.Conn, error) {
+	useDial(&config.Config)
+	config.DialFunc = socket
+	return pgx.ConnectConfig(ctx, config)
+}
+
 func connectWith(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
 	useDial(config)
 	return pgconn.ConnectConfig(ctx, config)

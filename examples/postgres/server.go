@@ -106,6 +106,9 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err != nil {
 		return err
 	}
+	if err := n.trySuspects(context.WithoutCancel(ctx), raised); err != nil {
+		return err
+	}
 	if err := n.launch(ctx, newAlias(), raised...); err != nil || r != "" || !saved.outlastsRestart() {
 		return err
 	}
@@ -150,9 +153,11 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 	cmd := exec.Command(self, "parent", "--dir", n.Dir, "--bin", n.Bin, "--", "-D", dataDir, "-h", cmp.Or(strings.Join(ipsOf(host), ","), host), "-p", port)
 	cmd.Args = slices.Concat(cmd.Args, options, loggedCancels)
 	cmd.Args = append(cmd.Args, standbys.option(), outlivingMemory,
-		"--dynamic_shared_memory_type=posix", // filter.go would keep System V's from ever being freed.
-		"--recovery_min_apply_delay=0",       // A seal would wait for it.
-		"--restart_after_crash=off")          // Or a primary would show the commits that had been waiting, with the gate open.
+		"--dynamic_shared_memory_type=posix",  // filter.go would keep System V's from ever being freed.
+		"--primary_slot_name=",                // See role,
+		"--wal_retrieve_retry_interval=200ms", // for both.
+		"--recovery_min_apply_delay=0",        // A seal would wait for it.
+		"--restart_after_crash=off")           // Or a primary would show the commits that had been waiting, with the gate open.
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

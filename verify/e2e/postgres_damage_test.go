@@ -149,20 +149,46 @@ func TestAcceptancePostgresPromotesNoPrimaryWhoseWALWasReset(t *testing.T) {
 	}
 }
 
-func TestAcceptancePostgresTakesNoIndexBuildForDamage(t *testing.T) {
-	bug := known.ByHand(t, "pg-sound-primary-is-condemned")
-	d, primary := idle(t, "TENURE_TTL=15s")
-	d.run(primary, "create table big as select md5(i::text) x from generate_series(1, 1000000) i", "checkpoint")
-	session := must(primary.dial(t.Context(), ""))
-	defer session.Close(t.Context())
-	send(session, "create index on big (x)")
-	eventually(t, "pages of the index to be written", func() bool {
-		return len(primary.column("select pid from pg_stat_progress_create_index where tuples_done > 10000")) > 0
-	})
-	d.cutPower(append([]*postgres{primary}, d.others(primary)...)...)
-	d.start(primary)
-	eventually(t, "it to run, or to refuse", func() bool { return primary.startedAt() != nil || d.has(primary, "data/damaged") })
-	if d.has(primary, "data/damaged") {
-		bug.Errorf("it is condemned, though it has all that it wrote")
+// One standby lacks the last commit and the other has lost its disk, so only the primary has it.
+func TestAcceptancePostgresTakesNoNewFileForDamage(t *testing.T) {
+	const besidePrepared = "beside a prepared transaction"
+	for name, statement := range map[string]string{
+		"an index": "create index on big (x)", "a rewritten table": "cluster big using big_pkey", besidePrepared: "create index on big (x)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newCluster(t).founded().newDatabase("pg", 101)
+			d.appendSettings("max_prepared_transactions = 1")
+			d.startAll()
+			primary, condemned := d.settled(), t.Errorf
+			if name == besidePrepared {
+				condemned = known.Bug(t, "pg-suspect-cannot-be-cleared").Errorf
+				d.run(primary, "begin", "create table pending ()", "prepare transaction 'p'")
+			}
+			lost, behind := d.others(primary)[0], d.others(primary)[1]
+			d.run(primary, "create table big (x int primary key)", "insert into big select generate_series(1, 20000)", "vacuum freeze analyze")
+			d.crash(behind)
+			d.commit(primary)
+			d.crash(lost)
+			d.run(primary, "checkpoint")
+			unflushed := primary.walEraser()
+			session := must(primary.connect(t.Context()))
+			defer session.Close(t.Context())
+			must(session.Exec(t.Context(), "begin; "+statement))
+			d.cutPower(primary)
+			d.shell(primary, unflushed)
+			d.shell(lost, "rm -r data")
+			d.startAll()
+			eventually(t, "it to run, or to refuse", func() bool { return primary.startedAt() != nil || d.has(primary, "data/damaged") })
+			if d.has(primary, "data/damaged") {
+				condemned("it is condemned, though no table has a page that is ahead")
+				return
+			}
+			primary.prints("ahead of the WAL")
+			eventually(t, "the other to run", func() bool { return behind.startedAt() != nil })
+			d.shell(primary, "rm doubt")
+			d.shell(behind, "rm -f doubt")
+			d.commit(d.nodes...)
+			d.allAgree()
+		})
 	}
 }

@@ -1,0 +1,12 @@
+# pg-suspect-cannot-be-cleared: a sound primary is condemned if its server cannot say that a new file is unused
+
+**Open.** It is what is left of [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md), and was found by the model that fixed that. It loses no row. It costs a clone, or leaves no primary until an operator acts if another node has lost its data too.
+
+A power cut meets `CREATE INDEX` or a rewrite, and one of these holds:
+
+- The database has a prepared transaction. Its new files are in no catalog yet, and it may still commit them. Its record in the WAL lists them, so reading that would be the cure.
+- The server takes no session there: the dead primary had a catalog locked, as in `VACUUM FULL pg_class`, or the database allows no connections.
+
+A hash index that is growing may also write one empty page ahead of its WAL, in a file that is in use. That was reasoned, and not run.
+
+**The test.** The case of a prepared transaction in `TestAcceptancePostgresTakesNoNewFileForDamage` is expected to fail.

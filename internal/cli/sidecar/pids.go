@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,12 +25,8 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
 	printed, err := db.ask(ctx, "pids", db.Pids)
-	switch named := slices.DeleteFunc(strings.Fields(printed), db.isBystander); {
-	case err != nil:
-	case len(named) == 0 && strings.TrimSpace(printed) != "":
-		err = errors.New("it names only tenure hold itself, or what has started that")
-	default:
-		pids, err = parsePids(strings.Join(named, " "))
+	if err == nil {
+		pids, err = db.sift(printed)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the pids hook: %w", err)
@@ -37,11 +34,44 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 	return pids, nil
 }
 
-// isBystander is true of a process that has the pids hook in its command line: we, another tenure hold, or a sudo or an init that has
-// started one. A search of command lines finds those whatever it looks for, and to kill them would stop no database.
+// sift finds the database's processes in what the pids hook has printed.
+func (db database) sift(printed string) ([]int, error) {
+	named := slices.DeleteFunc(strings.Fields(printed), db.isBystander)
+	if len(named) == 0 && strings.TrimSpace(printed) != "" {
+		return nil, errors.New("it names only tenure hold itself, or what has started that")
+	}
+	if i := slices.IndexFunc(named, isAncestor); i >= 0 {
+		return nil, fmt.Errorf("it names process %s, which has started tenure hold and so is never killed; name only the database, "+
+			"or if that is the database, start tenure hold from another process", named[i])
+	}
+	return parsePids(strings.Join(named, " "))
+}
+
+// isBystander is true of a process that a search may find, and whose death would stop no database: we, another tenure hold, or a shell,
+// a sudo or an init that has started one. Any other ancestor may be the database, so to leave it out in silence could make two leaders.
 func (db database) isBystander(pid string) bool {
 	line, _ := os.ReadFile("/proc/" + pid + "/cmdline") // parsePids judges what is no process.
-	return pid == strconv.Itoa(os.Getpid()) || strings.Contains(string(line), db.Pids)
+	program, _ := os.Readlink("/proc/" + pid + "/exe")
+	ours, _ := os.Readlink("/proc/self/exe")
+	holds := slices.Contains(strings.Fields(strings.ReplaceAll(string(line), "\x00", " ")), "hold")
+	switch {
+	case pid == strconv.Itoa(os.Getpid()), strings.Contains(string(line), db.Pids):
+		return true
+	case isAncestor(pid):
+		return holds || shell.MatchString(program)
+	}
+	return holds && program == ours
+}
+
+var shell = regexp.MustCompile(`/((a|ba|da|k|z|fi)?sh|busybox)( \(deleted\))?$`)
+
+func isAncestor(pid string) bool {
+	for p := os.Getppid(); p != 0; p = parentOf(p) {
+		if strconv.Itoa(p) == pid {
+			return true
+		}
+	}
+	return false
 }
 
 // checkPids says why the database could not be promoted now for want of a process to kill, if there is a reason.

@@ -19,6 +19,8 @@ func adoptOrphans() error { return nil }
 
 func killDescendants(int) []int { return nil }
 
+func parentOf(int) int { return 0 }
+
 func killAllBut(leader int) []int {
 	_ = syscall.Kill(-leader, syscall.SIGKILL) // It may have ended.
 	return nil

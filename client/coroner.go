@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
+	"tenure/internal/certs"
 	"tenure/internal/coroner"
 )
 
@@ -66,7 +71,15 @@ func init() {
 func beCoroner() error {
 	// A service manager signals whatever a crash has left, and the log's reader may have died too.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
-	will, err := coroner.Await(os.Stdin, Will.Prepare)
+	var security atomic.Pointer[tls.Config]
+	var loading sync.Once
+	will, err := coroner.Await(os.Stdin, func(w Will) {
+		w.Prepare()
+		if w.Certs != "" {
+			loading.Do(func() { go followCerts(w.Certs, &security) })
+		}
+	})
+	will.TLS = security.Load()
 	if err != nil {
 		return fmt.Errorf("the coroner has no proof of a death: %w", err)
 	}
@@ -75,6 +88,16 @@ func beCoroner() error {
 	}
 	fmt.Fprintf(os.Stderr, "tenure: node %s is dead, and its leases have been released\n", will.Node)
 	return nil
+}
+
+// followCerts keeps the last whole certificates for as long as the process lives.
+func followCerts(dir string, into *atomic.Pointer[tls.Config]) {
+	for ; ; time.Sleep(time.Second) {
+		if store, err := certs.Load(dir); err == nil {
+			into.Store(store.ClientConfig())
+			store.Follow(context.Background())
+		}
+	}
 }
 
 // startCoroner returns nil if none was asked for.

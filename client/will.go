@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -37,6 +38,8 @@ type Will struct {
 	ClusterID string
 	Servers   []string
 	Certs     string
+	// TLS is used in place of Certs, if whoever has the will sets it. By the time of the death the directory may be half replaced.
+	TLS *tls.Config `json:"-"`
 }
 
 // Will returns the node's will as it stands. Its list of servers goes out of date when they are replaced.
@@ -72,7 +75,7 @@ func (w Will) deregister(ctx context.Context, request *pb.DeregisterRequest) err
 	if err != nil {
 		return err
 	}
-	cluster := &Cluster{ID: w.ClusterID, Servers: w.Servers, Certs: w.Certs}
+	cluster := &Cluster{ID: w.ClusterID, Servers: w.Servers, Certs: w.Certs, TLS: w.TLS}
 	_, _, err = cluster.open()
 	if err != nil {
 		return err

@@ -248,6 +248,10 @@ func readCredentials(dir string, last *credentials) (*credentials, error) {
 	if last != nil && last.files.equal(read) && time.Now().Before(last.expires) {
 		return last, nil
 	}
+	return parseCredentials(read)
+}
+
+func parseCredentials(read files) (*credentials, error) {
 	own, err := tls.X509KeyPair(read.cert, read.key)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ type executor struct {
 }
 
 func (e executor) dial() (*client.Conn, error) {
-	return client.Dial(client.Cluster{ID: e.will.ClusterID, Servers: e.will.Servers, Certs: e.will.Certs, Log: e.db.host.Log})
+	return client.Dial(client.Cluster{ID: e.will.ClusterID, Servers: e.will.Servers, Certs: e.will.Certs, TLS: e.will.TLS, Log: e.db.host.Log})
 }
 
 // renewUntil keeps the lease from running out. A ttl is at least four times MinHookTime.

@@ -36,6 +36,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/certs"
 )
 
 // Hooks are shell commands. Each has TENURE_SHARD in its environment, and TENURE_TOKEN if it is run
@@ -146,10 +147,11 @@ func Run(ctx context.Context, o Options) error {
 		return keepers[shard].position(canvass)
 	}
 	o.Node.Leading = func(shard string) bool { return keepers[shard].serving.Load() }
-	node, err := join(ctx, o)
+	node, store, err := join(ctx, o)
 	if err == nil {
 		for _, k := range keepers {
 			k.node = node
+			k.certs = store
 		}
 		err = stand(ctx, node, o)
 	}
@@ -181,12 +183,20 @@ func (db database) awaitPromotions(ctx context.Context) {
 	}
 }
 
-func join(ctx context.Context, o Options) (node *client.Node, err error) {
-	o.Node.Cluster, err = o.Cluster()
-	if err != nil {
-		return nil, err
+func join(ctx context.Context, o Options) (node *client.Node, store *certs.Store, err error) {
+	if o.Node.Cluster, err = o.Cluster(); err != nil {
+		return nil, nil, err
 	}
-	return client.Join(ctx, o.Node)
+	if dir := o.Node.Cluster.Certs; dir != "" {
+		if store, err = certs.Load(dir); err != nil {
+			return nil, nil, err
+		}
+		store.Log = o.Log
+		o.Node.Cluster.TLS = store.ClientConfig()
+		go store.Follow(ctx)
+	}
+	node, err = client.Join(ctx, o.Node)
+	return node, store, err
 }
 
 // stand returns when it is time to leave.

@@ -11,12 +11,14 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/certs"
 )
 
 // A keeper makes the database lead one shard while it has the lease, and at no other time.
 type keeper struct {
-	db   database
-	node *client.Node // Set before it stands.
+	db    database
+	node  *client.Node // Set before it stands,
+	certs *certs.Store // as is this, unless calls are in plain text.
 	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
 	busy, serving atomic.Bool
 	// parting means that the database has led and been demoted because we are ending, and that its last position has yet to be read.
@@ -290,7 +292,11 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		return fmt.Errorf("start the promoter: %w", err)
 	}
 	defer promoter.close()
-	dog, err := db.startWatchdog(k.node, lease, promoter, client.Instant(k.doubtUntil.Load()), k.intents.ours)
+	c := charge{DoubtUntil: client.Instant(k.doubtUntil.Load()), Intent: k.intents.ours}
+	if k.certs != nil {
+		c.Certs = new(k.certs.Copy())
+	}
+	dog, err := db.startWatchdog(k.node, lease, promoter, c)
 	if err != nil {
 		return err
 	}

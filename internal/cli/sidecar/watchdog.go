@@ -3,6 +3,7 @@ package sidecar
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/certs"
 )
 
 const (
@@ -37,6 +39,8 @@ type charge struct {
 	DoubtUntil client.Instant
 	// Intent is the revision of the keeper's, if it has one.
 	Intent uint64
+	// Certs are those that the keeper has in use, if it has any.
+	Certs *certs.Copy
 }
 
 type order struct {
@@ -77,6 +81,8 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	}
 	fmt.Fprintln(keeper)
 	c.Will.Prepare()
+	security, stopFollowing := c.followCerts()
+	defer stopFollowing()
 
 	latest, keeperDead := orders.follow(c.order, setFuse)
 	endFuse(latest)
@@ -99,6 +105,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		promotion.doom().await(abortTime)
 	}
 	var stopped atomic.Bool
+	latest.Will.TLS = security
 	executor := executor{db, latest.Will}
 	renewing, enough := context.WithCancel(context.Background())
 	defer enough()
@@ -133,6 +140,20 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	}
 	db.log().Info("released the lease")
 	return nil
+}
+
+// followCerts keeps the last whole certificates, since the directory may be half replaced when they are needed. With none, that is read then.
+func (c charge) followCerts() (_ *tls.Config, stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	if c.Certs == nil {
+		return nil, stop
+	}
+	store, err := c.Certs.Open()
+	if err != nil { // They have just expired.
+		return nil, stop
+	}
+	go store.Follow(ctx)
+	return store.ClientConfig(), stop
 }
 
 // tiePromotion has the watchdog's death end the promotion, if there is a pids hook. To kill the database is not enough: it may be
@@ -235,7 +256,8 @@ type watchdog struct {
 }
 
 // startWatchdog returns once the watchdog is watching, with the database tied to its fuse, and keeps it told of the lease's deadline.
-func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, doubtUntil client.Instant, intent uint64) (*watchdog, error) {
+// It is given the keeper's part of the charge.
+func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, c charge) (*watchdog, error) {
 	dog := &watchdog{db: db, ready: make(event), stopping: make(event), exited: make(event)}
 	if err := dog.findPids(lease.Context()); err != nil {
 		return nil, err
@@ -268,9 +290,10 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 		will.Margin = 0 // The watchdog releases only when it has done what that is for.
 		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will, Pids: *dog.pids.Load()}
 	}
+	c.Database, c.order, c.Promoter, c.Brand = db, dog.next(), p.pid, p.brandValue
 	go func() {
 		// The hooks may be longer than the pipe, so this alone waits for room.
-		err := json.NewEncoder(ours).Encode(charge{Database: db, order: dog.next(), Promoter: p.pid, Brand: p.brandValue, DoubtUntil: doubtUntil, Intent: intent})
+		err := json.NewEncoder(ours).Encode(c)
 		for ; err == nil; err = dog.tell(dog.next()) {
 			time.Sleep(feedEvery)
 		}

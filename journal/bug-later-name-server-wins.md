@@ -21,9 +21,9 @@ Single runs of `tenure cluster status`, on real processes in a network namespace
 | Give the first a longer start | Any fixed time can be passed, and a dead first server would cost it on every command |
 | Never ask the later ones | Every command fails while the first is dead |
 
-**What is left.** A process believes a wrong guess until the first name server has answered once. A dial checks whom it has reached, so that costs only time. But `tenure cluster publish --hosts-file` can write such
-an address, which stays until its next look-up.
+**What is left.** A process believes a wrong guess until the first name server has answered once. A dial checks whom it has reached, so that costs only time.
+`tenure cluster publish --hosts-file` could write such an address, and with `--once` leave it there. It now takes no guess (`lookup.Sure`), and so waits 5 s or more for a dead first name server, as other programs do.
 
 **Besides,** a failed write of `addresses.json` was not tried again until an address changed. It is now tried at the next answer.
 
-**The tests** are `TestASlowNameServerOverrulesALaterOneThatDiffers` and `TestASaveThatFailedIsTriedAgain`.
+**The tests** are `TestASlowNameServerOverrulesALaterOneThatDiffers`, `TestALaterNameServersGuessIsNotPublished` and `TestASaveThatFailedIsTriedAgain`.

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -22,6 +22,9 @@ import (
 // publishEvery is well inside the seconds for which a newcomer is a learner, so it is published
 // before any old server can be switched off.
 const publishEvery = 500 * time.Millisecond
+
+// firstLookUpTime outlasts the system resolver's waits for a dead name server: 5 s for each search domain.
+const firstLookUpTime = time.Minute
 
 type clusterPublish struct {
 	File      string `placeholder:"PATH" help:"Write the addresses here, one a line, for nodes that use file:PATH or a URL."`
@@ -41,15 +44,42 @@ func (c *clusterPublish) Validate() error {
 // Run fails only at first. Later it leaves the last list in place through any trouble, since a list
 // that may be stale is worth more to a node than none.
 func (c *clusterPublish) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	w := publisher{clusterPublish: c, program: p, cluster: o.Cluster, resolver: lookup.System}
-	if err := w.refresh(ctx, p.Timeout); err != nil || c.Once {
+	w := publisher{clusterPublish: c, program: p, cluster: o.Cluster, resolver: lookup.Sure}
+	w.hook = changeHook{command: c.OnChange, program: p}
+	if !c.Once {
+		w.hook.patience = hookPatience
+	}
+	return w.run(ctx)
+}
+
+func (w *publisher) run(ctx context.Context) error {
+	if err := w.refresh(ctx, firstLookUpTime); err != nil {
 		return err
 	}
-	trouble := narrator{program: p}
-	for operator.Pause(ctx, publishEvery) == nil {
-		if err := w.refresh(ctx, publishEvery); err != nil && ctx.Err() == nil {
+	w.hook.startIfDue(ctx)
+	if w.Once {
+		return w.hook.finish(<-w.hook.ended)
+	}
+	trouble := narrator{program: w.program}
+	for first, ticks := true, time.Tick(publishEvery); ctx.Err() == nil; {
+		var err error
+		select {
+		case <-ticks:
+			err = w.refresh(ctx, publishEvery)
+			w.hook.startIfDue(ctx)
+		case err = <-w.hook.ended:
+			if err = w.hook.finish(err); err != nil && first && ctx.Err() == nil && !errors.Is(err, errHookKilled) {
+				return err
+			}
+			first = false
+		case <-ctx.Done():
+		}
+		if err != nil && ctx.Err() == nil {
 			trouble.update("keeping the last list: ", explain(err))
 		}
+	}
+	if w.hook.running != nil {
+		<-w.hook.ended // It is being killed.
 	}
 	return nil
 }
@@ -59,6 +89,7 @@ type publisher struct {
 	program  *program
 	cluster  pb.ClusterServiceClient
 	resolver *lookup.Resolver
+	hook     changeHook
 
 	status *pb.StatusResponse // The latest.
 	// What has been published. There are IP addresses only for a hosts file.
@@ -66,7 +97,7 @@ type publisher struct {
 	missing        []string // The names that did not resolve last time.
 }
 
-// refresh publishes the servers if they, or the addresses that their names lead to, differ from those published. Names are
+// refresh writes the files if the servers, or the addresses that their names lead to, differ from those published. Names are
 // followed even if the cluster does not answer.
 func (w *publisher) refresh(ctx context.Context, lookUpTime time.Duration) error {
 	status, unanswered := w.cluster.Status(ctx, &pb.StatusRequest{})
@@ -82,12 +113,13 @@ func (w *publisher) refresh(ctx context.Context, lookUpTime time.Duration) error
 		return cmp.Or(err, unanswered)
 	}
 	w.addresses = nil // If only some of it is written, whatever comes next is a change.
-	if err := w.publish(ctx, w.program, addresses, ips); err != nil {
+	if err := w.write(addresses, ips); err != nil {
 		return err
 	}
 	w.addresses = addresses
 	w.ips = ips
-	return w.program.print(w.status, fmt.Sprintf("published configuration %d: %s", w.status.Config, strings.Join(addresses, " ")))
+	w.hook.due = proto.CloneOf(w.status) // A new one even if only the IP addresses have changed.
+	return nil
 }
 
 // resolve leaves out a server whose name has never resolved or no longer exists, as may be so of one that is being replaced.
@@ -120,26 +152,14 @@ func (w *publisher) resolve(ctx context.Context, addresses []string, within time
 	return slices.Compact(ips), nil
 }
 
-func (c *clusterPublish) publish(ctx context.Context, p *program, addresses, ips []string) error {
+func (c *clusterPublish) write(addresses, ips []string) error {
 	if c.File != "" {
 		if err := client.WriteServers(c.File, addresses); err != nil {
 			return err
 		}
 	}
 	if c.HostsFile != "" {
-		if err := c.writeHosts(ips); err != nil {
-			return err
-		}
-	}
-	if c.OnChange == "" {
-		return nil
-	}
-	command := exec.CommandContext(ctx, "sh", "-c", c.OnChange)
-	command.Env = append(os.Environ(), "TENURE_SERVERS="+strings.Join(addresses, ","))
-	command.Stdout = p.stderr
-	command.Stderr = p.stderr
-	if err := command.Run(); err != nil {
-		return fmt.Errorf("--on-change: %w", err)
+		return c.writeHosts(ips)
 	}
 	return nil
 }

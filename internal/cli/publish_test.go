@@ -45,6 +45,7 @@ func TestTheHostsFileFollowsTheServersNames(t *testing.T) {
 			clusterPublish: &clusterPublish{HostsFile: filepath.Join(t.TempDir(), "hosts"), DNSName: "all"},
 			program:        &program{stdout: &said, stderr: &said}, cluster: &cluster, resolver: lookup.New(&cluster, time.Second),
 		}
+		w.hook.program = w.program
 		for _, step := range []struct {
 			story       string
 			ips         map[string]string
@@ -61,6 +62,9 @@ func TestTheHostsFileFollowsTheServersNames(t *testing.T) {
 			cluster.ips.Store(&step.ips)
 			cluster.trouble = step.trouble
 			err := w.refresh(t.Context(), time.Second)
+			if w.hook.startIfDue(t.Context()); w.hook.running != nil {
+				err = errors.Join(err, w.hook.finish(<-w.hook.ended))
+			}
 			file, _ := os.ReadFile(w.HostsFile)
 			if words := said.String(); err != nil || string(file) != step.file || !strings.Contains(words, step.words) || step.words == "" && words != "" {
 				t.Errorf("%s: the file has %q, after %q and %v", step.story, file, words, err)

@@ -31,6 +31,10 @@ const (
 // well within its patience, which is what a failover loses to one that does not.
 var System = New(new(Machine), 50*time.Millisecond)
 
+// Sure is System without the guesses of later name servers, for a caller that cannot check whom an address leads to. It waits
+// for a dead name server as other programs do.
+var Sure = New(net.DefaultResolver, 50*time.Millisecond)
+
 // A Service answers queries, as a [net.Resolver] does.
 type Service interface {
 	LookupHost(ctx context.Context, host string) ([]string, error)

@@ -21,6 +21,7 @@ type claim struct {
 // have gone to another cluster, and a node that joined that one would be granted shards which already have holders.
 type claims struct {
 	given, discovered []string
+	behind            []string         // The addresses of the names among those.
 	of                map[string]claim // By address.
 	sourceErr         error
 }
@@ -70,7 +71,7 @@ func (c *claims) agreed() *pb.Configuration {
 
 // worthAsking returns the addresses that were given or discovered, and all that those lead to, as a retired server does.
 func (c *claims) worthAsking() []string {
-	addresses := slices.Concat(c.given, c.discovered)
+	addresses := slices.Concat(c.given, c.discovered, c.behind)
 	for i := 0; i < len(addresses); i++ {
 		said := c.of[addresses[i]]
 		for _, server := range said.config.GetServers() {

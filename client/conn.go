@@ -104,7 +104,7 @@ func (c *Conn) Close() error {
 	for _, channel := range channels {
 		channel.Close()
 	}
-	c.file.close()
+	c.cluster.saveAtLast(c.file.close)
 	return nil
 }
 

@@ -95,6 +95,7 @@ type search struct {
 	ctx       context.Context
 	sightings chan sighting
 	asked     map[string]bool // True while the answer is awaited.
+	hearsay   []string        // What the source has named.
 	open      int
 	outside   int              // Of open, those that ask the source or its hearsay.
 	errs      map[string]error // The latest of each address.
@@ -208,6 +209,7 @@ func (s *search) askKnownAgain() {
 		}
 	}
 	s.ask(known, s.visit)
+	s.ask(s.conn.cluster.behind(s.hearsay), s.visitHearsay)
 }
 
 func (s *search) note(seen sighting) {
@@ -222,7 +224,11 @@ func (s *search) note(seen sighting) {
 		s.errs[seen.address] = seen.err
 	}
 	s.ask(s.conn.addresses(), s.visit) // The answer may have had a newer configuration.
+	s.hearsay = append(s.hearsay, seen.hearsay...)
 	s.ask(seen.hearsay, s.visitHearsay)
+	if seen.outside {
+		s.ask(s.conn.cluster.behind([]string{seen.address}), s.visitHearsay)
+	}
 }
 
 // failure joins what went wrong at the source, at the known servers and, if there is room, elsewhere.
@@ -259,7 +265,7 @@ func (c *Conn) addresses() []string {
 	for _, server := range c.config.GetServers() {
 		addresses = append(addresses, server.Address)
 	}
-	return append(addresses, c.cluster.Servers...)
+	return slices.Concat(addresses, c.cluster.Servers, c.cluster.behind(c.cluster.Servers, c.config))
 }
 
 func (c *Conn) visit(ctx context.Context, address string) sighting {

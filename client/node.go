@@ -39,6 +39,7 @@ type Node struct {
 	mu         sync.Mutex
 	core       *holder.Node
 	servers    *pb.Configuration // The newest heard of.
+	hearsay    []string          // What the source has last named.
 	timer      *time.Timer
 	wake       Instant
 	sessions   map[holder.SessionID]*session
@@ -82,8 +83,15 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 }
 
 func register(ctx context.Context, cfg Config) (*Node, error) {
-	file, known, err := cfg.Cluster.open()
-	if err != nil {
+	var file *stateFile
+	var known *pb.Configuration
+	var err error
+	unread := func(why error) error {
+		return fmt.Errorf("join as %s: %w", cfg.Name, withHint(fmt.Errorf("%w while reading the node's own files", why), false))
+	}
+	if why := onDisk(ctx, func() { file, known, err = cfg.Cluster.open() }); why != nil {
+		return nil, unread(why)
+	} else if err != nil {
 		return nil, err
 	}
 	if known == nil && cfg.Cluster.ID == "" {
@@ -101,7 +109,9 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	deciding := cfg.deciding()
 	deciding.Known = known
 	stamps := newStampFile(cfg.Cluster.StateFile, cfg.Cluster.log())
-	deciding.Stamp = stamps.load(cmp.Or(cfg.Cluster.ID, known.GetClusterId()))
+	if why := onDisk(ctx, func() { deciding.Stamp = stamps.load(cmp.Or(cfg.Cluster.ID, known.GetClusterId())) }); why != nil {
+		return nil, unread(why)
+	}
 	core, err := holder.New(Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		return nil, err
@@ -260,8 +270,10 @@ func (n *Node) releaseSingly(ctx context.Context) {
 func (n *Node) Drop() {
 	n.step(n.core.Drop)
 	n.coroner.Wait() // Or it would release them, if the process now exited.
-	n.file.close()
-	n.stamps.flush()
+	n.cfg.Cluster.saveAtLast(func() {
+		n.file.close()
+		n.stamps.flush()
+	})
 }
 
 func await(ctx context.Context, done <-chan struct{}) error {
@@ -371,7 +383,10 @@ func (n *Node) discover() {
 		if err != nil && n.core.Err() == nil {
 			n.complain(now, err)
 		}
-		n.core.Discovered(now, addresses)
+		if len(addresses) > 0 {
+			n.hearsay = addresses
+		}
+		n.core.Discovered(now, slices.Concat(n.hearsay, n.cfg.Cluster.behind(slices.Concat(n.hearsay, n.cfg.Cluster.Servers), n.servers)))
 	})
 }
 

@@ -44,7 +44,7 @@ func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Co
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.began = time.Now()
-	defer time.AfterFunc(leaderGrace, p.news.Ring).Stop()
+	graces := time.Tick(leaderGrace) // A look-up that ends is no news until its dial has.
 	var agreed string
 	var agreedAt time.Time
 	complain := time.After(2 * connectTimeout)
@@ -67,6 +67,7 @@ func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Co
 		}
 		select {
 		case <-p.news:
+		case <-graces:
 		case <-doubtEnds:
 		case <-complain:
 			complain = time.After(logEvery)
@@ -118,6 +119,7 @@ func (p *poll) note(ctx context.Context, change func(*claims)) {
 
 // askAll begins to ask each address that is new, and gives up those that have made no claim, and that nobody names any more.
 func (p *poll) askAll(ctx context.Context) {
+	p.claims.behind = p.cluster.behind(slices.Concat(p.claims.given, p.claims.discovered), p.claims.rivals()...)
 	wanted := p.claims.worthAsking()
 	for address, stop := range p.asking {
 		if !slices.Contains(wanted, address) && p.claims.clusterAt(address) == "" {

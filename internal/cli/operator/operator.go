@@ -18,9 +18,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/lookup"
 )
 
 // ErrGaveUp is part of the error of a call that outlasted the operator's patience.
@@ -108,7 +110,7 @@ func (o *Operator) Survey(ctx context.Context, within time.Duration) []Finding {
 		defer cancel()
 		addresses, _ = o.discovery.Addresses(ctx) // A call's error says why there are none.
 	}
-	found := o.describe(ctx, addresses, within)
+	found := o.describeEach(ctx, addresses, within)
 	var more []string
 	for _, f := range found {
 		for _, s := range f.GetConfiguration().GetServers() {
@@ -124,6 +126,31 @@ func (o *Operator) Survey(ctx context.Context, within time.Duration) []Finding {
 			f = Finding{Address: f.Address, Err: pb.Refuse(pb.Reason_WRONG_CLUSTER, "the address has gone to cluster %s", id)}
 		}
 		found = append(found, f)
+	}
+	return found
+}
+
+// describeEach takes a name with several addresses for as many servers, unless a configuration lists it.
+func (o *Operator) describeEach(ctx context.Context, addresses []string, within time.Duration) (found []Finding) {
+	first := o.describe(ctx, addresses, within)
+	var listed, behind []string
+	for _, f := range first {
+		listed = append(append(listed, f.GetServer().GetAddress()), Addresses(f.GetConfiguration().GetServers())...)
+	}
+	for _, f := range first {
+		if several, _ := lookup.System.Last(f.Address); len(several) > 1 && !slices.Contains(listed, f.Address) {
+			behind = append(behind, several...)
+		} else {
+			found = append(found, f)
+		}
+	}
+	for _, f := range o.describe(ctx, behind, within) {
+		same := func(g Finding) bool {
+			return g.Address == f.Address || f.Err == nil && g.Err == nil && proto.Equal(f.Server, g.Server)
+		}
+		if !slices.ContainsFunc(found, same) {
+			found = append(found, f)
+		}
 	}
 	return found
 }

@@ -155,7 +155,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
-| [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | open |
+| [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
 | [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | open |
 | [drain-deposes-after-an-election](bug-drain-deposes-after-an-election.md) | a primary is demoted though no standby can take over | open |
@@ -354,6 +354,13 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [unnamed-waits](bug-unnamed-waits.md) | rebooted servers waited for a server that they did not name | fixed |
 | [leader-crosses-its-seat](bug-leader-crosses-its-seat.md) | a new leader opened a census, and sound voters lost their seats | fixed |
 | [old-gossip-takes-a-seat](bug-old-gossip-takes-a-seat.md) | a leader gave a voter's seat back to a run that had ended | fixed |
+| [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | fixed |
+| [pg-copy-of-a-standby](bug-pg-copy-of-a-standby.md) | a standby's copy acknowledged as the original | fixed |
+| [one-name-no-start](bug-one-name-no-start.md) | a name with several addresses counted as one server | fixed |
+| [close-hangs-with-the-disk](bug-close-hangs-with-the-disk.md) | `Close` waited for ever for the disk with the state file | fixed |
+| [hold-kills-its-parent](bug-hold-kills-its-parent.md) | the fuse killed the shell that had started `hold` | fixed |
+| [hung-hook-stops-publishing](bug-hung-hook-stops-publishing.md) | one hung `--on-change` stopped `cluster publish` for good | fixed |
+| [watchdog-reads-a-bad-certificate](bug-watchdog-reads-a-bad-certificate.md) | a watchdog could not release while the certificate was half replaced | fixed |
 | [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |
 | [hand-over-awaits-a-seat](bug-hand-over-awaits-a-seat.md) | a reshape stalled if the successor needed a voter that had rebooted | fixed |
 | [slow-look-up](bug-slow-look-up.md) | name servers that were slow or down cut nodes off, and kept a cluster from electing a leader | fixed |

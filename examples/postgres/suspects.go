@@ -89,7 +89,7 @@ func (n *node) awaitVerdict(ctx context.Context, files []string) error {
 	})
 }
 
-// firstInUse also counts a file that a prepared transaction may yet commit.
+// firstInUse also counts any file that a prepared transaction might yet commit. A server in recovery does not list those transactions.
 func (n *node) firstInUse(ctx context.Context, files []string) (string, error) {
 	for _, file := range files {
 		folder, number := filepath.Split(relationFile.ReplaceAllString(file, "$1"))
@@ -103,7 +103,7 @@ func (n *node) firstInUse(ctx context.Context, files []string) (string, error) {
 			}
 		}
 		var used bool
-		const query = "select pg_filenode_relation(0, $1::text::oid) is not null or exists (select from pg_prepared_xacts where database = current_database())"
+		const query = "select pg_filenode_relation(0, $1::text::oid) is not null or current_setting('max_prepared_transactions') <> '0'"
 		if err := n.askOnTrial(ctx, database, query, number, &used); err != nil {
 			return "", err
 		} else if used {

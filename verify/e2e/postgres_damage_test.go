@@ -151,19 +151,19 @@ func TestAcceptancePostgresPromotesNoPrimaryWhoseWALWasReset(t *testing.T) {
 
 // One standby lacks the last commit and the other has lost its disk, so only the primary has it.
 func TestAcceptancePostgresTakesNoNewFileForDamage(t *testing.T) {
-	const besidePrepared = "beside a prepared transaction"
+	const besidePrepared = "transactions may be prepared"
 	for name, statement := range map[string]string{
 		"an index": "create index on big (x)", "a rewritten table": "cluster big using big_pkey", besidePrepared: "create index on big (x)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newCluster(t).founded().newDatabase("pg", 101)
-			d.appendSettings("max_prepared_transactions = 1")
-			d.startAll()
-			primary, condemned := d.settled(), t.Errorf
+			condemned := t.Errorf
 			if name == besidePrepared {
 				condemned = known.Bug(t, "pg-suspect-cannot-be-cleared").Errorf
-				d.run(primary, "begin", "create table pending ()", "prepare transaction 'p'")
+				d.appendSettings("max_prepared_transactions = 1")
 			}
+			d.startAll()
+			primary := d.settled()
 			lost, behind := d.others(primary)[0], d.others(primary)[1]
 			d.run(primary, "create table big (x int primary key)", "insert into big select generate_series(1, 20000)", "vacuum freeze analyze")
 			d.crash(behind)

@@ -40,11 +40,12 @@ func (db database) sift(printed string) ([]int, error) {
 	if len(named) == 0 && strings.TrimSpace(printed) != "" {
 		return nil, errors.New("it names only tenure hold itself, or what has started that")
 	}
-	if i := slices.IndexFunc(named, isAncestor); i >= 0 {
+	pids, err := parsePids(strings.Join(named, " "))
+	if i := slices.IndexFunc(named, isAncestor); i >= 0 && err == nil {
 		return nil, fmt.Errorf("it names process %s, which has started tenure hold and so is never killed; name only the database, "+
 			"or if that is the database, start tenure hold from another process", named[i])
 	}
-	return parsePids(strings.Join(named, " "))
+	return pids, err
 }
 
 // isBystander is true of a process that a search may find, and whose death would stop no database: we, another tenure hold, or a shell,

@@ -49,8 +49,8 @@ type Config struct {
 	OnOverrun func(*Lease)
 	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
 	// is chosen. It is called for many shards at once, each on its own goroutine. An error says that the replica
-	// is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is waited for. When ctx ends, after 15 s,
-	// it is made again, and the replica counts as down until one returns. Nil is like returning [ErrNoPosition], which ranks as zero.
+	// is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is waited for. When ctx ends, 15 s after
+	// the last success of a call that it may be queued behind, it is made again, and the replica counts as down until one returns. Nil is like returning [ErrNoPosition], which ranks as zero.
 	// If a shard has a [Candidacy.MaxLag], it is also called about once a second while this node holds that shard.
 	// Rebalancing calls it for a shard that is led, on every candidate, before it moves that. It is called once more before
 	// [Node.Close] releases a shard, or the program does so as [Planned] without having been asked to yield.

@@ -30,6 +30,7 @@ type Node struct {
 	end         context.CancelCauseFunc
 	file        *stateFile
 	stamps      *stampFile
+	readings    readings
 	reshaped    mailbox.Bell   // Rung when servers has changed.
 	coroner     sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
 
@@ -225,7 +226,9 @@ func (n *Node) handling() bool {
 // finishClosing closes stopped once only the cluster is left to wait for.
 func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []chan struct{}, stopped chan<- struct{}) error {
 	defer n.Drop()
-	defer time.AfterFunc(n.cfg.margin()+closeTogether, func() { n.releaseSingly(ctx) }).Stop()
+	singlyAt := time.Now().Add(n.cfg.margin() + closeTogether)
+	singly := time.AfterFunc(time.Until(singlyAt), func() { n.releaseSingly(ctx) })
+	defer singly.Stop()
 	for _, returned := range handlers {
 		if err := await(ctx, returned); err != nil {
 			return fmt.Errorf("wait for OnLease to return: %w", err)
@@ -236,7 +239,11 @@ func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []
 	}
 	var tokens []holder.Token
 	n.step(func(Instant) { tokens = slices.Collect(maps.Keys(n.grants)) })
+	pending := singly.Stop() // A shard that went early would use up the time that the node has to start again.
 	n.tellLastPositions(ctx, tokens...)
+	if pending {
+		singly.Reset(max(time.Until(singlyAt), closeTogether))
+	}
 	n.step(n.core.Close)
 	close(stopped)
 	if err := await(ctx, n.Done()); err != nil {

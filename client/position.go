@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A call of Position that has taken this long is given up, and the replica counts as down until another has returned.
+	// A call of Position that has stood still for this long is given up (see readings.go), and the replica counts as down until another has returned.
 	positionTimeout = 15 * time.Second
-	// A planned release waits this long for the last position. The shard is unled meanwhile.
+	// A planned release waits this long for the next of the last positions. The shard is unled meanwhile.
 	lastPositionTimeout = time.Second
 )
 
@@ -21,6 +21,14 @@ func (n *Node) read(ctx context.Context, shard string) holder.Reading {
 	position, err := n.cfg.Position(ctx, shard)
 	none := errors.Is(err, ErrNoPosition)
 	return holder.Reading{Position: position, None: none, Failed: err != nil && !none, Following: n.cfg.Leading != nil && !n.cfg.Leading(shard)}
+}
+
+func (n *Node) readIn(ctx context.Context, r *round, shard string) holder.Reading {
+	reading := n.read(ctx, shard)
+	if !reading.Failed {
+		r.succeed()
+	}
+	return reading
 }
 
 func (n *Node) answerCanvass(now Instant, shards []string) {
@@ -38,7 +46,8 @@ func (n *Node) answerCanvass(now Instant, shards []string) {
 
 // bid ends a canvass exactly once, even if Position ignores its context. A replica that is only slow may be the furthest, so that is no decline.
 func (n *Node) bid(shard string) {
-	ctx, cancel := context.WithTimeout(n.life, positionTimeout)
+	round := n.readings.begin()
+	ctx, cancel := round.whileMoving(n.life, positionTimeout)
 	defer cancel()
 	inTime := context.AfterFunc(ctx, func() {
 		if n.Err() == nil {
@@ -46,7 +55,7 @@ func (n *Node) bid(shard string) {
 			n.bid(shard)
 		}
 	})
-	if reading := n.read(ctx, shard); ctx.Err() == nil && inTime() {
+	if reading := n.readIn(ctx, round, shard); ctx.Err() == nil && inTime() {
 		n.step(func(Instant) { n.core.Answer(shard, reading) })
 	}
 }
@@ -57,11 +66,13 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 	if n.cfg.Position == nil {
 		return
 	}
-	patience := lastPositionTimeout
 	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/2)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	round := n.readings.begin()
+	ctx, cancel := round.whileMoving(ctx, lastPositionTimeout)
 	defer cancel()
 	var reading sync.WaitGroup
 	n.step(func(Instant) {
@@ -73,7 +84,7 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 			default:
 				reading.Go(func() {
 					g.lastPosition.Do(func() {
-						last := n.read(ctx, g.shard)
+						last := n.readIn(ctx, round, g.shard)
 						n.step(func(Instant) { n.core.TellLast(token, last) })
 					})
 				})

@@ -25,12 +25,13 @@ def batches(items: list[T]) -> list[list[T]]:
 
 
 class Agent:
-    """Other threads may only read its flags and its error, and set `ended`."""
+    """Other threads may only read its public fields, and set `ended`."""
 
     def __init__(self, name: str, ttl: float, interval: float, cluster: Cluster, leases: Leases, positions: Positions, log: Log) -> None:
         self.started = Flag()  # It stands for all of its shards, or has ended.
         self.ended = Flag()
         self.error: Exception | None = None
+        self.leaving_since = 0.0  # The time limits of leaving count from here. It moves on while last positions come.
         self._me = {"node": name}
         self._ttl, self._interval = ttl, interval
         self._cluster, self._leases, self._positions, self._log = cluster, leases, positions, log
@@ -196,9 +197,10 @@ class Agent:
         leases = self._leases.held()
         for lease in leases:
             self._positions.ask_last(lease.shard, lease.token)
-        shards, give_up_at = {lease.shard for lease in leases}, now() + self._leave_within
+        readings, self.leaving_since = self._positions.round(), now()
         await within(self._leave_within, self._call("node/stand", withdraw_all=True, request_id=next(self._ids)))
-        while (self._bidding or not shards.isdisjoint(self._positions.open)) and now() < give_up_at:
+        while (self._bidding or self._positions.owed) and now() < self.leaving_since + self._leave_within:
             await asyncio.sleep(POLL)
+            self.leaving_since = max(self.leaving_since, readings.moved)
         for batch in batches(leases):
             await within(self._leave_within, self._release(batch))

@@ -7,7 +7,7 @@ from typing import Any, Callable, Coroutine, Iterable
 
 from .addresses import places_of
 from .agent import MAX_BATCH, Agent
-from .clock import Flag
+from .clock import Flag, now
 from .cluster import Cluster
 from .credentials import Credentials
 from .leases import Leases
@@ -83,7 +83,7 @@ class Node:
     def close(self, timeout: float = 2) -> None:
         """Stops giving out tokens, waits out the margin, and hands every shard on.
 
-        If the cluster leaves a call of that unanswered for `timeout` seconds, the leases run out instead.
+        If the cluster leaves a call of that unanswered for `timeout` seconds, the leases run out instead. It waits as long for the next of the last positions.
         """
         self._close(planned=True, timeout=timeout)
 
@@ -98,7 +98,9 @@ class Node:
             return
         self.ended.set()
         post(self._loop, self._agent.close, planned, timeout)
-        self._finished.wait(self._margin + self._calls_to_leave * timeout)
+        began, patience = now(), self._margin + self._calls_to_leave * timeout
+        while not self._finished.is_set() and (left := max(began, self._agent.leaving_since) + patience - now()) > 0:
+            self._finished.wait(left)
         self._log.written.wait(LOG_GRACE)
 
     def _run(self, work: Coroutine[Any, Any, None]) -> None:

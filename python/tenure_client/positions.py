@@ -10,20 +10,38 @@ from .clock import ThreadClock, now
 from .log import Log
 from .tasks import post, start_thread
 
-HUNG_AFTER = 15  # Seconds. A replica whose reading has taken so long counts as down until that returns.
+HUNG_AFTER = 15  # Seconds. A replica whose reading has stood still for so long counts as down until that returns.
+ROUND = 1  # Readings that are asked for within so many seconds may queue in any order.
 MAX_READERS = 1024  # Threads. While so many readings are stuck, the rest wait.
 ADD_READER_EVERY = 0.001  # While readings wait. So quick ones share a few threads, and slow ones have one each.
 SHARE_OF_A_CORE = 0.2  # None is added while they use more than this between them...
 MAX_DEBT = 0.25  # ...or have within so many seconds.
 
 
+class Round:
+    """Readings that were asked for together. They may queue for a thread or a connection, so none is late while these or earlier ones succeed.
+
+    Later ones do not count, or a shard that is asked about every second would keep a hung one from ever being declined.
+    """
+
+    def __init__(self) -> None:
+        self.began = self.moved = now()
+        self.next: Round | None = None
+
+    def succeed(self) -> None:
+        behind: Round | None = self
+        while behind:
+            behind.moved, behind = now(), behind.next
+
+
 class Positions:
     def __init__(self, read: Callable[[str], int | None], log: Log) -> None:
         self._read, self._log = read, log
-        self.open: set[str] = set()  # The shards that have a bid to come.
+        self._open: dict[str, Round] = {}  # The shards that have a bid to come.
+        self._round = Round()
+        self.owed: set[str] = set()  # The shards whose last position has yet to be read.
         self._asked: dict[str, int] = {}  # The revision of each one's latest canvass, until a reading begins.
         self._stopped: dict[str, int] = {}  # The token of each shard on which the node has stopped acting for good.
-        self._began: dict[str, float] = {}  # The readings that are under way. Each reader adds and removes its own.
         self._hung: dict[str, int] = {}  # The canvasses to decline for those that have hung.
         self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
         self._done: collections.deque[tuple[str, int, bool, int | None]] = collections.deque()  # ...and add to this.
@@ -31,18 +49,25 @@ class Positions:
         self._paid_at = 0.0  # When they will be back within their share.
         self._wanted, self._ready = asyncio.Event(), asyncio.Event()
 
+    def round(self) -> Round:
+        if now() - self._round.began > ROUND:
+            self._round.next = Round()
+            self._round = self._round.next
+        return self._round
+
     def ask(self, shard: str, revision: int) -> None:
         self._asked[shard] = max(revision, self._asked.get(shard, 0))
-        if shard not in self.open:
-            self.open.add(shard)
+        if shard not in self._open:
+            self._open[shard] = self.round()
             self._waiting.append(shard)
             self._wanted.set()
-        elif now() - self._began.get(shard, now()) >= HUNG_AFTER:
+        elif now() - self._open[shard].moved >= HUNG_AFTER:
             self._hung[shard] = revision
             self._ready.set()
 
     def ask_last(self, shard: str, token: int) -> None:
         self._stopped[shard] = token
+        self.owed.add(shard)
         self.ask(shard, token)
 
     async def bids(self, limit: int) -> list[dict[str, Any]]:
@@ -61,7 +86,8 @@ class Positions:
             bids.append({"shard": shard, "canvassed_at": revision, "position": position or 0, "decline": position is None})
             if last:
                 bids[-1] |= {"canvassed_at": self._stopped[shard], "last": True}
-            self.open.remove(shard)
+                self.owed.discard(shard)
+            del self._open[shard]
             self._hung.pop(shard, None)
             if shard in self._asked:  # That may be for a later vacancy, for which this reading began too soon.
                 self.ask(shard, self._asked[shard])
@@ -101,10 +127,10 @@ class Positions:
             while True:
                 shard = self._waiting.popleft()
                 revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
-                self._began[shard] = now()
-                reading = shard, revision, shard in self._stopped, self._position(shard)
-                del self._began[shard]
-                self._done.append(reading)
+                last = shard in self._stopped
+                if (position := self._position(shard)) is not None:
+                    self._open[shard].succeed()
+                self._done.append((shard, revision, last, position))
                 post(loop, self._ready.set)
         self._readers.remove(clock)
 

@@ -133,7 +133,8 @@ func (c *cluster) pythonProgram(story string) *process {
 
 func TestThePythonClientCopesWithItsProgram(t *testing.T) {
 	t.Parallel()
-	for _, story := range []string{"slow_positions", "positions_that_compute", "positions_that_raise", "close_in_a_handler", "no_more_threads", "no_margin", "many_shards"} {
+	for _, story := range []string{"slow_positions", "positions_that_compute", "positions_that_raise", "close_in_a_handler", "no_more_threads", "no_margin", "many_shards",
+		"more_hung_positions_than_threads", "positions_that_queue", "last_positions_that_queue"} {
 		t.Run(story, func(t *testing.T) { newCluster(t).founded().pythonProgram(story).succeeds() })
 	}
 }

@@ -7,7 +7,7 @@ from types import FrameType
 from typing import Any, Callable
 from unittest import mock
 
-from tenure_client import Node
+from tenure_client import Node, positions
 
 servers, story = sys.argv[1:]
 
@@ -35,6 +35,61 @@ def slow_positions() -> None:
     leads(join("a", ["stuck", *shards], position), *shards)
     time.sleep(1)
     assert asked.count("stuck") == 1, "readings of one shard pile up"
+
+
+def canvassed(read: Callable[[str], int], shards: int, passes: Callable[[], float]) -> list[dict[str, Any]]:
+    """Canvasses again and again, with two readers and by a clock of the story's, until each shard has had a bid."""
+    mock.patch.multiple(positions, MAX_READERS=2, now=passes).start()
+    mock.patch("tenure_client.clock.ThreadClock.read", lambda _: 0).start()
+
+    async def canvass() -> list[dict[str, Any]]:
+        replica, bids = positions.Positions(read, mock.Mock()), dict[str, dict[str, Any]]()
+        readers, answer = asyncio.create_task(replica.run_readers()), asyncio.create_task(replica.bids(shards))
+        while unanswered := [shard for shard in map(str, range(shards)) if shard not in bids]:
+            for shard in unanswered:
+                replica.ask(shard, 1)
+            await asyncio.sleep(0.001)
+            if answer.done():
+                bids = {bid["shard"]: bid for bid in answer.result()} | bids
+                answer = asyncio.create_task(replica.bids(shards))
+        readers.cancel()
+        return list(bids.values())
+
+    return asyncio.run(canvass())
+
+
+def more_hung_positions_than_threads() -> None:
+    assert all(bid["decline"] for bid in canvassed(lambda _: threading.Event().wait(), 10, lambda: 100 * time.monotonic()))
+
+
+def positions_that_queue() -> None:
+    """The first is the last to get the connection, and each of the others has that for 7 s."""
+    read = list[str]()
+
+    def position(shard: str) -> int:
+        while shard == "0" and len(set(read)) < 9:
+            time.sleep(0.01)
+        time.sleep(0.02)
+        read.append(shard)
+        return 1
+
+    assert not any(bid["decline"] for bid in canvassed(position, 10, lambda: 7 * len(set(read))))
+
+
+def last_positions_that_queue() -> None:
+    shards, connection, closing, read = [f"s/{i}" for i in range(40)], threading.Lock(), False, set[str]()
+
+    def position(shard: str) -> int:
+        if closing:
+            with connection:
+                time.sleep(0.2)
+                read.add(shard)
+        return 1
+
+    leads(node := join("a", shards, position), *shards)
+    closing = True
+    node.close(timeout=5)
+    assert len(read) == len(shards), f"only {len(read)} were read"
 
 
 def positions_that_compute() -> None:

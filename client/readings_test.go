@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tenure/internal/core/holder"
+)
+
+// lonelyNode reaches no server. Its positions take 40 ms each over one connection, but for that of the shard "hung".
+func lonelyNode(t *testing.T) (n *Node, read, givenUp *atomic.Int32) {
+	read, givenUp = new(atomic.Int32), new(atomic.Int32)
+	connection := make(chan struct{}, 1)
+	cfg := Config{Name: "a", Margin: NoMargin, Position: func(ctx context.Context, shard string) (uint64, error) {
+		turn := connection
+		if shard == "hung" {
+			turn = nil
+		}
+		select {
+		case turn <- struct{}{}:
+		case <-ctx.Done():
+			givenUp.Add(1)
+			return 0, ctx.Err()
+		}
+		time.Sleep(40 * time.Millisecond)
+		<-connection
+		read.Add(1)
+		return 1, nil
+	}}
+	cfg.Cluster = Cluster{Servers: []string{"a:1"}, Log: slog.New(slog.DiscardHandler), Dialer: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }}
+	core, err := holder.New(Now(), cfg.deciding(), rand.New(rand.NewPCG(1, 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n = &Node{cfg: cfg, core: core, sessions: map[holder.SessionID]*session{}, timer: time.NewTimer(time.Hour)}
+	n.life, n.end = context.WithCancelCause(t.Context())
+	return n, read, givenUp
+}
+
+func TestAPositionThatWaitsItsTurnIsNotTakenToHaveHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, read, givenUp := lonelyNode(t)
+		for i := range 1000 {
+			go n.bid(fmt.Sprint(i))
+			time.Sleep(5 * time.Millisecond)
+		}
+		if time.Sleep(time.Minute); read.Load() != 1000 || givenUp.Load() != 0 {
+			t.Errorf("%d were read, and %d given up", read.Load(), givenUp.Load())
+		}
+	})
+}
+
+func TestAHungPositionIsGivenUpThoughLaterOnesAreRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, _, givenUp := lonelyNode(t)
+		go n.bid("hung")
+		for began := time.Now(); givenUp.Load() == 0; n.bid("sound") {
+			if time.Since(began) > positionTimeout+2*roundTime {
+				t.Fatal("it is still waited for")
+			}
+		}
+	})
+}
+
+func TestLastPositionsAreWaitedForWhileTheyCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, read, _ := lonelyNode(t)
+		n.grants = map[holder.Token]*grant{0: {shard: "hung"}}
+		tokens := []holder.Token{0}
+		for token := holder.Token(1); token <= 200; token++ {
+			n.grants[token] = &grant{shard: fmt.Sprint(token)}
+			tokens = append(tokens, token)
+		}
+		began := time.Now()
+		n.tellLastPositions(t.Context(), tokens...)
+		if took := time.Since(began); read.Load() != 200 || took != 8*time.Second+lastPositionTimeout {
+			t.Errorf("%d were read in %v", read.Load(), took)
+		}
+		time.Sleep(time.Second)
+	})
+}

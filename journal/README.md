@@ -361,6 +361,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [hold-kills-its-parent](bug-hold-kills-its-parent.md) | the fuse killed the shell that had started `hold` | fixed |
 | [hung-hook-stops-publishing](bug-hung-hook-stops-publishing.md) | one hung `--on-change` stopped `cluster publish` for good | fixed |
 | [watchdog-reads-a-bad-certificate](bug-watchdog-reads-a-bad-certificate.md) | a watchdog could not release while the certificate was half replaced | fixed |
+| [queued-position-passes-for-hung](bug-queued-position-passes-for-hung.md) | a sound standby declined, and a laggard won | fixed |
+| [python-hung-standby-blocks-for-ever](bug-python-hung-standby-blocks-for-ever.md) | one hung Python standby left shards unled without end | fixed |
+| [close-omits-last-positions](bug-close-omits-last-positions.md) | an orderly restart gave shards to a laggard | fixed |
 | [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |
 | [hand-over-awaits-a-seat](bug-hand-over-awaits-a-seat.md) | a reshape stalled if the successor needed a voter that had rebooted | fixed |
 | [slow-look-up](bug-slow-look-up.md) | name servers that were slow or down cut nodes off, and kept a cluster from electing a leader | fixed |

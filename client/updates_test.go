@@ -121,7 +121,7 @@ func TestARouterThatWaitsForANewListGoesOnAskingForItsChanges(t *testing.T) {
 	withRouters(t, 1, func(t *testing.T, c *watchtest.Cluster, routers []*client.Router) {
 		for _, s := range c.Servers {
 			s.Suffer(watchtest.CutOff)
-			go s.Hub().Budget.Work(budget.Bulk, func() { <-t.Context().Done() })
+			go s.Hub().Budget.Work(t.Context(), t, budget.Bulk, func() { <-t.Context().Done() })
 		}
 		c.Grant("missed", "in/2")
 		c.Servers[2].Restart()

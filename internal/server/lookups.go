@@ -41,12 +41,12 @@ func (h *host) lookUp(lookups []effects.Lookup) {
 // lookUpInTurn holds the answer until the budget has paid for it, so that the call stays in its caller's share meanwhile.
 func (h *host) lookUpInTurn(l effects.Lookup) {
 	answer, began := policy.Overdue().Answer(), time.Now()
-	took := h.budget.Work(budget.Etcd, func() {
+	took, err := h.budget.Work(h.ctx, h, budget.Etcd, func() {
 		if time.Since(began) < timing.CallTimeout {
 			answer = l.Answer()
 		}
 	})
-	if h.budget.Wait(h.ctx, h, budget.Etcd, budget.Cost{Time: took}) == nil {
+	if err == nil && h.budget.Wait(h.ctx, h, budget.Etcd, budget.Cost{Time: took}) == nil {
 		h.post(func(r *replica.Replica, now mono.Instant) { r.LookedUp(now, l.Ticket, answer) })
 	}
 }

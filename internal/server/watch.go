@@ -104,6 +104,8 @@ type watchStream struct {
 
 func (w *watchStream) Connection() any { return w.conn }
 
+func (w *watchStream) Hold(bytes int) { w.conn.Hold(bytes) }
+
 func (w *watchStream) Admit() error { return w.server.requireRight(w.stream.Context(), pb.ByAnyone) }
 
 const (

@@ -2,7 +2,7 @@
 // are they leave most of its cores, and of its link, to the leases.
 //
 // Whoever has something to send waits for a turn, and the next turn comes when that one has been paid for. News goes before
-// bulk. Within a class the connections take turns, so one with a thousand watches delays the others as one watch would.
+// bulk. Within a class the callers take turns, and so do each one's connections. So a thousand watches delay the others as one large watch would.
 // While the server is behind with its calls, everything costs more. journal/routers.md has the reasons.
 package budget
 
@@ -11,8 +11,6 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	"tenure/internal/core/queue"
 )
 
 // A Class says how urgent some work is.
@@ -30,8 +28,6 @@ const (
 	coresPart = 3
 	// burst is how much unused time is kept. Go has no priorities, so the loop may wait behind this much work that starts at once.
 	burst = 3 * time.Millisecond
-	// maxWork is the most that Work charges. Any more was spent frozen or waiting for a disk, which cost the leases nothing.
-	maxWork = 20 * time.Millisecond
 	// A core copies, encrypts and sends about this many bytes in a microsecond.
 	bytesPerMicrosecond = 1000
 
@@ -64,7 +60,7 @@ type Limits struct {
 // A Budget is safe for concurrent use.
 type Budget struct {
 	limits  Limits
-	workers [classes]chan struct{}
+	workers [classes]workers
 
 	mu          sync.Mutex
 	cores, link time.Time // When each will have paid for all the turns so far.
@@ -77,19 +73,10 @@ type Budget struct {
 func New(limits Limits) *Budget {
 	b := &Budget{limits: limits}
 	for class := range classes {
-		b.workers[class] = make(chan struct{}, max(1, limits.Cores/4))
-		b.lines[class].waiting = map[any][]*turn{}
+		b.workers[class] = workers{idle: max(1, limits.Cores/4), line: newLine()}
+		b.lines[class] = newLine()
 	}
 	return b
-}
-
-// Work runs f, which must not wait for the budget, once few others are at work. It returns the time that the caller must add to its next Wait.
-func (b *Budget) Work(class Class, f func()) time.Duration {
-	b.workers[class] <- struct{}{}
-	defer func() { <-b.workers[class] }()
-	began := time.Now()
-	f()
-	return min(time.Since(began), maxWork)
 }
 
 // Wait returns when it is the turn of who, which is any comparable value that stands for a connection, or else when ctx ends.
@@ -165,6 +152,7 @@ func (b *Budget) give(class Class) {
 	b.cores = b.cores.Add(onCores)
 	b.link = b.link.Add(onLink)
 	b.used[class] += b.paidAt().Sub(before)
+	t.of.spent += price
 	b.served[class] += price / parts[class]
 }
 
@@ -185,7 +173,7 @@ func (b *Budget) Portion() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	onCores, onLink := b.prices(News, Cost{Bytes: maxPortion})
-	whole := max(onCores, onLink) * time.Duration(len(b.lines[News].order)+1)
+	whole := max(onCores, onLink) * time.Duration(len(b.lines[News].waiting)+1)
 	return int(maxPortion * min(whole, round) / whole)
 }
 
@@ -194,41 +182,4 @@ func (b *Budget) Used(class Class) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.used[class]
-}
-
-type turn struct {
-	ctx  context.Context
-	cost Cost
-	come chan struct{}
-}
-
-// A line is a round robin of the connections that wait.
-type line struct {
-	order   []any
-	waiting map[any][]*turn
-}
-
-func (l *line) empty() bool { return len(l.order) == 0 }
-
-func (l *line) join(who any, t *turn) {
-	if len(l.waiting[who]) == 0 {
-		l.order = append(l.order, who)
-	}
-	l.waiting[who] = append(l.waiting[who], t)
-}
-
-func (l *line) next() *turn {
-	who := queue.Shift(&l.order)
-	turns := l.waiting[who]
-	t := queue.Shift(&turns)
-	for t.ctx.Err() != nil && len(turns) > 0 { // One that has given up and asked again keeps its place.
-		t = queue.Shift(&turns)
-	}
-	if len(turns) == 0 {
-		delete(l.waiting, who)
-	} else {
-		l.waiting[who] = turns
-		l.order = append(l.order, who)
-	}
-	return t
 }

@@ -82,10 +82,10 @@ func TestWorkTakesAQuarterOfTheCoresAndBulkHoldsUpNoNews(t *testing.T) {
 		b, began := New(Limits{Cores: 8}), time.Now()
 		var running sync.WaitGroup
 		for range 10 {
-			running.Go(func() { b.Work(Bulk, func() { time.Sleep(time.Second) }) })
+			running.Go(func() { b.Work(t.Context(), 0, Bulk, func() { time.Sleep(time.Second) }) })
 		}
 		synctest.Wait()
-		if owed := b.Work(News, func() { time.Sleep(time.Millisecond) }); owed != time.Since(began) {
+		if owed, _ := b.Work(t.Context(), 0, News, func() { time.Sleep(time.Millisecond) }); owed != time.Since(began) {
 			t.Errorf("news was done after %v, and owes %v", time.Since(began), owed)
 		}
 		if running.Wait(); time.Since(began) != 5*time.Second {
@@ -131,4 +131,37 @@ func TestACallerThatGivesUpAndAsksAgainKeepsItsPlace(t *testing.T) {
 		}
 		t.Error("a whole round has passed it by")
 	})
+}
+
+type connection struct{ caller, number uint64 }
+
+func (c connection) Caller() uint64 { return c.caller }
+
+func TestOneCallersLargeTurnsDoNotHoldUpAnothersSmallOnes(t *testing.T) {
+	for name, take := range map[string]func(*Budget, context.Context, connection, time.Duration){
+		"waits": func(b *Budget, ctx context.Context, c connection, d time.Duration) {
+			b.Wait(ctx, c, News, Cost{Time: d})
+		},
+		"work": func(b *Budget, ctx context.Context, c connection, d time.Duration) {
+			b.Work(ctx, c, News, func() { time.Sleep(d) })
+		},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			b, began := New(Limits{Cores: 3, BytesPerSecond: 1, Behind: func() bool { return false }}), time.Now()
+			ctx, leave := context.WithCancel(t.Context())
+			var flood, routers sync.WaitGroup
+			for i := range uint64(1000) {
+				flood.Go(func() { take(b, ctx, connection{1, i}, 5*time.Millisecond) })
+			}
+			synctest.Wait()
+			for i := range uint64(1000) {
+				routers.Go(func() { take(b, t.Context(), connection{2, i}, 25*time.Microsecond) })
+			}
+			routers.Wait()
+			leave()
+			if flood.Wait(); time.Since(began) > 200*time.Millisecond {
+				t.Errorf("%s: the small turns were had, and the large ones given up, after %v", name, time.Since(began))
+			}
+		})
+	}
 }

@@ -86,7 +86,7 @@ func (g *guest) pay() (err error) {
 	turns := 1 + max(int(owed/turnTime), sent/turnBytes)
 	each := budget.Cost{Time: owed / time.Duration(turns), Bytes: sent / turns}
 	for ; turns > 0 && err == nil; turns-- {
-		err = g.door.budget.Wait(g.account.Context(), g.account.Caller(), budget.Etcd, each)
+		err = g.door.budget.Wait(g.account.Context(), g.account, budget.Etcd, each)
 	}
 	return err
 }

@@ -143,6 +143,27 @@ func (b *batch) byteAt(c change, depth int) int {
 	return 0
 }
 
+// pageAfter returns the next changes after a revision, and counts the rest. Pages end at multiples of their size, so
+// watchers share all but their first, wherever they began.
+func (p part) pageAfter(revision uint64) (page part, rest int) {
+	next := p.last
+	for _, c := range p.changes {
+		if c.revision > revision {
+			next = min(next, c.revision)
+		}
+	}
+	page.batch = p.batch
+	end := next - next%pb.MaxPage + pb.MaxPage
+	for _, c := range p.changes {
+		if c.revision >= end {
+			rest++
+		} else if c.revision >= next {
+			page.changes = append(page.changes, c)
+		}
+	}
+	return page, rest
+}
+
 // since returns the changes after a revision, in their order.
 func (p part) since(revision uint64) []*pb.WatchResponse_Change {
 	unseen := slices.DeleteFunc(slices.Clone(p.changes), func(c change) bool { return c.revision <= revision })

@@ -49,7 +49,10 @@ func BenchmarkAStormPassesThroughTheFeed(b *testing.B) {
 					for _, prefix := range prefixes[:c.prefixes] {
 						next, _ := f.after(some[0].Revision-1, prefix)
 						for _, part := range next.parts {
-							sent += sizeOf(packBatch(part).pieces)
+							for rest := len(part.changes); rest > 0; {
+								page := encodeBatch(part, subject{packed: true, skipped: len(part.changes) - rest})
+								sent, rest = sent+sizeOf(page.pieces), page.rest
+							}
 						}
 					}
 				}

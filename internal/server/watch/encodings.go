@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
@@ -19,10 +20,11 @@ type piece struct {
 	through uint64
 }
 
-// An encoding is what concerns a prefix of one batch, or one page of an opening list.
+// An encoding is one page of what concerns a prefix, of a batch or of an opening list. So none takes long to make, or much to keep.
 type encoding struct {
 	pieces []piece
 	next   string // The name after which the list goes on, if it does.
+	rest   int    // How many of the batch's changes come after it.
 	err    error
 }
 
@@ -31,8 +33,9 @@ type subject struct {
 	prefix string
 	packed bool
 
-	// Of a batch: its last revision, and that of a watcher which must not be sent all of it.
+	// Of a batch: its last revision, and that which a plain page comes after.
 	batch, seen uint64
+	skipped     int // The changes before a packed page.
 	// Of a list: its revision, and the name that the page comes after.
 	list  uint64
 	after string
@@ -40,18 +43,19 @@ type subject struct {
 
 func encodeBatch(b part, of subject) encoding {
 	if of.packed {
-		return packBatch(b)
+		return packBatch(part{b.batch, b.changes[of.skipped:]})
 	}
-	var e encoding
-	for changes := range slices.Chunk(b.since(of.seen), pb.MaxPage) {
-		e.pieces = append(e.pieces, piece{wire.Encode(&pb.WatchResponse{Changes: changes}), changes[len(changes)-1].Revision})
+	page, rest := b.pageAfter(of.seen)
+	changes := page.since(of.seen)
+	if len(changes) == 0 {
+		return encoding{}
 	}
-	return e
+	return encoding{pieces: []piece{{wire.Encode(&pb.WatchResponse{Changes: changes}), changes[len(changes)-1].Revision}}, rest: rest}
 }
 
 var writers = sync.Pool{New: func() any { return &routes.Writer{} }}
 
-func packBatch(b part) (e encoding) {
+func packBatch(b part) encoding {
 	page := writers.Get().(*routes.Writer)
 	defer writers.Put(page)
 	for i, c := range b.changes {
@@ -60,12 +64,11 @@ func packBatch(b part) (e encoding) {
 			continue
 		}
 		if page.Full() {
-			e.pieces = append(e.pieces, pack(page, 0))
+			return encoding{pieces: []piece{pack(page, 0)}, rest: len(b.changes) - i}
 		}
 		routes.Add(page, shard, held.node, held.address, c.token())
 	}
-	e.pieces = append(e.pieces, pack(page, b.last))
-	return e
+	return encoding{pieces: []piece{pack(page, b.last)}}
 }
 
 func pack(page *routes.Writer, through uint64) piece {
@@ -78,7 +81,7 @@ func encodeList(from state.Reader, of subject) encoding {
 	}
 	page, err := state.ListLeases(from, &pb.ListLeasesRequest{Prefix: of.prefix, After: of.after})
 	held := slices.DeleteFunc(page.Leases, func(l *pb.Lease) bool { return l.Token == 0 })
-	return encoding{[]piece{{bytes: wire.Encode(&pb.WatchResponse{Holders: held})}}, page.Next, err}
+	return encoding{pieces: []piece{{bytes: wire.Encode(&pb.WatchResponse{Holders: held})}}, next: page.Next, err: err}
 }
 
 func packList(from state.Reader, of subject) (e encoding) {
@@ -114,15 +117,35 @@ type encodings struct {
 
 type shared struct {
 	once sync.Once
+	made atomic.Bool
 	encoding
 }
 
-// get calls encode unless somebody else has.
-func (all *encodings) get(of subject, encode func() encoding) encoding {
+// get calls encode, by way of inTurn, unless somebody else has. Each who wants it waits for a turn of its own, and the
+// first to have one makes it: the first to ask may be at the back of a long line.
+func (all *encodings) get(of subject, inTurn func(func()) error, encode func() encoding) encoding {
 	s, entered := all.find(of)
-	s.once.Do(func() { s.encoding = encode() })
+	bytes := 0
 	if entered {
-		all.weigh(of, s.encoding)
+		bytes = entryBytes
+	}
+	var err error
+	if !s.made.Load() {
+		err = inTurn(func() {
+			s.once.Do(func() {
+				s.encoding = encode()
+				s.made.Store(true)
+				bytes += sizeOf(s.pieces)
+			})
+		})
+	} else if entered {
+		bytes += sizeOf(s.pieces)
+	}
+	if bytes > 0 {
+		all.weigh(of, bytes, err == nil && s.err != nil)
+	}
+	if err != nil {
+		return encoding{err: err}
 	}
 	return s.encoding
 }
@@ -143,14 +166,14 @@ func (all *encodings) find(of subject) (s *shared, entered bool) {
 	return s, true
 }
 
-func (all *encodings) weigh(of subject, e encoding) {
+func (all *encodings) weigh(of subject, bytes int, failed bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if e.err != nil {
+	if failed {
 		delete(all.young, of)
 		delete(all.old, of)
 	}
-	all.bytes += entryBytes + sizeOf(e.pieces)
+	all.bytes += bytes
 	if all.bytes > generationBytes {
 		all.turn()
 	}

@@ -32,6 +32,8 @@ type Stream interface {
 	Admit() error
 	// Connection is the same for the streams of one connection.
 	Connection() any
+	// Hold charges the connection for so many more bytes of memory, or fewer.
+	Hold(bytes int)
 }
 
 type watcher struct {
@@ -47,6 +49,9 @@ type watcher struct {
 	revision uint64        // It has been sent all up to here.
 	least    uint64        // It is told of no revision below this.
 	owed     time.Duration // For encodings that it was the first to want.
+	skipped  int           // Of the next batch, a packed watch has been sent so many changes.
+	made     int           // The bytes that were encoded for its next message,
+	unsent   int           // and for its last, which may still be in the server.
 	vouched  *confirmation // The last by which it was told that it is current.
 	pulseAt  time.Time
 
@@ -77,6 +82,7 @@ func (h *Hub) Serve(ctx context.Context, r *pb.WatchRequest, stream Stream) erro
 	defer w.end(nil)
 	h.enter(w)
 	defer h.leave(w)
+	defer func() { stream.Hold(-w.made - w.unsent) }()
 	opening, err := h.confirmedSince(w.ctx, w.began)
 	switch {
 	case err != nil:
@@ -127,7 +133,7 @@ func (w *watcher) list() error {
 			w.end(pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was not read within %v", maxListTime).After(w.hub.RetryHint()))
 			leave()
 		})
-		err := w.send(page.pieces, &pb.WatchResponse{})
+		err := w.deliver(page.pieces, &pb.WatchResponse{})
 		stuck.Stop()
 		allowed -= time.Since(began)
 		if err = cmp.Or(err, context.Cause(w.ctx)); err != nil || page.next == "" {
@@ -168,14 +174,17 @@ func (w *watcher) follow() error {
 	defer pulse.Stop()
 	for {
 		c := w.hub.touch.latest.Load() // Before the feed is read, which therefore has its revision.
-		next, refusal := w.hub.feed.after(w.revision, w.prefix)
-		if refusal != nil {
-			return refusal
-		}
-		if err := w.tell(next, c); err != nil {
+		pieces, through, more, err := w.gather()
+		if err != nil {
 			return err
 		}
-		if next.more {
+		if err := w.tell(pieces, through, c); err != nil {
+			return err
+		}
+		if more && len(pieces) > 0 {
+			continue
+		}
+		if more {
 			if err := w.wait(w.ctx, budget.News, lookCost, nil); err != nil {
 				return err
 			}
@@ -196,32 +205,54 @@ func (w *watcher) follow() error {
 	}
 }
 
-// tell sends a backlog. If that is empty it sends a pulse, if one is due and there is a new confirmation for it.
-func (w *watcher) tell(next backlog, c *confirmation) error {
-	var pieces []piece
-	size := 0
-	for _, part := range next.parts {
-		of := subject{prefix: w.prefix, packed: w.packed, batch: part.last}
-		if !w.packed && part.first <= w.revision {
-			of.seen = w.revision
+// gather takes one portion of the news, and keeps nothing else of the feed, so a watcher that does not read holds no more than that.
+func (w *watcher) gather() (pieces []piece, through uint64, more bool, err error) {
+	next, refusal := w.hub.feed.after(w.revision, w.prefix)
+	if refusal != nil {
+		return nil, 0, false, refusal
+	}
+	for parts, size := next.parts, 0; len(parts) > 0; {
+		if size > 0 && size >= w.hub.Budget.Portion() {
+			return pieces, pieces[len(pieces)-1].through, true, nil
 		}
-		for _, p := range w.encoded(budget.News, of, func() encoding { return encodeBatch(part, of) }).pieces {
-			if len(pieces) > 0 && size >= w.hub.Budget.Portion() {
-				if err := w.sendNews(pieces, pieces[len(pieces)-1].through, c); err != nil {
-					return err
-				}
-				pieces = nil
-				size = 0
-			}
-			pieces = append(pieces, p)
-			size += len(p.bytes)
+		page := w.turnPage(parts[0])
+		if page.err != nil {
+			return nil, 0, false, page.err
+		}
+		pieces = append(pieces, page.pieces...)
+		size += sizeOf(page.pieces)
+		if page.rest == 0 {
+			parts = parts[1:]
 		}
 	}
 	w.revision = next.through
-	if len(pieces) == 0 && (time.Now().Before(w.pulseAt) || !w.mayVouch(c, next.through)) {
+	return pieces, next.through, next.more, nil
+}
+
+// turnPage returns the watcher's next page of a batch, and moves it past that.
+func (w *watcher) turnPage(p part) encoding {
+	of := subject{prefix: w.prefix, packed: w.packed, batch: p.last, skipped: w.skipped}
+	if !w.packed && p.first <= w.revision {
+		of.seen = w.revision
+	}
+	page := w.encoded(budget.News, of, func() encoding { return encodeBatch(p, of) })
+	switch {
+	case page.rest == 0:
+		w.revision, w.skipped = p.last, 0
+	case w.packed:
+		w.skipped = len(p.changes) - page.rest
+	default:
+		w.revision = page.pieces[0].through
+	}
+	return page
+}
+
+// tell sends some news. If there is none it sends a pulse, if one is due and there is a new confirmation for it.
+func (w *watcher) tell(pieces []piece, through uint64, c *confirmation) error {
+	if len(pieces) == 0 && (time.Now().Before(w.pulseAt) || !w.mayVouch(c, through)) {
 		return nil
 	}
-	return w.sendNews(pieces, next.through, c)
+	return w.sendNews(pieces, through, c)
 }
 
 // mayVouch uses no confirmation twice, so a server that has lost touch falls silent at once.
@@ -236,21 +267,37 @@ func (w *watcher) sendNews(pieces []piece, through uint64, c *confirmation) erro
 	current := w.mayVouch(c, through)
 	switch {
 	case through < w.least, through == 0:
-		return w.send(pieces, &pb.WatchResponse{})
+		return w.deliver(pieces, &pb.WatchResponse{})
 	case current:
 		w.vouched = c
 		w.pulseAt = time.Now().Add(w.pulse())
 	case len(pieces) == 0:
 		return nil
 	}
-	return w.send(pieces, &pb.WatchResponse{Revision: through, Unconfirmed: w.packed && !current})
+	return w.deliver(pieces, &pb.WatchResponse{Revision: through, Unconfirmed: w.packed && !current})
 }
 
+// encoded charges the time and the memory to the watcher for which they are first spent.
 func (w *watcher) encoded(class budget.Class, of subject, encode func() encoding) encoding {
-	return w.hub.encodings.get(of, func() (e encoding) {
-		w.owed += w.hub.Budget.Work(class, func() { e = encode() })
+	inTurn := func(work func()) error {
+		took, err := w.hub.Budget.Work(w.ctx, w.stream.Connection(), class, work)
+		w.owed += took
+		return err
+	}
+	return w.hub.encodings.get(of, inTurn, func() encoding {
+		e := encode()
+		w.made += sizeOf(e.pieces)
+		w.stream.Hold(sizeOf(e.pieces))
 		return e
 	})
+}
+
+// deliver is send for what encoded has returned. Once a stream has taken a message, the one before has left.
+func (w *watcher) deliver(pieces []piece, own *pb.WatchResponse) error {
+	err := w.send(pieces, own)
+	w.stream.Hold(-w.unsent)
+	w.unsent, w.made = w.made, 0
+	return err
 }
 
 func (w *watcher) takeOwed() time.Duration {

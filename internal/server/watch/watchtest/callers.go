@@ -51,6 +51,7 @@ func (w *Watcher) Send(parts [][]byte) error {
 }
 
 func (w *Watcher) Connection() any { return w }
+func (w *Watcher) Hold(int)        {}
 func (w *Watcher) Admit() error    { return locked(w, &w.refusal) }
 
 // Refuse takes away its right to watch.
@@ -173,6 +174,7 @@ func (l leaseService) Watch(r *pb.WatchRequest, stream pb.LeaseService_WatchServ
 type Stream struct{ To pb.LeaseService_WatchServer }
 
 func (s Stream) Connection() any { return s.To }
+func (Stream) Hold(int)          {}
 func (Stream) Admit() error      { return nil }
 
 func (s Stream) Send(parts [][]byte) error {

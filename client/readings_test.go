@@ -8,10 +8,10 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tenure/internal/core/holder"
+	"tenure/verify/bubble"
 )
 
 // lonelyNode reaches no server. Its positions take 40 ms each over one connection, but for that of the shard "hung".
@@ -45,7 +45,7 @@ func lonelyNode(t *testing.T) (n *Node, read, givenUp *atomic.Int32) {
 }
 
 func TestAPositionThatWaitsItsTurnIsNotTakenToHaveHung(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, read, givenUp := lonelyNode(t)
 		for i := range 1000 {
 			go n.bid(fmt.Sprint(i))
@@ -58,7 +58,7 @@ func TestAPositionThatWaitsItsTurnIsNotTakenToHaveHung(t *testing.T) {
 }
 
 func TestAHungPositionIsGivenUpThoughLaterOnesAreRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, _, givenUp := lonelyNode(t)
 		go n.bid("hung")
 		for began := time.Now(); givenUp.Load() == 0; n.bid("sound") {
@@ -70,7 +70,7 @@ func TestAHungPositionIsGivenUpThoughLaterOnesAreRead(t *testing.T) {
 }
 
 func TestLastPositionsAreWaitedForWhileTheyCome(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, read, _ := lonelyNode(t)
 		n.grants = map[holder.Token]*grant{0: {shard: "hung"}}
 		tokens := []holder.Token{0}

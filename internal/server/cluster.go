@@ -22,6 +22,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/lookup"
+	"tenure/internal/server/watch"
 )
 
 // How long a server named in a reshape has to answer: three round trips, and half of the 2 s promise.
@@ -203,6 +204,7 @@ func (s clusterService) Describe(ctx context.Context, r *pb.DescribeRequest) (*p
 		return nil, err
 	}
 	d := s.description()
+	d.ClockUs = watch.Clock()
 	if r.History {
 		d.History = s.status.Load().Description.History
 	}

@@ -2671,8 +2671,10 @@ type Description struct {
 	// It has restarted, and nothing vouches for its disk. It casts no vote until it has heard from a leader, or from these servers.
 	Awaits []string `protobuf:"bytes,14,rep,name=awaits,proto3" json:"awaits,omitempty"`
 	// The running members that have committed another history than this server. It takes nothing from them.
-	PartedFrom    []string `protobuf:"bytes,15,rep,name=parted_from,json=partedFrom,proto3" json:"parted_from,omitempty"`
-	Build         *Build   `protobuf:"bytes,250,opt,name=build,proto3" json:"build,omitempty"`
+	PartedFrom []string `protobuf:"bytes,15,rep,name=parted_from,json=partedFrom,proto3" json:"parted_from,omitempty"`
+	// A monotonic clock, from an arbitrary start. A watcher compares it with that in its first message, to tell drift from delay.
+	ClockUs       int64  `protobuf:"varint,30,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Build         *Build `protobuf:"bytes,250,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2810,6 +2812,13 @@ func (x *Description) GetPartedFrom() []string {
 		return x.PartedFrom
 	}
 	return nil
+}
+
+func (x *Description) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
 }
 
 func (x *Description) GetBuild() *Build {
@@ -3614,7 +3623,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fSeenResponse\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\bR\x04seen\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xbf\x05\n" +
+	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xda\x05\n" +
 	"\vDescription\x12)\n" +
 	"\x06server\x18\x01 \x01(\v2\x11.tenure.v1.ServerR\x06server\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12>\n" +
@@ -3632,7 +3641,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\x12\x16\n" +
 	"\x06awaits\x18\x0e \x03(\tR\x06awaits\x12\x1f\n" +
 	"\vparted_from\x18\x0f \x03(\tR\n" +
-	"partedFrom\x12'\n" +
+	"partedFrom\x12\x19\n" +
+	"\bclock_us\x18\x1e \x01(\x03R\aclockUs\x12'\n" +
 	"\x05build\x18\xfa\x01 \x01(\v2\x10.tenure.v1.BuildR\x05build\"^\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\t\n" +

@@ -2596,6 +2596,13 @@ func (m *Description) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.ClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.PartedFrom) > 0 {
 		for iNdEx := len(m.PartedFrom) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.PartedFrom[iNdEx])
@@ -4049,6 +4056,9 @@ func (m *Description) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
 	}
 	if m.Build != nil {
 		l = m.Build.SizeVT()
@@ -10565,6 +10575,25 @@ func (m *Description) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PartedFrom = append(m.PartedFrom, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)

@@ -328,7 +328,7 @@ func (w *watcher) send(pieces []piece, own *pb.WatchResponse) error {
 		}
 	}
 	if d := w.hub.Describe(); w.packed && differ(d, w.described) {
-		own.Server = &pb.Description{Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term}
+		own.Server = &pb.Description{Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term, ClockUs: Clock()}
 		w.described = own.Server
 	}
 	if w.packed {

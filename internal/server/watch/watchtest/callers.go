@@ -148,7 +148,9 @@ type clusterService struct {
 
 func (c clusterService) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
 	c.server.door.describes.Add(1)
-	return c.server.describe(), nil
+	d := c.server.describe()
+	d.ClockUs = watch.Clock()
+	return d, nil
 }
 
 type leaseService struct {

@@ -597,6 +597,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [tilde-in-the-configuration](bug-tilde-in-the-configuration.md) | `data-dir: ~/tenure` made a folder named `~` | fixed |
 | [bad-variable-beats-a-flag](bug-bad-variable-beats-a-flag.md) | a bad `TENURE_*` variable was refused though a flag overrode it | fixed |
 | [data-limit-stops-a-start](bug-data-limit-stops-a-start.md) | a server did not start under a limit on its data segment | fixed |
+| [crashed-shard-is-healthy](bug-crashed-shard-is-healthy.md) | a shard whose nodes had all crashed was not counted as unled | fixed |
 | [disk-fails-without-a-word](bug-disk-fails-without-a-word.md) | some failed syncs ended the server in a panic that did not say why | fixed |
 | [one-server-ends-a-watch](bug-one-server-ends-a-watch.md) | a restarted follower, or another program at a seed's address, ended a watch for good | fixed |
 | [router-keeps-lost-history](bug-router-keeps-lost-history.md) | a router kept routes from lost history after the loss was accepted | fixed |

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,4 +83,14 @@ func TestATeamIsToldOfItsOwnUnledShardsAndOfNoOthers(t *testing.T) {
 	check(t, err)
 	c.comesToSay(`it has 1 unled shard \(kv/1`, "--certs", c.issueFor(certs.Reader, "ours", "billing/", "kv/"))
 	c.comesToSay("^healthy", "--certs", c.issueFor(certs.Reader, "theirs", "search/"))
+}
+
+// Each has a watchdog of its own, which gives up only that one.
+func TestTheShardsOfAKilledHoldAreUnled(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	hold := c.tenure("hold", "a", "b", "--node", "killed-"+c.subnet, "--fenced", "--promote=touch "+c.dir+"/leads-$TENURE_SHARD", "--demote=true", "--stop=true")
+	eventually(t, "both to be led", func() bool { return len(must(filepath.Glob(c.dir+"/leads-*"))) == 2 })
+	hold.signal(syscall.SIGKILL)
+	eventually(t, "both to be vacant", func() bool { return c.status().Leases == 0 })
+	c.comesToSay("it has 2 unled shards")
 }

@@ -76,8 +76,9 @@ func (e executor) releaseAlone() error {
 	defer conn.Close()
 	call, cancel := context.WithTimeout(context.Background(), longestCommit)
 	defer cancel()
-	// If this fails otherwise, the canvass only waits in vain for a dead node's bid.
-	_, err = pb.NewNodeServiceClient(conn).Stand(call, &pb.StandRequest{Node: e.will.Node, Incarnation: e.will.Incarnation, Withdrawn: []string{e.db.Shard}})
+	// If this fails otherwise, the canvass only waits in vain for a dead node's bid. To withdraw would say that the shard
+	// need not be led, and if no other node stood for it, nobody would be told.
+	_, err = pb.NewNodeServiceClient(conn).Stand(call, &pb.StandRequest{Node: e.will.Node, Incarnation: e.will.Incarnation, Candidacies: []*pb.Candidacy{{Shard: e.db.Shard, Unfit: true}}})
 	if isSuperseded(err) {
 		return err
 	}
@@ -89,6 +90,8 @@ func (e executor) releaseAlone() error {
 	if lease.Successor != "" { // The holder has finished nothing for that node, so another may be further ahead.
 		return fmt.Errorf("a release would carry out the move to %s", lease.Successor)
 	}
-	_, err = leases.Release(call, &pb.ReleaseRequest{Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation})
+	_, err = leases.Release(call, &pb.ReleaseRequest{
+		Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation, Why: pb.ReleaseRequest_REPLICA_DOWN,
+	})
 	return err
 }

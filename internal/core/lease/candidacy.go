@@ -53,6 +53,7 @@ func (t *Table) stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 	if refusal != nil {
 		return refusal
 	}
+	t.editNode(n).CutShort = false
 	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
 	t.noteKept(n)
 	if count := len(r.Candidacies) + int(r.AsBefore.GetCount()); count == 0 || count%pb.MaxShards != 0 { // Otherwise more may follow.

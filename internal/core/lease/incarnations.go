@@ -95,6 +95,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		RetiredRequestIds:   retired,
 		Prefixes:            within,
 		Unconfirmed:         unconfirmed,
+		CutShort:            n.CutShort,
 	}
 	t.noteKept(n)
 	n.tokenSum = 0

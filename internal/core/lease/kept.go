@@ -47,6 +47,7 @@ func (t *Table) keepAll(n *Node) {
 		t.withdrawAll(n)
 		return
 	}
+	t.noteCutShort(n)
 	t.unmarkAllLeft(n)
 	t.standAllDown(n)
 }

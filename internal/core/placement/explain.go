@@ -60,7 +60,8 @@ func (c *Chooser) HeldAreLed(now mono.Instant) bool {
 // Unled describes a shard that counts as unled and has the prefix, and returns nil for any other.
 func (c *Chooser) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
 	s := c.office.Shard(id)
-	if s.Token == 0 && !s.Vacant() && !c.expectsHolder(now, id) || s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {
+	if s.Token == 0 && !s.Vacant() && !c.expectsHolder(now, id) && c.office.StrandedBy(s) == nil ||
+		s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {
 		return nil
 	}
 	l := c.office.Lease(s.Name)
@@ -121,6 +122,8 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		pause := c.office.PauseOf(now, s)
 		return fmt.Sprintf("the prefix %q is paused for another %v, so it waits for its last holder, %s",
 			pause.Prefix, pause.Left.AsDuration().Round(time.Second), c.office.Node(c.office.PinnedTo(s)).Name)
+	case c.office.StrandedBy(s) != nil:
+		return fmt.Sprintf("no node stands for it, since %s has died; start a replica, or forget its nodes", c.office.StrandedBy(s).Name)
 	case len(s.Candidates) == 0:
 		return "no node stands for it"
 	case v == nil:

@@ -191,7 +191,7 @@ func (s scrape) cluster(c *pb.StatusResponse) {
 	s.gauge("nodes", "Registered nodes.", float64(c.Nodes))
 	s.gauge("barred_nodes", "Nodes that were told of history which the cluster lacks, until an operator accepts the loss.", float64(c.LostHistory.GetBarred()))
 	s.gauge("leases", "Leases held.", float64(c.Leases))
-	s.gauge("unled_shards", "Shards that have a candidate and no holder, or a holder that is revoked or late, or that keep changing hands.", float64(c.Unled))
+	s.gauge("unled_shards", "Shards that have a candidate, live or dead, and no holder, or a holder that is revoked or late, or that keep changing hands.", float64(c.Unled))
 	s.counter("vacancies_filled_total", "Unled shards that have been granted, in this term.", c.Granting.GetFilled())
 	s.gauge("granting_saturated_seconds", "For how long the leader has been granting as fast as it can, with more waiting.", c.Granting.GetSaturated().AsDuration().Seconds())
 	for phase := pb.Change_CATCHING_UP; phase <= pb.Change_LEAVING; phase++ {

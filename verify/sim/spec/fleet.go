@@ -263,8 +263,9 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 	}
 	page, found := a.GetFindLeases(), 0
 	leases := s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases
-	for _, got := range page.GetLeases() { // No list has a vacant shard that nobody stands for, but a pause may keep one for its last holder.
-		if strings.HasPrefix(got.Shard, r.Prefix) && !slices.ContainsFunc(leases, func(l *pb.Lease) bool { return l.Shard == got.Shard }) && got.HolderExpected {
+	for _, got := range page.GetLeases() { // No list has a vacant shard that nobody stands for, but a pause may keep one for its last holder, or its candidates have died.
+		awaited := got.HolderExpected || strings.Contains(got.WhyUnled, "has died") && s.retired[got.Shard] == 0
+		if strings.HasPrefix(got.Shard, r.Prefix) && !slices.ContainsFunc(leases, func(l *pb.Lease) bool { return l.Shard == got.Shard }) && awaited {
 			leases = append(leases, &pb.Lease{Shard: got.Shard})
 		}
 	}

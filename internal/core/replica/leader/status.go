@@ -23,7 +23,7 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 	}
 	status := d.status()
 	if c.Within().All() {
-		status.SomeUnled = d.chooser.SomeUnled(d.now())
+		status.SomeUnled = d.someUnled()
 	} else {
 		lost := status.LostHistory != nil
 		status = withoutTotals(status, c.Within())
@@ -32,6 +32,17 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 		}
 	}
 	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}
+}
+
+func (d *desk) someUnled() []*pb.StatusResponse_Unled {
+	some := d.chooser.SomeUnled(d.now())
+	for _, id := range d.tally.lastStranded.some {
+		if len(some) < someUnled && d.office.StrandedBy(d.office.Shard(id)) != nil {
+			l := d.chooser.Unled(d.now(), id, "")
+			some = append(some, &pb.StatusResponse_Unled{Shard: l.Shard, Why: l.WhyUnled})
+		}
+	}
+	return some
 }
 
 // Status is the cluster as the leader in office sees it.
@@ -49,6 +60,7 @@ func (d *desk) status() *pb.StatusResponse {
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
 	status.OtherHistories = d.Peers.PartedAddresses()
+	status.Unled += uint32(d.tally.lastStranded.count)
 	status.LeaderId = d.Env.ID
 	status.DisksFull = d.room.full
 	status.Version = config.VersionInForce()

@@ -16,20 +16,43 @@ const (
 	// A tick counts so many nodes, in about 50 µs. A count of 20,000 thus takes 0.2 s, and the next begins after a rest.
 	talliedInTick = 1024
 	tallyRest     = 250 * time.Millisecond
+	// So many shards of a dead node take as long to look at as one node.
+	shardsToANode = 2
 	// Nodes name their own zones, so there can be as many of those as nodes. Each is also a series of the metrics.
 	maxZones   = 32
 	otherZones = "(others)"
 	someSilent = 12
+	someUnled  = 5
 )
 
 // A tally sums up the nodes for the status, a few at a time. So the status costs the same for any fleet, however often it is asked for.
 type tally struct {
-	last *pb.Fleet // Never changed.
+	last         *pb.Fleet // Never changed.
+	lastStranded stranded
 
 	restUntil mono.Instant
 	counted   int
+	stranded  stranded
 	zones     map[string]*pb.Fleet_Zone
 	silent    []*pb.Fleet_Silent // The shortest silence first, since an old one is seldom news.
+}
+
+// stranded sums up the shards whose candidates have all died. The chooser has no vacancy for those.
+type stranded struct {
+	count int
+	some  []lease.ShardID
+}
+
+func (s *stranded) add(n *lease.Node, office *lease.Office) {
+	for _, id := range n.KeptStands() {
+		if office.StrandedBy(office.Shard(id)) != n {
+			continue
+		}
+		s.count++
+		if len(s.some) < someUnled {
+			s.some = append(s.some, id)
+		}
+	}
 }
 
 func (t *tally) tick(now mono.Instant, office *lease.Office) {
@@ -39,15 +62,20 @@ func (t *tally) tick(now mono.Instant, office *lease.Office) {
 	if t.zones == nil {
 		t.zones = map[string]*pb.Fleet_Zone{}
 	}
-	left := office.Nodes()[t.counted:]
-	for _, n := range left[:min(len(left), talliedInTick)] {
+	nodes := office.Nodes()
+	for work := 0; work < talliedInTick && t.counted < len(nodes); work++ {
+		n := nodes[t.counted]
 		if n.Name != "" { // Otherwise it has been forgotten.
 			t.count(now, n, office.Live(now, n))
 		}
+		if n.CutShort {
+			t.stranded.add(n, office)
+			work += len(n.KeptStands()) / shardsToANode
+		}
 		t.counted++
 	}
-	if len(left) <= talliedInTick {
-		*t = tally{last: t.sum(), restUntil: now.Add(tallyRest)}
+	if t.counted == len(nodes) {
+		*t = tally{last: t.sum(), lastStranded: t.stranded, restUntil: now.Add(tallyRest)}
 	}
 }
 

@@ -299,6 +299,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [import-cannot-be-finished](bug-import-cannot-be-finished.md) | large values stopped every second run | fixed |
 | [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
+| [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` let nodes in beside the leases of the lost history | fixed |
 | [download-is-never-deleted](bug-download-is-never-deleted.md) | part of a snapshot stayed on disk | fixed |
 | [recover-fills-memory](bug-recover-fills-memory.md) | `recover` took 4.5 GB for one key of 1 MB | fixed |
 | [learner-is-ready](bug-learner-is-ready.md) | `/readyz` said yes for a server that had no vote | fixed |

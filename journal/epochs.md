@@ -39,6 +39,6 @@ Each envelope has 35 bytes more, and costs its receiver a checksum of 28. An acc
 ## What is left
 
 Before an acceptance, a server with no entry of the lost history has no stamp against it, and [can still pass on what it remembers](bug-lost-history-is-remembered.md). A server that has no leader heeds one that is ahead of it.
-A lease from the lost history runs until its ttl ends, even after the acceptance. If the lost history had replaced every server, Go nodes call the old ones strangers, so none is barred, and the way on is a recovery.
+If the lost history had replaced every server, Go nodes call the old ones strangers, so none is barred, and the way on is a recovery.
 
 The simulator follows the history again from the epoch's first leader (`World.FollowAgain`). It then checks the log, the states, the configurations, the servers' ids, holders and tokens. Its model of the API does not follow a fork.

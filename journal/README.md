@@ -164,15 +164,14 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
-| [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
-| [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
 | [rival-censuses-race](bug-rival-censuses-race.md) | two servers that cannot hear each other keep undoing each other's census | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
+| [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
 | [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
@@ -299,6 +298,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [import-cannot-be-finished](bug-import-cannot-be-finished.md) | large values stopped every second run | fixed |
 | [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
+| [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | fixed |
+| [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | fixed |
 | [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` let nodes in beside the leases of the lost history | fixed |
 | [download-is-never-deleted](bug-download-is-never-deleted.md) | part of a snapshot stayed on disk | fixed |
 | [recover-fills-memory](bug-recover-fills-memory.md) | `recover` took 4.5 GB for one key of 1 MB | fixed |

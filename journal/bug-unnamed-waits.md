@@ -11,9 +11,11 @@ But the awaited servers were listed from the newest configuration, and a server 
 
 **Fix.** The list has such a voter too (`Life.leavers`). The story is `census_names_a_leaver`, and the planted bug is `awaited-leaver-is-not-named`.
 
-**Not done.** A census could leave out the voters that a committed configuration has removed. That would end the wait without an operator, but changes the argument for a census, for a window of one commit.
+**The wait itself** ended later. A server now saves the last configuration entry that it has applied with its identity, and takes that as a commit hint when it starts. The same goes for a `SEAT`.
+The story is `power_cut_after_a_shrink`, and the planted bug is `applied-configuration-is-forgotten`. It costs at most one more save of the identity for each such entry.
+A census could instead have left out the voters that a committed configuration has removed, but that changes the argument for a census.
 
-**What is left.** If every server has also lost the commit index that was stored with the `LEAVE`, none opens a census, since `Outlook` does not see the barrier before it. Only a story that erased that index has shown this.
+If the power goes before any server that returns has saved it, nobody can tell that the shrink committed. The missing server is then [a voter like any other](bug-reboot-beside-a-dead-server.md).
 
 ## A longer log that had been given up
 

@@ -5,11 +5,9 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/verify/known"
 	"tenure/verify/sim/world"
 )
 
@@ -35,13 +33,8 @@ func TestEveryCensusEndsInALeader(t *testing.T) {
 }
 
 // Any change to the core may redraw the seed.
-func TestAWithdrawnWishOpensNoCensus(t *testing.T) {
-	bug := known.Sometimes(t, "census-crosses-a-seat")
-	switch _, err := Run(990216, nil, false); {
-	case err == nil:
-	case strings.Contains(err.Error(), serves):
-		bug.Errorf("%v", err)
-	default:
+func TestACensusOnAWithdrawnWishEndsInALeader(t *testing.T) {
+	if _, err := Run(990216, nil, false); err != nil {
 		t.Error(err)
 	}
 }

@@ -13,7 +13,7 @@ import (
 // answers are final, and they are all from disks that were there at one moment. Any server whose log has all that they may have
 // committed can then stand, in a later term, and counts the runs that have taken their places. The answers are enough in two cases:
 //
-//   - Seated runs gave a majority of them. That is an election's majority, from servers that may be unable to store a vote.
+//   - Seated runs, or their heirs (heirs.go), gave a majority of them. That is an election's majority, from servers that may be unable to store a vote.
 //   - Every voter has answered. Each commit is on a majority of disks, and only a minority are bad, so one of the answers has it.
 //     A seated run that was not asked is an original whose copy was. Those are a minority too, and never decide again.
 //
@@ -80,10 +80,10 @@ func (c Census) Closes(o Outlook, end *wire.EntryID, of func(id uint64) Hearsay)
 	}
 	seated := func(id uint64) bool { return c.Asked[id] == o.Seat(id) && !slices.Contains(c.Basis.GetPassing(), id) }
 	covered := func(id uint64) bool { return c.Answers[id] != nil && !c.Exceeds(id, end) }
-	sure := func(id uint64) bool {
-		return covered(id) && c.Answers[id].End != nil && (seated(id) || of(id).Vouched)
+	mostAre := func(sure func(id uint64) bool) bool {
+		return IsQuorum(o.Applied.Config(), func(id uint64) bool { return covered(id) && c.Answers[id].End != nil && (sure(id) || of(id).Vouched) })
 	}
-	if IsQuorum(o.Applied.Config(), sure) {
+	if mostAre(seated) || mostAre(func(id uint64) bool { return c.whole(o, id) }) {
 		return true
 	}
 	missing := func(s *pb.Server) bool { return !covered(s.Id) && !of(s.Id).Lost }

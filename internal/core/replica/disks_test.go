@@ -3,6 +3,7 @@ package replica_test
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -177,16 +178,53 @@ func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 	}
 }
 
+func TestAMajorityServesThoughItsProcessesRestartInACensus(t *testing.T) {
+	bug := known.Bug(t, "census-waits")
+	for _, restart := range [][]string{nil, {"kill s1 s2", "run 10ms", "start s1 s2"}} {
+		s := played(t, "run 1s", "drop kind=MsgVote", "kill s1", "off s3", "start s1 s3", "until answers s2", "run 5ms", "off s3")
+		s.playAll(append(restart, "heal")...)
+		switch led := s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }); {
+		case s.Err() != nil, !led && restart == nil:
+			t.Errorf("%v leads (%v)", s.Leader(), s.Err())
+		case !led:
+			bug.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
+		}
+	}
+}
+
+func TestAMajorityServesAfterARebootBesideACopiedVoter(t *testing.T) {
+	bug := known.Bug(t, "census-waits")
+	s := played(t, "run 1s", "off s2 s3", "back-up s3", "restore-files s3", "start s2 s3", "run 2s", "ask s1 put k v")
+	if !strings.Contains(s.out.String(), "put k v: ok") {
+		bug.Errorf("%s", &s.out)
+	}
+	if s.playAll("accept-risk s2", "run 2s", "ask s1 put k w via=session"); !strings.Contains(s.out.String(), "put k w: ok") {
+		t.Errorf("once the risk is accepted: %s (%v)", &s.out, s.Err())
+	}
+}
+
 // As the story finished_census_costs_no_seat, but s5 hears of the census before it hears that it is over.
 func TestAVoterThatHearsLateOfACensusKeepsItsSeat(t *testing.T) {
-	bug, s := known.Bug(t, "census-crosses-a-seat"), &script{t: t}
+	s := &script{t: t}
 	s.playAll("found s1 s2 s3 s4 s5 strict", "drop kind=candidacy from=s2,s3,s4,s5", "isolate s5", "off s1", "start s1", "until answers s3",
 		"heal", "isolate s5", "drop to=s4 news=SEAT", "until leader s2", "run 50ms", "off s1 s2", "heal",
 		"drop to=s4 news=SEAT for=160ms", "drop to=s5 kind=tail for=160ms", "drop kind=candidacy from=s3,s4,s5 for=160ms")
 	if led := s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }); s.Err() != nil {
 		t.Error(s.Err())
 	} else if !led {
-		bug.Errorf("s5 awaits %v", s.Server("s5").Status().Description.Awaits)
+		t.Errorf("s5 awaits %v", s.Server("s5").Status().Description.Awaits)
+	}
+}
+
+// s1 and s2 cannot elect, so they hold a census with a snapshot of s3. s2 never hears that the other two went on to commit by it.
+func TestAnHeirMakesNoMajorityWithAnOriginalWhoseCopyWasCounted(t *testing.T) {
+	s := played(t, "run 1s", "drop kind=MsgVote", "kill s1", "start s1", "move s3", "until answers s2", "run 5ms",
+		"heal", "isolate s2", "until leader", "run 1s", "ask leader put k acknowledged")
+	if s.Leader() == nil || !strings.Contains(s.trace.String(), "s2   answered a census") {
+		t.Fatalf("%v leads, or s2 has not answered:\n%s", s.Leader(), &s.trace)
+	}
+	if s.playAll("off s1", "return s3", "heal", "run 3s"); s.Err() != nil || s.Leader() != nil {
+		t.Errorf("%v leads (%v)", s.Leader(), s.Err())
 	}
 }
 
@@ -339,6 +377,19 @@ func TestACandidateTakesNoVoteFromALongerLog(t *testing.T) {
 		s.deliverInstead(held, vote)
 		if elected := held.to.InOffice(); elected != (longerBy == 0) {
 			t.Errorf("on the vote of a log that is longer by %d, it is in office: %t", longerBy, elected)
+		}
+	}
+}
+
+func TestACandidateTakesNoVoteThatAnotherReplicaOfItAskedFor(t *testing.T) {
+	s := played(t, "hold kind=MsgVoteResp", "off s1", "until sent kind=MsgVote", "run 10ms")
+	held := s.kept[len(s.kept)-1]
+	for _, other := range []byte{2, 0} {
+		vote := proto.CloneOf(held.raft)
+		vote.Context[0] += other
+		s.deliverInstead(held, vote)
+		if elected := held.to.InOffice(); elected != (other == 0) {
+			t.Errorf("on a vote for the replica %x, it is in office: %t", vote.Context, elected)
 		}
 	}
 }

@@ -118,6 +118,7 @@ func (r *Replica) step(p *peers.Peer, e *wire.Envelope, sent *wire.Raft) {
 	}
 	r.life.NoteSynced(m)
 	notAheadOfLeader(m, e)
+	r.raft.AskedBy(e.Boot, m)
 	r.raft.Step(m)
 	if r.raft.FromLeader(m) {
 		r.state.Served()

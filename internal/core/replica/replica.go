@@ -279,6 +279,7 @@ func (r *Replica) reconfigure(before membership.State) {
 	r.peers.GossipNow()
 	r.raft.Reconfigure(before)
 	r.post.Reconfigured(before)
+	r.life.Reconfigured()
 	config := r.state.Members.Config()
 	if config == before.Config() {
 		return

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/sim/world"
@@ -251,6 +252,11 @@ func (s *script) befall(server *world.Server, c command) {
 		server.RestoreBlocks(disk)
 	case "forget-saves": // The same after a kill, which the witness outlives.
 		server.LoseSaves(s.backups[server.Name])
+	case "forget-hint": // As if the power had gone before the identity was saved with it.
+		disk := server.Disk()
+		disk.Identity = proto.CloneOf(disk.Identity)
+		disk.Identity.CommitHint = nil
+		server.LoseSaves(disk)
 	case "forget-commit": // As if its entries had been stored without the commit index.
 		disk := server.Disk()
 		disk.Hard = &raftpb.HardState{Term: disk.Hard.Term, Vote: disk.Hard.Vote}

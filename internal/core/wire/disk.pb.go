@@ -3013,7 +3013,9 @@ type Identity struct {
 	Configuration *v1.Configuration `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Retired       bool              `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The most that it has known each other member's disk to hold.
-	HighWater     []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	HighWater []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	// The last configuration entry that it has applied. The log stores a commit index only with later entries.
+	CommitHint    *EntryID `protobuf:"bytes,6,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3072,6 +3074,13 @@ func (x *Identity) GetRetired() bool {
 func (x *Identity) GetHighWater() []*HighWater {
 	if x != nil {
 		return x.HighWater
+	}
+	return nil
+}
+
+func (x *Identity) GetCommitHint() *EntryID {
+	if x != nil {
+		return x.CommitHint
 	}
 	return nil
 }
@@ -3888,13 +3897,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0fKeyspaceSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x17\n" +
-	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\xb1\x01\n" +
+	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\xe8\x01\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x125\n" +
 	"\n" +
-	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWaterJ\x04\b\x05\x10\x06\"\x81\x01\n" +
+	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\x125\n" +
+	"\vcommit_hint\x18\x06 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
+	"commitHintJ\x04\b\x05\x10\x06\"\x81\x01\n" +
 	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -4025,13 +4036,14 @@ var file_wire_disk_proto_depIdxs = []int32{
 	54, // 44: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
 	52, // 45: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
 	39, // 46: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	55, // 47: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	33, // 48: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	21, // 47: tenure.wire.Identity.commit_hint:type_name -> tenure.wire.EntryID
+	55, // 48: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	33, // 49: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }

@@ -626,6 +626,8 @@ type Gossip struct {
 	// How many more bytes its disk has for puts, if it can tell. It may be negative.
 	Room    *int64   `protobuf:"zigzag64,60,opt,name=room,proto3,oneof" json:"room,omitempty"`
 	Checkup *Checkup `protobuf:"bytes,300,opt,name=checkup,proto3" json:"checkup,omitempty"`
+	// What it would give as CensusAnswer.forebears.
+	Forebears []uint64 `protobuf:"fixed64,320,rep,packed,name=forebears,proto3" json:"forebears,omitempty"`
 	// Where it stands in Raft, synced or not.
 	Term   uint64   `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
@@ -918,6 +920,13 @@ func (x *Gossip) GetCheckup() *Checkup {
 	return nil
 }
 
+func (x *Gossip) GetForebears() []uint64 {
+	if x != nil {
+		return x.Forebears
+	}
+	return nil
+}
+
 func (x *Gossip) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1117,9 +1126,11 @@ func (x *Checkup) GetMismatch() string {
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The runs that were there when it was opened, by server. Only those may answer.
-	Asked         map[uint64]uint64        `protobuf:"bytes,1,rep,name=asked,proto3" json:"asked,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Basis         *CensusBasis             `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
-	Answers       map[uint64]*CensusAnswer `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Asked   map[uint64]uint64        `protobuf:"bytes,1,rep,name=asked,proto3" json:"asked,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Basis   *CensusBasis             `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
+	Answers map[uint64]*CensusAnswer `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The eldest forebear of each asked run that has any.
+	Eldest        map[uint64]uint64 `protobuf:"bytes,4,rep,name=eldest,proto3" json:"eldest,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1182,13 @@ func (x *Census) GetBasis() *CensusBasis {
 func (x *Census) GetAnswers() map[uint64]*CensusAnswer {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+func (x *Census) GetEldest() map[uint64]uint64 {
+	if x != nil {
+		return x.Eldest
 	}
 	return nil
 }
@@ -1250,7 +1268,11 @@ type CensusAnswer struct {
 	// The terms that it had led.
 	Abandoned []*Abandoned `protobuf:"bytes,4,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Its disk had been shown to be an old one.
-	Old           bool `protobuf:"varint,5,opt,name=old,proto3" json:"old,omitempty"`
+	Old bool `protobuf:"varint,5,opt,name=old,proto3" json:"old,omitempty"`
+	// Earlier runs of which this one had forgotten nothing, since only answers came between them. The eldest is first.
+	Forebears []uint64 `protobuf:"fixed64,6,rep,packed,name=forebears,proto3" json:"forebears,omitempty"`
+	// By server, a run that the censuses of those answers asked, and that the one now asked may not descend from. It is 2 if there are several.
+	Doubted       map[uint64]uint64 `protobuf:"bytes,7,rep,name=doubted,proto3" json:"doubted,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1340,20 @@ func (x *CensusAnswer) GetOld() bool {
 		return x.Old
 	}
 	return false
+}
+
+func (x *CensusAnswer) GetForebears() []uint64 {
+	if x != nil {
+		return x.Forebears
+	}
+	return nil
+}
+
+func (x *CensusAnswer) GetDoubted() map[uint64]uint64 {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
 }
 
 // For how long a node has been silent while the cluster served, under this leader and those just before it.
@@ -2026,7 +2062,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xf0\x10\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x8f\x11\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -2066,7 +2102,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"pauseNanos\x12%\n" +
 	"\x0elateness_nanos\x184 \x01(\x03R\rlatenessNanos\x12\x17\n" +
 	"\x04room\x18< \x01(\x12H\x01R\x04room\x88\x01\x01\x12/\n" +
-	"\acheckup\x18\xac\x02 \x01(\v2\x14.tenure.wire.CheckupR\acheckup\x12\x12\n" +
+	"\acheckup\x18\xac\x02 \x01(\v2\x14.tenure.wire.CheckupR\acheckup\x12\x1d\n" +
+	"\tforebears\x18\xc0\x02 \x03(\x06R\tforebears\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
 	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
 	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1d\n" +
@@ -2113,28 +2150,37 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x14SHUT_OUT_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04HTTP\x10\x01\x12\b\n" +
 	"\x04GRPC\x10\x02\x12\a\n" +
-	"\x03ALL\x10\x03\"\xbb\x02\n" +
+	"\x03ALL\x10\x03\"\xaf\x03\n" +
 	"\x06Census\x124\n" +
 	"\x05asked\x18\x01 \x03(\v2\x1e.tenure.wire.Census.AskedEntryR\x05asked\x12.\n" +
 	"\x05basis\x18\x02 \x01(\v2\x18.tenure.wire.CensusBasisR\x05basis\x12:\n" +
-	"\aanswers\x18\x03 \x03(\v2 .tenure.wire.Census.AnswersEntryR\aanswers\x1a8\n" +
+	"\aanswers\x18\x03 \x03(\v2 .tenure.wire.Census.AnswersEntryR\aanswers\x127\n" +
+	"\x06eldest\x18\x04 \x03(\v2\x1f.tenure.wire.Census.EldestEntryR\x06eldest\x1a8\n" +
 	"\n" +
 	"AskedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aU\n" +
 	"\fAnswersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.tenure.wire.CensusAnswerR\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tenure.wire.CensusAnswerR\x05value:\x028\x01\x1a9\n" +
+	"\vEldestEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x85\x01\n" +
 	"\vCensusBasis\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12,\n" +
 	"\x06logged\x18\x02 \x01(\v2\x14.tenure.wire.EntryIDR\x06logged\x12\x18\n" +
-	"\apassing\x18\x03 \x03(\x06R\apassing\"\xa4\x01\n" +
+	"\apassing\x18\x03 \x03(\x06R\apassing\"\xc0\x02\n" +
 	"\fCensusAnswer\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
 	"\x03end\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x03end\x124\n" +
 	"\tabandoned\x18\x04 \x03(\v2\x16.tenure.wire.AbandonedR\tabandoned\x12\x10\n" +
-	"\x03old\x18\x05 \x01(\bR\x03old\"A\n" +
+	"\x03old\x18\x05 \x01(\bR\x03old\x12\x1c\n" +
+	"\tforebears\x18\x06 \x03(\x06R\tforebears\x12@\n" +
+	"\adoubted\x18\a \x03(\v2&.tenure.wire.CensusAnswer.DoubtedEntryR\adoubted\x1a:\n" +
+	"\fDoubtedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"A\n" +
 	"\aSilence\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"M\n" +
@@ -2198,7 +2244,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(Checkup_ShutOut)(0),      // 1: tenure.wire.Checkup.ShutOut
@@ -2222,17 +2268,19 @@ var file_wire_peer_proto_goTypes = []any{
 	nil,                       // 19: tenure.wire.Gossip.TurnsEntry
 	nil,                       // 20: tenure.wire.Census.AskedEntry
 	nil,                       // 21: tenure.wire.Census.AnswersEntry
-	(*Bans)(nil),              // 22: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 23: tenure.v1.Configuration
-	(*EntryID)(nil),           // 24: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 25: tenure.v1.Description.Stage
-	(*v1.Build)(nil),          // 26: tenure.v1.Build
-	(*HighWater)(nil),         // 27: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 28: tenure.v1.Download
-	(*v1.Call)(nil),           // 29: tenure.v1.Call
-	(*v1.Answer)(nil),         // 30: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 31: tenure.v1.Notice
-	(*v1.Description)(nil),    // 32: tenure.v1.Description
+	nil,                       // 22: tenure.wire.Census.EldestEntry
+	nil,                       // 23: tenure.wire.CensusAnswer.DoubtedEntry
+	(*Bans)(nil),              // 24: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 25: tenure.v1.Configuration
+	(*EntryID)(nil),           // 26: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 27: tenure.v1.Description.Stage
+	(*v1.Build)(nil),          // 28: tenure.v1.Build
+	(*HighWater)(nil),         // 29: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 30: tenure.v1.Download
+	(*v1.Call)(nil),           // 31: tenure.v1.Call
+	(*v1.Answer)(nil),         // 32: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 33: tenure.v1.Notice
+	(*v1.Description)(nil),    // 34: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Envelope.raft:type_name -> tenure.wire.Raft
@@ -2242,44 +2290,46 @@ var file_wire_peer_proto_depIdxs = []int32{
 	14, // 4: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
 	15, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
 	3,  // 6: tenure.wire.Envelope.tail:type_name -> tenure.wire.Raft
-	22, // 7: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	24, // 7: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
 	4,  // 8: tenure.wire.Raft.entries:type_name -> tenure.wire.RaftEntry
-	23, // 9: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	24, // 10: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	25, // 11: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	26, // 12: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
-	27, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	24, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	28, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	27, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	24, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
+	25, // 9: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	26, // 10: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	27, // 11: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	28, // 12: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
+	29, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	26, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	30, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	29, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	26, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
 	7,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
 	6,  // 19: tenure.wire.Gossip.checkup:type_name -> tenure.wire.Checkup
-	24, // 20: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	26, // 20: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
 	0,  // 21: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
 	19, // 22: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	24, // 23: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	26, // 23: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
 	10, // 24: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
 	11, // 25: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
 	1,  // 26: tenure.wire.Checkup.shut_out:type_name -> tenure.wire.Checkup.ShutOut
 	20, // 27: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
 	8,  // 28: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
 	21, // 29: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	24, // 30: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	24, // 31: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	24, // 32: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	12, // 33: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	24, // 34: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	29, // 35: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	30, // 36: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	31, // 37: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	32, // 38: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	9,  // 39: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	22, // 30: tenure.wire.Census.eldest:type_name -> tenure.wire.Census.EldestEntry
+	26, // 31: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	26, // 32: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	26, // 33: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	12, // 34: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	23, // 35: tenure.wire.CensusAnswer.doubted:type_name -> tenure.wire.CensusAnswer.DoubtedEntry
+	26, // 36: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	31, // 37: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	32, // 38: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	33, // 39: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	34, // 40: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	9,  // 41: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2296,7 +2346,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,9 +24,17 @@ func (m *model) open(w *world, s step) {
 	c := &w.censuses[w.opened]
 	c.asked, c.basis = asked.servers(), m.outlook(w, s.at, w.machines[s.who].log).basis()
 	for j := range asked.each() {
-		c.runs[serverOf(j)] = w.machines[j].run
+		c.ask(w, j)
 	}
 	m.answer(w, step{who: s.who, number: w.opened})
+}
+
+func (c *census) ask(w *world, i int) {
+	p, s := &w.machines[i], serverOf(i)
+	c.runs[s] = p.run
+	if last := &w.censuses[p.census]; p.census != 0 {
+		c.forebears[s] = last.forebears[s] | 1<<last.runs[s]
+	}
 }
 
 func (m *model) offerToAnswer(w *world, i int, offer func(step)) {
@@ -44,13 +52,14 @@ func (m *model) asks(w *world, number uint8, i int) bool {
 
 func (m *model) answer(w *world, s step) {
 	p, c := &w.machines[s.who], &w.censuses[s.number]
+	doubted := w.censuses[p.census].doubted(c, serverOf(s.who))
 	p.follow(p.term)
 	if m.flaw != answerKeepsRun {
 		w.beginRun(s.who)
 	}
 	p.census, p.closed = s.number, false
 	c.answered |= one(serverOf(s.who))
-	c.answers[serverOf(s.who)] = answer{run: p.run, term: p.term, led: p.led, end: p.log}
+	c.answers[serverOf(s.who)] = answer{run: p.run, term: p.term, led: p.led, end: p.log, doubted: doubted}
 	m.dropSpentCensuses(w)
 }
 

@@ -120,6 +120,11 @@ func (m *model) store(w *world, s step) {
 	}
 	if m.view(w, s.whom, p.applied).quorum(holders) {
 		m.commit(w, s.whom, s.at)
+		for term := range p.term {
+			for holder := range holders.each() {
+				w.ballots[term][holder] = ballot{}
+			}
+		}
 	}
 }
 
@@ -131,7 +136,6 @@ func (m *model) commit(w *world, i int, upTo pos) {
 	if upTo > w.committed {
 		w.mend(m.view(w, i, upTo))
 		w.committed = upTo
-		clear(w.ballots[:p.term])
 	}
 	for e := upTo; e > w.confirmed; e = w.parent(e) {
 		if w.entries[e].kind == write {

@@ -77,7 +77,11 @@ func (m *model) sorted(w world) world {
 	rearrange(&o, w.machines[maxServers:])
 	for number := range w.opened {
 		c := &w.censuses[number+1]
-		o.rename(&c.asked, &c.answered)
+		o.rename(&c.asked, &c.answered, &c.basis.passing)
+		for s := range c.answers {
+			rearrange(&o, c.answers[s].doubted[:])
+		}
+		rearrange(&o, c.forebears[:])
 		rearrange(&o, c.runs[:])
 		rearrange(&o, c.answers[:])
 	}

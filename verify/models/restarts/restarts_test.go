@@ -47,6 +47,7 @@ var longSearches = map[string]model{
 	"long pipelines":      {voters: three, terms: 2, entries: 2, censuses: 1, faults: 1, copied: three, vacates: true, pipelines: true},
 	"long three terms":    model{voters: three, terms: 3, entries: 1, censuses: 1, faults: 1}.anyFault(),
 	"long two censuses":   model{voters: three, terms: 2, censuses: 2, faults: 1}.anyFault(),
+	"long heirs":          {voters: three, terms: 2, entries: 1, censuses: 2, faults: 1, copied: three},
 	"long seats alone":    model{voters: three, terms: 3, entries: 3, faults: 2}.anyFault(),
 	"long a repair":       {voters: three, reshaped: a | b | d, terms: 2, entries: 1, censuses: 1, faults: 1, copied: a},
 	"long five":           {voters: five, terms: 2, censuses: 1, faults: 1, copied: a},
@@ -127,6 +128,7 @@ func TestEachWeakenedRuleLosesAWrite(t *testing.T) {
 		"passing_vacancy_excuses":     passingVacancyExcuses,
 		"logged_vacancy_excuses":      loggedVacancyExcuses,
 		"census_seats_vacant":         censusSeatsVacant,
+		"heirs_doubt_nobody":          heirsDoubtNobody,
 		"silent_keeps_seat":           silentKeepsSeat,
 		"whole_term_abandoned":        wholeTermAbandoned,
 	} {

@@ -22,6 +22,8 @@ const (
 	silentKeepsSeat
 	wholeTermAbandoned
 	passingVacancyExcuses
+	heirsDoubtNobody
+	noHeirs // This one is safe, and only waits.
 )
 
 // An outlook is membership.Outlook.
@@ -106,7 +108,7 @@ func (c *census) closes(w *world, o outlook, end pos) bool {
 	if o.logged.seated < c.basis.applied {
 		return false
 	}
-	var covered, sure set
+	var covered, sure, whole set
 	for s := range c.answered.each() {
 		if end < c.needed(w, o.flaw, c.answers[s].end) && o.flaw != logsNotCompared {
 			continue
@@ -115,8 +117,41 @@ func (c *census) closes(w *world, o outlook, end pos) bool {
 		if c.runs[s] == o.seat(s) && !c.basis.passing.has(s) || o.vouched.has(s) || o.flaw == anyMajorityCloses {
 			sure |= one(s)
 		}
+		if c.whole(o, s) || o.vouched.has(s) {
+			whole |= one(s)
+		}
 	}
-	return o.quorum(sure) || c.voters(o)&^covered&^w.aside == 0 && o.quorum(c.answered)
+	return o.quorum(sure) || o.quorum(whole) || c.voters(o)&^covered&^w.aside == 0 && o.quorum(c.answered)
+}
+
+// doubted is Census.Doubted, for a server that knows every run's descent. The real one may doubt more.
+func (c *census) doubted(next *census, self int) [maxServers]runs {
+	doubted := c.answers[self].doubted
+	for s := range c.asked.each() {
+		doubted[s] |= 1 << c.runs[s]
+	}
+	for s := range next.asked.each() {
+		doubted[s] &^= next.forebears[s] | 1<<next.runs[s]
+	}
+	return doubted
+}
+
+// whole is Census.whole.
+func (c *census) whole(o outlook, s int) bool {
+	for other := range c.answered.each() {
+		if c.answers[other].doubted[s] != 0 && c.inherits(o, other) && o.flaw != heirsDoubtNobody {
+			return false
+		}
+	}
+	return c.inherits(o, s) && o.flaw != noHeirs
+}
+
+// inherits is Census.inherits.
+func (c *census) inherits(o outlook, s int) bool {
+	if c.basis.passing.has(s) && o.logged.seated != c.basis.logged {
+		return false
+	}
+	return c.descends(s, o.applied.seats[s]) && (c.descends(s, o.logged.seats[s]) || !o.members(o.logged.phase).has(s))
 }
 
 // needed is Census.needed.

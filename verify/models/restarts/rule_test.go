@@ -148,6 +148,15 @@ func (t translator) census(ours *census) membership.Census {
 		for term := range set(given.led).each() {
 			answer.Abandoned = append(answer.Abandoned, &wire.Abandoned{Term: uint64(term), After: t.id(t.w.terms[term].kept)})
 		}
+		for forebear := range set(ours.forebears[s]).each() {
+			answer.Forebears = append(answer.Forebears, realRun(run(forebear)))
+		}
+		answer.Doubted = map[uint64]uint64{}
+		for other, doubted := range given.doubted {
+			if doubted != 0 {
+				answer.Doubted[realID(other)] = membership.NoRun
+			}
+		}
 		theirs.Answers[realID(s)] = answer
 	}
 	return membership.Census{Census: theirs}

@@ -156,6 +156,15 @@ type census struct {
 	runs            [maxServers]run
 	basis           basis
 	answers         [maxServers]answer
+	forebears       [maxServers]runs // Of the runs that it asks. None is ever left out, as the real ones may be.
+}
+
+// runs has a bit for each of some runs of one server.
+type runs uint16
+
+// descends reports whether the run that is asked is the given one, or an heir of it.
+func (c *census) descends(s int, from run) bool {
+	return c.asked.has(s) && (c.runs[s] == from || c.forebears[s]&(1<<from) != 0)
 }
 
 // A basis is the seats as they were to the server that opened a census.
@@ -168,10 +177,11 @@ type answer struct {
 	run       run
 	term, led uint8
 	end       pos
+	doubted   [maxServers]runs
 }
 
-// A ballot is a vote that is still in the network, and may reach either machine of its candidate. It is assumed to be gone once a
-// later term has committed. Otherwise both could win its term, though neither could then commit or be confirmed.
+// A ballot is a vote that has yet to be sent. It will name whichever machine of its candidate has asked last (consensus/seats.go).
+// It has been sent before its voter acknowledges anything of a later term.
 type ballot struct {
 	candidate set
 	run       run
@@ -267,7 +277,7 @@ func (w *world) beginRun(i int) {
 		named |= 1 << w.entries[p].seats[s]
 	}
 	for _, c := range &w.censuses {
-		named |= 1<<c.runs[s] | 1<<c.answers[s].run
+		named |= 1<<c.runs[s] | 1<<c.answers[s].run | uint64(c.forebears[s])
 	}
 	for _, ballots := range &w.ballots {
 		named |= 1 << ballots[s].run

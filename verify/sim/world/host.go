@@ -58,6 +58,8 @@ type host struct {
 	choresAt, flushedAt Time
 	signalled           bool // It has been asked to stop, though it may not have run since.
 	stopAskedAt         Time // Zero unless it is stopping.
+
+	forebears []uint64 // The runs that this replica has ended.
 }
 
 func (s *Server) boot(disk replica.Disk) {
@@ -180,6 +182,7 @@ func (h *host) carryOut(fx replica.Effects) {
 	}
 	h.w.observe(h, &fx)
 	if fx.NewRun != 0 {
+		h.forebears = append(h.forebears, h.witness.Run)
 		h.witness.Run = fx.NewRun
 	}
 	for _, send := range fx.Sends {

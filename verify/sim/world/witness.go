@@ -37,11 +37,13 @@ func (s *Server) Seated() bool {
 	return (s.Up() || s.Witnessed()) && s.witness.Run == s.w.members.Seat(s.ID())
 }
 
-// SeatedAmong is Seated, if one of the servers knows that seat to be committed. Otherwise they count neither run, and rightly wait.
+// SeatedAmong reports whether the server is in its seated run or in an heir of that, and one of the servers knows that seat to be committed.
+// Otherwise they count neither run, and rightly wait.
 func (s *Server) SeatedAmong(servers []*Server) bool {
-	index := s.w.seatedAt[s.ID()]
-	return s.Seated() && slices.ContainsFunc(servers, func(other *Server) bool {
-		return other.disk.Hard.GetCommit() >= index || other.Up() && other.Status().Description.AppliedIndex >= index
+	index, heir := s.w.seatedAt[s.ID()], s.Up() && slices.Contains(s.host.forebears, s.w.members.Seat(s.ID()))
+	return (s.Seated() || heir) && slices.ContainsFunc(servers, func(other *Server) bool {
+		stored := max(other.disk.Hard.GetCommit(), other.disk.Identity.GetCommitHint().GetIndex())
+		return stored >= index || other.Up() && other.Status().Description.AppliedIndex >= index
 	})
 }
 

@@ -60,7 +60,8 @@ func (n *Node) AcknowledgesUnsent(m *raftpb.Message) bool {
 
 // Takes reports whether Raft can be given a message. If not it is treated as lost, which is always safe.
 func (n *Node) Takes(m *raftpb.Message) bool {
-	return !n.AcknowledgesUnsent(m) && !n.votesForAnotherLog(m) && !n.acknowledgesOther(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.Backlogged())
+	misdirected := n.votesForAnotherLog(m) || n.votesForAnotherReplica(m)
+	return !n.AcknowledgesUnsent(m) && !misdirected && !n.acknowledgesOther(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.Backlogged())
 }
 
 // acknowledgesOther reports whether a follower has another entry than ours at the index that it acknowledges. The library answers
@@ -123,6 +124,7 @@ func (n *Node) send(m *raftpb.Message) {
 		m.LogTerm = new(n.log.idAt(m.GetIndex()).Term) // The library reads this only in a rejection.
 	case grantsVote(m):
 		m.Index, m.LogTerm = new(n.log.last), new(n.End().Term) // See votesForAnotherLog.
+		m.Context = binary.LittleEndian.AppendUint64(nil, n.streams[m.GetTo()].asker)
 	case t == raftpb.MsgVote && m.GetTerm() == n.role.Term:
 		if !slices.Contains(n.ballots, m) {
 			n.ballots = append(n.ballots, m)
@@ -141,6 +143,7 @@ type stream struct {
 	probed probe        // The last append with entries, if that was a probe.
 	tail   probe        // The last that SendTail sent...
 	tailAt mono.Instant // ...and when.
+	asker  uint64       // The replica of that server that last asked for our vote.
 }
 
 // A probe is enough of an append to know a repeat of it.

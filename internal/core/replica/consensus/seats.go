@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"encoding/binary"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -84,6 +86,21 @@ func (n *Node) OfTheRightRun(m *raftpb.Message) bool {
 // run of ours may have asked it in this same term.
 func (n *Node) votesForAnotherLog(m *raftpb.Message) bool {
 	return grantsVote(m) && n.End().Before(&wire.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()})
+}
+
+// AskedBy notes which replica has sent a message. A vote names the one that last asked for it, in the field Context, which the library ignores there.
+func (n *Node) AskedBy(boot uint64, m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgVote {
+		s := n.streams[m.GetFrom()]
+		s.asker = boot
+		n.streams[m.GetFrom()] = s
+	}
+}
+
+// votesForAnotherReplica keeps a delayed vote from electing a copy of the server that it has elected already, in the same term. A commit
+// hint can give that copy its seat, and tells it nothing of the terms that have passed. A vote of version 8 names nobody.
+func (n *Node) votesForAnotherReplica(m *raftpb.Message) bool {
+	return grantsVote(m) && len(m.Context) == 8 && binary.LittleEndian.Uint64(m.Context) != n.env.Boot
 }
 
 func grantsVote(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVoteResp && !m.GetReject() }

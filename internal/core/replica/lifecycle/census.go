@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -82,13 +83,14 @@ func (l *Life) addAnswers(census *wire.Census, more map[uint64]*wire.CensusAnswe
 	maps.Copy(answers, census.Answers)
 	maps.Copy(answers, more)
 	if len(answers) > len(l.standing.census.GetAnswers()) {
-		l.standing.census.Census = &wire.Census{Asked: census.Asked, Basis: census.Basis, Answers: answers}
+		l.standing.census.Census = &wire.Census{Asked: census.Asked, Eldest: census.Eldest, Basis: census.Basis, Answers: answers}
 	}
 }
 
 // answer ends the run. Whoever opened the census has ended its own, so to hold back could only leave both kinds short of a majority.
 func (l *Life) answer() {
 	question, answer := l.standing.question, &wire.CensusAnswer{Old: l.standing.old}
+	l.speakForForebears(question, answer)
 	if l.raft != nil {
 		answer.Term = l.raft.Status().GetTerm()
 		answer.End = l.raft.End()
@@ -107,9 +109,28 @@ func (l *Life) answer() {
 	l.env.Note(slog.LevelInfo, "answered a census", "asked", len(question.Asked))
 }
 
+// answered returns the census whose answer began this run, if any, whether or not it is over.
+func (l *Life) answered() membership.Census { return cmp.Or(l.standing.census, l.standing.over) }
+
+// forebears are of no use to a run that has the seat itself.
+func (l *Life) forebears() []uint64 {
+	if l.raft == nil || l.answered().Census == nil || l.seated() {
+		return nil
+	}
+	return l.answered().Forebears(l.raft.Outlook(), l.env.ID)
+}
+
+// speakForForebears never gives them without the doubts that they have left us.
+func (l *Life) speakForForebears(question *wire.Census, answer *wire.CensusAnswer) {
+	if answer.Forebears = l.forebears(); answer.Forebears != nil {
+		answer.Doubted = l.answered().Doubted(membership.Census{Census: question}, l.env.ID)
+	}
+}
+
 func (l *Life) closeCensus() {
 	switch c := l.standing.census; {
 	case c.Over(l.state.Members):
+		l.standing.over = l.answered()
 		l.standing.census = membership.Census{}
 	case l.raft.ByCensus():
 		l.raft.CountBy(c, l.vouched(c))
@@ -146,7 +167,7 @@ func (l *Life) openCensus() {
 	}
 	o.dueSince = min(o.dueSince, l.env.Now)
 	if l.env.Since(o.dueSince) >= l.turnToOpen(expected) {
-		l.standing.question = &wire.Census{Asked: expected.Asked, Basis: expected.Basis}
+		l.standing.question = &wire.Census{Asked: expected.Asked, Eldest: expected.Eldest, Basis: expected.Basis}
 	}
 }
 
@@ -265,16 +286,22 @@ func (l *Life) awaitedForOurLog() bool {
 
 // expectedCensus is the one that we would open, with the answers that gossip leads us to expect.
 func (l *Life) expectedCensus() membership.Census {
-	c := &wire.Census{Asked: map[uint64]uint64{l.env.ID: l.env.Run}, Basis: l.raft.Outlook().Basis()}
-	c.Answers = map[uint64]*wire.CensusAnswer{l.env.ID: {Run: l.env.Run, End: l.raft.End(), Old: l.standing.old}}
+	c := &wire.Census{Asked: map[uint64]uint64{l.env.ID: l.env.Run}, Eldest: map[uint64]uint64{}, Basis: l.raft.Outlook().Basis()}
+	c.Answers = map[uint64]*wire.CensusAnswer{l.env.ID: {Run: l.env.Run, End: l.raft.End(), Old: l.standing.old, Forebears: l.forebears()}}
 	for _, s := range l.peers.Applied().Servers {
 		if g := l.peers.Get(s.Id).Gossip; s.Id != l.env.ID && l.couldAnswer(s.Id) {
 			c.Asked[s.Id] = g.Run
-			c.Answers[s.Id] = &wire.CensusAnswer{Run: g.Run, End: g.LogEnd, Old: g.Old}
+			c.Answers[s.Id] = &wire.CensusAnswer{Run: g.Run, End: g.LogEnd, Old: g.Old, Forebears: g.Forebears}
 		} else if s.Id != l.env.ID { // It may return, and make up for one that dies before it has answered.
 			c.Asked[s.Id] = l.raft.Outlook().Seat(s.Id)
 		}
 	}
+	for id, answer := range c.Answers {
+		if len(answer.Forebears) > 0 {
+			c.Eldest[id] = answer.Forebears[0]
+		}
+	}
+	l.speakForForebears(c, c.Answers[l.env.ID])
 	return membership.Census{Census: c}
 }
 

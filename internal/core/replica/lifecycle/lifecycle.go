@@ -65,6 +65,7 @@ type Life struct {
 	told       []string // Whom the log last named as awaited.
 
 	savedConfig *pb.Configuration
+	savedHint   *wire.EntryID
 	savedAt     mono.Instant
 }
 
@@ -95,7 +96,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 	l := &Life{
 		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, witnessed: opts.Witnessed, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{adriftSince: mono.Never, dueSince: mono.Never},
-		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration,
+		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration, savedHint: identity.CommitHint,
 	}
 	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
@@ -107,6 +108,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 	case raft != nil:
 		l.stage = pb.Description_VERIFYING
 		l.opening.lastSeat, l.opening.lastSeatAt = raft.Outlook().Logged.Seated, env.Now
+		others.TakeHint(identity.CommitHint)
 		l.Learn(others.Applied())
 		if opts.Trust.verified {
 			l.takePart()
@@ -296,6 +298,15 @@ func (l *Life) Learn(config *pb.Configuration) {
 	l.saveNews()
 }
 
+// Reconfigured saves that a configuration entry has been applied. Servers that restarted without knowing it to be committed would
+// wait for a voter that it has removed, and count no run that it has seated.
+func (l *Life) Reconfigured() {
+	if entry := l.state.Members.Entry; entry.GetIndex() > l.savedHint.GetIndex() {
+		l.savedHint = entry
+		l.save()
+	}
+}
+
 func (l *Life) adopt(config *pb.Configuration) {
 	before := l.peers.Known().GetEpoch()
 	l.peers.Learn(config)
@@ -327,7 +338,7 @@ func (l *Life) Tick() {
 }
 
 func (l *Life) save() {
-	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED}
+	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED, CommitHint: l.savedHint}
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
 		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Seated: mark.Seated})

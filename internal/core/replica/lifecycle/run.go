@@ -14,6 +14,7 @@ import (
 // A standing is what a server knows of its present run. membership/seats.go says what runs are for.
 type standing struct {
 	census   membership.Census // The one whose answer began this run, if any.
+	over     membership.Census // That one instead, once our state has later seats.
 	question *wire.Census      // One that asks this run, and that it has yet to answer.
 	// Another server has applied an entry that took its seat away, and our log may never have that.
 	unseated bool
@@ -135,6 +136,7 @@ func (l *Life) SeatWanted() bool {
 func (l *Life) tellRun(p *peers.Peer, g *wire.Gossip) {
 	g.Run = l.env.Run
 	g.Census = l.standing.census.Census
+	g.Forebears = l.forebears()
 	g.Old = l.standing.old
 	g.WantsCensus = l.opening.wanted
 	g.AcceptsRisk = l.risk.accepted()

@@ -1,0 +1,19 @@
+# census-waits: a sound majority can wait for an operator
+
+**Open.** Listed by a model that read e5991674, which also showed the second case on real servers as reboot-beside-a-copied-voter. No data is lost. Run `tenure cluster accept-risk` if no disk is old.
+
+A census that came to nothing [no longer costs a seat](bug-census-crosses-a-seat.md). These cases are left.
+
+**A server is lost before another that has rebooted has its seat back.** To those that are left, this is [a reboot beside a dead server](bug-reboot-beside-a-dead-server.md), and the same proof holds.
+
+**A reboot beside a copied voter.** a runs, b has rebooted, and c has come back as a copy of its directory, which it has set aside. No fix is possible. These three see the same if b is a snapshot, and the originals of b and c are
+stopped on their first machines, with their witnesses. Started there without a, those two see just what they would if a had died while their processes restarted, and then they must serve. So if a and b served, there could be two clusters.
+
+**A voter whose seat was vacated returns with its data, beside a dead server.** We tried on paper to count a vacant seat's answer as a seated one, since nothing has been decided with it.
+But a could then close a census with c, and b another with an older disk of c, and each would commit without the other. That takes only one bad disk.
+
+**Servers restart their processes between answering a census and being seated, beside a dead voter.** The witness keeps the run, but not its forebears or their doubts. A server gets those back from any other that still has the census,
+so this needs all of them to restart within a few milliseconds of their answers. The witness could keep them, at the price of a record of variable length. That was not built.
+An heir can also be left without a seat, by a `SEAT` that follows a census which it was too late to answer.
+
+**Test.** `TestAMajorityServesThoughItsProcessesRestartInACensus` and `TestAMajorityServesAfterARebootBesideACopiedVoter` in `internal/core/replica`, which are expected to fail.

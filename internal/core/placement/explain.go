@@ -123,7 +123,7 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return fmt.Sprintf("the prefix %q is paused for another %v, so it waits for its last holder, %s",
 			pause.Prefix, pause.Left.AsDuration().Round(time.Second), c.office.Node(c.office.PinnedTo(s)).Name)
 	case c.office.StrandedBy(s) != nil:
-		return fmt.Sprintf("no node stands for it, since %s has died; start a replica, or forget its nodes", c.office.StrandedBy(s).Name)
+		return fmt.Sprintf("no node stands for it, since %s has died or is restarting; start a replica, or forget its nodes", c.office.StrandedBy(s).Name)
 	case len(s.Candidates) == 0:
 		return "no node stands for it"
 	case v == nil:

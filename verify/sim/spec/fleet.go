@@ -263,8 +263,10 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 	}
 	page, found := a.GetFindLeases(), 0
 	leases := s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases
+	stranded := map[string]bool{}
 	for _, got := range page.GetLeases() { // No list has a vacant shard that nobody stands for, but a pause may keep one for its last holder, or its candidates have died.
-		awaited := got.HolderExpected || strings.Contains(got.WhyUnled, "has died") && s.retired[got.Shard] == 0
+		stranded[got.Shard] = strings.Contains(got.WhyUnled, "has died") && s.retired[got.Shard] == 0
+		awaited := got.HolderExpected || stranded[got.Shard]
 		if strings.HasPrefix(got.Shard, r.Prefix) && !slices.ContainsFunc(leases, func(l *pb.Lease) bool { return l.Shard == got.Shard }) && awaited {
 			leases = append(leases, &pb.Lease{Shard: got.Shard})
 		}
@@ -272,7 +274,7 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 	for _, l := range leases {
 		wanted := l.Holder == r.Node && (!r.Unled || s.hasCandidates(l.Shard))
 		listed := slices.ContainsFunc(page.GetLeases(), func(got *pb.Lease) bool { return proto.Equal(withoutExplanation(got), l) })
-		if listed && (wanted || r.Unled && (l.Token != 0 || s.paused(l.Shard))) {
+		if listed && (wanted || r.Unled && (l.Token != 0 || s.paused(l.Shard) || stranded[l.Shard])) {
 			found++
 		} else if wanted && page.GetNext() == "" {
 			return false

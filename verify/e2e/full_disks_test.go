@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tenure/client"
+	"tenure/verify/known"
 )
 
 const smallDisk, junkBytes = 128 << 20, 64 << 10
@@ -88,4 +89,31 @@ func TestOneNodeCannotFillTheDisks(t *testing.T) {
 		_, err := lease.Put(t.Context(), "again", nil)
 		return err == nil
 	})
+}
+
+func TestAServerOutlastsSomethingElseFillingItsDisk(t *testing.T) {
+	bug := known.Bug(t, "full-disks")
+	c := newCluster(t).onSmallDisks()
+	c.settles(c.servers...)
+	_, followers := c.roles()
+	m := followers[0]
+	id := m.describe().Server.Id
+	_, lease := c.holder("a", time.Minute)
+	junk := filepath.Join(m.dir, "junk")
+	if err := os.WriteFile(junk, make([]byte, smallDisk), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the disk has not been filled: %v", err)
+	}
+	for began := time.Now(); m.Running() && time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
+		_, err := lease.Put(within(t, patience), "k", make([]byte, 8<<10))
+		check(t, err)
+	}
+	check(t, os.Remove(junk))
+	if !m.Running() {
+		m.fails("no space left")
+		bug.Errorf("the server has stopped")
+		m.start()
+	}
+	c.settles(c.servers...)
+	equal(t, m.describe().Server.Id, id)
+	stillHeld(t, lease)
 }

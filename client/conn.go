@@ -159,8 +159,10 @@ func outdated(request proto.Message, err error) bool {
 	switch r := request.(type) {
 	case *pb.RegisterRequest: // Its id may be what is too old, which no later date would mend.
 		return false
-	case *pb.RetireRequest: // Or its cursor.
-		return tooOld && r.After == ""
+	case *pb.RetireRequest: // It would delete what has been written since.
+		return tooOld && r.After == "" && (r.Undo || r.KeepMetadata)
+	case *pb.MoveRequest: // Its shard may have fallen vacant since, so that it would now accept a loss.
+		return tooOld && r.AcceptLoss != nil
 	case *pb.ReshapeRequest:
 		return tooOld || reason == pb.Reason_CONFLICT && r.IfConfig == 0
 	}

@@ -42,7 +42,8 @@ func (n *node) hint(ctx context.Context) (uint64, error) {
 	return hintAt(h, end), nil
 }
 
-// primaryHint is for rebalancing, which moves no shard whose holder gives no position.
+// primaryHint is for planned work, after which Tenure chooses no node that is behind it. So it leaves out WAL that no standby has,
+// which holds no confirmed commit.
 func (n *node) primaryHint(ctx context.Context) (uint64, error) {
 	h, err := n.knownHistory()
 	if err != nil {
@@ -51,7 +52,7 @@ func (n *node) primaryHint(ctx context.Context) (uint64, error) {
 	var end lsn
 	asking, cancel := context.WithTimeout(ctx, hintTime)
 	defer cancel()
-	if err := ask(asking, n.Address, "select pg_current_wal_flush_lsn() - '0/0'", &end); err != nil {
+	if err := ask(asking, n.Address, "select max(flush_lsn) - '0/0' from pg_stat_replication", &end); err != nil {
 		return 0, err
 	}
 	return hintAt(h, end), nil

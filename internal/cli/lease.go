@@ -11,6 +11,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 )
 
 // pollEvery is how often a command that waits for shards to move looks at them.
@@ -201,10 +202,27 @@ type leaseMove struct {
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the shard has moved. Turn it on in a script
 	// that follows the outcome itself. There is no journal entry.
 	NoWait bool `help:"Return once the move is logged."`
+	// AcceptLoss gains a holder for a shard whose furthest replica is gone. It is off since it gives up confirmed writes. Turn it on when
+	// `tenure lease get` says that nothing else will do. See journal/bug-move-meets-a-vacancy.md.
+	AcceptLoss bool `help:"Give the node the shard even if it is behind, and lose the writes that it lacks."`
+}
+
+// order says whether the move accepts a loss. A cluster of version 8 cannot be told, and takes every move for that.
+func (c *leaseMove) order(ctx context.Context, o *operator.Operator) error {
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	request := &pb.MoveRequest{Shard: c.Shard, Node: c.Node, AcceptLoss: &c.AcceptLoss}
+	if wire.RulesAt(status.Version) < wire.RulesOf9 {
+		request.AcceptLoss = nil
+	}
+	_, err = o.Leases.Move(ctx, request)
+	return err
 }
 
 func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	if _, err := o.Leases.Move(ctx, &pb.MoveRequest{Shard: c.Shard, Node: c.Node}); err != nil {
+	if err := c.order(ctx, o); err != nil {
 		return err
 	}
 	var longestTTL time.Duration
@@ -237,8 +255,8 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 			return fmt.Errorf("%s is held by %s, and is no longer moving to %s: that is behind or is not live, or the holder has failed; see `tenure lease get %[1]s`",
 				c.Shard, cmp.Or(lease.Holder, "nobody"), c.Node)
 		case overdue:
-			return fmt.Errorf("%s has not reached %s yet. The move stands, but a holder that goes on renewing keeps the shard; "+
-				"`tenure lease revoke %[1]s` takes it away, and loses any writes that %[2]s lacks", c.Shard, c.Node)
+			return fmt.Errorf("%s has not reached %s yet. The move stands, but either that cannot lead, or the holder does not yield; "+
+				"see `tenure lease get %[1]s`. `tenure lease revoke %[1]s` takes the shard from its holder", c.Shard, c.Node)
 		}
 		if err := operator.Pause(ctx, pollEvery); err != nil {
 			return fmt.Errorf("the move goes on without this command: %w", err)

@@ -83,6 +83,12 @@ func TestAWaitingDrainIsNotGivenTheCountsOfAnEarlierOne(t *testing.T) {
 	}
 }
 
+type anyCluster struct{ pb.ClusterServiceClient }
+
+func (anyCluster) Status(context.Context, *pb.StatusRequest, ...grpc.CallOption) (*pb.StatusResponse, error) {
+	return &pb.StatusResponse{}, nil
+}
+
 // calledOff is a cluster in which a dead process of node a has the lease, and a move to a is called off after the first look.
 type calledOff struct {
 	pb.LeaseServiceClient
@@ -101,7 +107,7 @@ func (c *calledOff) Get(context.Context, *pb.GetLeaseRequest, ...grpc.CallOption
 
 func TestAMoveThatIsCalledOffIsNotDoneByADeadProcess(t *testing.T) {
 	p := &program{stdout: io.Discard, stderr: io.Discard, Timeout: time.Minute}
-	if (&leaseMove{Shard: "x", Node: "a"}).Run(t.Context(), p, &operator.Operator{Leases: &calledOff{}}) == nil {
+	if (&leaseMove{Shard: "x", Node: "a"}).Run(t.Context(), p, &operator.Operator{Leases: &calledOff{}, Cluster: anyCluster{}}) == nil {
 		t.Error("it has succeeded")
 	}
 }

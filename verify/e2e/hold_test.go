@@ -156,7 +156,10 @@ func TestHoldPromotesNoReplicaBeyondItsMaxLagUntilAnOperatorDoes(t *testing.T) {
 	explains("more than max_lag (100) behind position 1000")
 	c.tenure("cluster", "status").succeeds("orders is unled: .*max_lag")
 	c.tenure("lease", "get", "orders", "--json").succeeds(`"candidates":\[{"node":"b","live":true,"position":"5"}\],"why_unled":`)
-	c.tenure("lease", "move", "orders", "b").succeeds()
+	c.tenure("lease", "move", "orders", "b", "--no-wait").succeeds() // As if it had been meant for the holder.
+	time.Sleep(time.Second)
+	explains("more than max_lag (100) behind position 1000")
+	c.tenure("lease", "move", "orders", "b", "--accept-loss").succeeds()
 	b.prints("msg=leading")
 }
 

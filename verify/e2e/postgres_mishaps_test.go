@@ -915,7 +915,7 @@ func TestAcceptancePostgresFollowsNoOutsider(t *testing.T) {
 	// It has no position, so the move must accept a loss. The holder is kept from releasing until that is logged, or a standby might come first.
 	primary.signalBelow(syscall.SIGSTOP, "tenure hold")
 	d.tenure("lease", "revoke", "postgres", "--no-wait").succeeds()
-	d.tenure("lease", "move", "postgres", "outsider", "--no-wait").succeeds()
+	d.tenure("lease", "move", "postgres", "outsider", "--accept-loss", "--no-wait").succeeds()
 	primary.signalBelow(syscall.SIGCONT, "tenure hold")
 	hold.prints("msg=leading")
 	for _, n := range d.nodes {

@@ -522,7 +522,7 @@ func TestAcceptancePostgresDoesNotWaitForASuccessorThatCannotStart(t *testing.T)
 	succeeding(t, "sh", "-c", `echo 'hot_standby = off' >>"$0"`, d.path(mute, "data/postgresql.conf"))
 	d.start(mute)
 	mute.prints("msg=standing")
-	d.tenure("lease", "move", "postgres", mute.name, "--no-wait").succeeds()
+	d.tenure("lease", "move", "postgres", mute.name, "--accept-loss", "--no-wait").succeeds()
 	d.primaryAfter(first.token)
 }
 

@@ -319,8 +319,8 @@ func TestHoldLeadsNothingWhileAnEarlierOneCouldDemoteIt(t *testing.T) {
 	p.comes("a.leads")
 }
 
-// force has the shard granted to a node without asking its opinion, which takes a move of a lease that is revoked.
+// force has the shard granted to a node without asking its opinion.
 func (p *pair) force(node string) {
 	p.tenure("lease", "revoke", "orders", "--no-wait").succeeds()
-	p.tenure("lease", "move", "orders", node, "--no-wait").succeeds()
+	p.tenure("lease", "move", "orders", node, "--accept-loss", "--no-wait").succeeds()
 }

@@ -177,8 +177,9 @@ func (k *keeper) measure(ctx context.Context) (uint64, error) {
 		for pause(running, time.Second) == nil && k.serving.Load() {
 			k.unmeasured.Add(1)
 		}
+		done() // A hook that has hung would keep the cluster from hearing that the database leads no more.
 	})
-	return k.db.under(k.ledUnder.Load()).position(ctx)
+	return k.db.under(k.ledUnder.Load()).position(running)
 }
 
 // breaksBound reports whether the database keeps failing to give its position while a max_lag applies. Rebalancing and drains ask

@@ -139,6 +139,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
 			n.grants.Accept(now, n.candidacy.TakeInvitations)
 		}
+		n.grants.HoldBack(n.candidacy.Telling())
 		n.grants.SendReleases(now)
 		n.candidacy.SendBids(now)
 		n.routing.Route(now) // Last, so that whatever was started above leaves now.
@@ -206,9 +207,11 @@ func (n *Node) Answer(shard string, r Reading) { n.candidacy.Answer(shard, r) }
 func (n *Node) Hung(shard string) { n.candidacy.Hung(shard) }
 
 // TellLast gives the position at which the application has stopped acting on a token that it is about to release.
+// Releases wait for the answer, or a laggard could be chosen first.
 func (n *Node) TellLast(token Token, r Reading) {
 	if l, ok := n.leases.Find(token); ok {
 		n.candidacy.TellLast(l.Shard, uint64(token), r)
+		n.grants.HoldBack(n.candidacy.Telling())
 	}
 }
 

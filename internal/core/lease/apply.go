@@ -38,6 +38,8 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.clear(now, k.Clear)
 	case *wire.Command_Reached:
 		t.reached(k.Reached)
+	case *wire.Command_Learned:
+		t.learned(k.Learned)
 	case *wire.Command_Rebalanced:
 		t.rebalanced(k.Rebalanced)
 	case *wire.Command_CountPauses:
@@ -128,6 +130,9 @@ func (t *Table) use(id ShardID) ShardID {
 	if s := t.Shard(id); s.unused() {
 		t.editShard(id).movedAt = t.date()
 		s.Retired = t.Retired(s.Name)
+		if s.succession && s.absent() { // Another server may have removed it meanwhile.
+			t.setSuccession(id, nil)
+		}
 		if s.failover == 0 {
 			s.failover = t.history.RefOf(s.Name)
 		}
@@ -138,7 +143,7 @@ func (t *Table) use(id ShardID) ShardID {
 // RepeatsHandover reports whether a move would turn the planned one for which the shard has been released into one that accepts a loss.
 func (t *Table) RepeatsHandover(r *pb.MoveRequest) bool {
 	s := t.Shard(t.ShardNamed(r.Shard))
-	return s.Successor != 0 && s.handedOver && t.name(s.Successor) == r.Node && !overtaken(r.IfNoneSince, s.movedAt)
+	return r.AcceptLoss == nil && s.Token == 0 && s.Successor != 0 && s.handedOver && t.name(s.Successor) == r.Node && !overtaken(r.IfNoneSince, s.movedAt)
 }
 
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
@@ -159,10 +164,19 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 		return pb.Refuse(pb.Reason_INVALID, "node %s is drained, or says that it is unfit to lead shard %s", r.Node, r.Shard)
 	default:
 		t.editShard(id).Successor = n.ID
-		s.handedOver = false
+		s.handedOver = !acceptsLoss(r, s) && t.rules >= wire.RulesOf9
 	}
+	t.noteMoveTo(n)
 	t.editShard(id).movedAt = t.date()
 	return nil
+}
+
+// acceptsLoss goes by the shard only for a caller that does not say.
+func acceptsLoss(r *pb.MoveRequest, s *Shard) bool {
+	if r.AcceptLoss != nil {
+		return *r.AcceptLoss
+	}
+	return s.Token == 0 || s.revoked
 }
 
 func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {

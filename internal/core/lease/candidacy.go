@@ -173,9 +173,9 @@ func (t *Table) endPrivileges(id ShardID, n *Node) {
 	}
 }
 
-// noteCandidate takes one that has come or gone. That is no news of a shard that has a holder, unless it changes the shard's Bound.
+// noteCandidate takes one that has come or gone. That is no news of a shard that has a holder, unless it changes the shard's Bound or may be doubted.
 func (t *Table) noteCandidate(id ShardID, c Candidate) {
-	if t.Shard(id).Token == 0 || c.bounded {
+	if t.Shard(id).Token == 0 || c.bounded || len(t.Succession(id).GetDoubts()) > 0 {
 		t.touch(id)
 	}
 }

@@ -98,6 +98,7 @@ func (t *Table) TakeChanges() Changes {
 		case s.absent():
 			c.Removed = append(c.Removed, s.Name)
 			t.history.Departed(s.Name, s.failover)
+			delete(t.successions, touch.Shard)
 			t.removeShard(touch.Shard)
 		case s.dirty && s.plain():
 			if s.Holder != holder {
@@ -128,6 +129,7 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 		*r = wire.Shard{
 			Successor: t.name(s.Successor), Revoked: s.revoked, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
 			OnlyKept: s.unused() && s.kept > 0, PinnedTo: t.pinnedName(id), Retired: s.Retired, HandedOver: s.handedOver && s.Successor != 0,
+			Succession: t.Succession(id),
 		}
 	}
 	var common ShardRecord
@@ -137,7 +139,7 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 
 // plain reports whether the shard's record has only the fields of a ShardRecord.
 func (s *Shard) plain() bool {
-	return s.Successor == 0 && !s.revoked && !s.deserted && s.LeftBy == 0 && !s.known && !s.unused() && !s.pinned && !s.Retired
+	return s.Successor == 0 && !s.revoked && !s.deserted && s.LeftBy == 0 && !s.known && !s.unused() && !s.pinned && !s.Retired && !s.succession
 }
 
 func (r *ShardRecord) set(s *Shard, holder string) {

@@ -98,11 +98,40 @@ func (t *Table) dateForMove(s *Shard) uint64 {
 	return max(s.movedAt, t.pausedAt(s))
 }
 
-// outdateMoves takes a shard whose lease has ended. A move that was meant for its holder must not pass for the acceptance of a loss.
+// noteMoveTo outdates what would undo a move: a drain of its node, or rebalancing.
+func (t *Table) noteMoveTo(n *Node) {
+	if t.rules >= wire.RulesOf9 {
+		t.editOrders().MovedAt = t.Revision()
+		if !n.Drained {
+			t.editNode(n).DrainedAt = t.Revision()
+		}
+	}
+}
+
+// outdateMoves takes a shard whose lease has ended or been revoked. A move that was meant for its holder must not pass for the acceptance of a loss.
 func (t *Table) outdateMoves(s *Shard) {
 	if t.rules >= wire.RulesOf9 {
 		s.movedAt = t.Revision()
 	}
+}
+
+// outdatePauses takes a resume that has found nothing. The pause that it was meant for may be on its way.
+func (t *Table) outdatePauses() {
+	if t.rules >= wire.RulesOf9 {
+		t.pauses.revision = t.Revision()
+		t.changes.Pauses = t.pauses.record()
+	}
+}
+
+// dateForErasing is that of the last sign that a shard which is not retired is still wanted, and may have newer metadata.
+func (t *Table) dateForErasing(name string) uint64 {
+	if t.rules < wire.RulesOf9 || t.Retired(name) {
+		return 0
+	}
+	if s := t.Shard(t.ShardNamed(name)); !s.unused() {
+		return t.dateForMove(s)
+	}
+	return t.pausedAt(&Shard{Name: name})
 }
 
 func (t *Table) pausedAt(s *Shard) (last uint64) {

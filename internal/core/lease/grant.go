@@ -83,7 +83,9 @@ func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireReques
 	s.ttl = r.Ttl.AsDuration()
 	s.address = n.Address
 	s.request = r.RequestId
-	t.overrule(id, s.Successor == n.ID && !s.handedOver)
+	accepted := s.Successor == n.ID && !s.handedOver
+	t.overrule(id, accepted)
+	t.succeed(id, n, accepted)
 	s.Successor = 0
 	s.extend(now)
 	n.GrantedAt = now
@@ -144,7 +146,6 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	if died || failed {
 		s.Successor = 0 // The holder has finished nothing for that node. Another may be further ahead.
 	}
-	handedOver := s.Successor != 0 && !s.revoked && t.rules >= wire.RulesOf9
 	switch {
 	case s.late:
 		how = TooLate
@@ -160,7 +161,7 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	failover := t.noteEnd(n, s, how)
 	t.drop(id)
 	s.failover = failover
-	s.handedOver = handedOver
+	t.bequeathFloor(id, how)
 	t.pinVacated(id, n, how)
 	s.LastHolder = n.ID
 	s.Ending = how
@@ -202,7 +203,8 @@ func (t *Table) drop(id ShardID) {
 	n.Held = n.Held[:len(n.Held)-1]
 	t.glances[n.ID].Held--
 	t.tokens.remove(s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known, pinned: s.pinned, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
+	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known,
+		handedOver: s.handedOver, succession: s.succession, pinned: s.pinned, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
 }
 
 // enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.

@@ -79,7 +79,7 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 		i.foreseeRevocation(k.Revoke)
 	case *wire.Command_Expire:
 		i.revision += uint64(len(k.Expire.Tokens)) // Its leases are of a node that was warned, or are no longer its own.
-	case *wire.Command_Reached, *wire.Command_Rebalanced, *wire.Command_EndUnconfirmed: // They bear only on the choice of a holder.
+	case *wire.Command_Reached, *wire.Command_Learned, *wire.Command_Rebalanced, *wire.Command_EndUnconfirmed: // They bear only on the choice of a holder.
 	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
 	case *wire.Command_Remind: // Its leases are of a node that was suspected, or are no longer its own.
 	case *wire.Command_Evict: // Its nodes were suspected or have ended, and it spares any that is cleared first.

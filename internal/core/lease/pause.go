@@ -185,6 +185,7 @@ func (t *Table) resume(r *pb.ResumeRequest) *pb.Refusal {
 	case overtaken(r.IfNoneSince, t.pauses.revision):
 		return tooLate("the list of pauses", !found && t.mayBeCopy(r))
 	case !found:
+		t.outdatePauses()
 		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no pause of the prefix %q; `tenure cluster status` lists those that are in force", r.Prefix)
 	}
 	t.pauses.all = slices.Delete(t.pauses.all, i, i+1)

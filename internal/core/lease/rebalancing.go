@@ -41,7 +41,7 @@ func (t *Table) rebalance(r *pb.RebalanceRequest) *pb.Refusal {
 	if r.Mode == pb.RebalanceRequest_ONCE {
 		next.Automatic, next.Once = was.Automatic, policy
 	}
-	if overtaken(r.IfNoneSince, was.AskedAt) {
+	if overtaken(r.IfNoneSince, was.AskedAt) || policy != nil && overtaken(r.IfNoneSince, t.orders.GetMovedAt()) {
 		return tooLate("rebalancing", proto.Equal(next, was))
 	}
 	next.AskedAt = t.Revision()

@@ -72,6 +72,11 @@ func (t *Table) retire(r *pb.RetireRequest) *pb.Refusal {
 			return RefuseRetiringHeld(s.Name, t.name(s.Holder))
 		}
 	}
+	for _, name := range r.Shards {
+		if !r.KeepMetadata && overtaken(r.IfNoneSince, t.dateForErasing(name)) {
+			return tooLate("shard "+name, false)
+		}
+	}
 	for i, of := range r.Erase[:min(len(r.Erase), len(r.Shards))] {
 		if len(of.GetKeys()) > 0 && t.rules >= wire.RulesOf9 {
 			t.retired.erased[r.Shards[i]] = true

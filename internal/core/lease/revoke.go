@@ -38,6 +38,7 @@ func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 		t.countDown(now, s, mono.AtLeast(s.ttl))
 		n.disown(s)
 		t.markRevoked(n, s)
+		t.outdateMoves(s)
 		s.late = m.Late
 		if m.Late {
 			s.Successor = 0 // As when the holder dies.

@@ -114,7 +114,8 @@ type Shard struct {
 	deserted    bool  // A candidate has withdrawn while the holder was drained.
 	known       bool  // It has a known position.
 	pinned      bool  // To its last holder.
-	handedOver  bool  // It was released for its Successor. It means nothing without one.
+	handedOver  bool  // The move to its Successor accepts no loss. It means nothing without one.
+	succession  bool  // It has one.
 	late        bool  // It was revoked for its holder's lateness. Not replicated.
 	kept        uint8 // Candidacies. See kept.go.
 
@@ -159,6 +160,7 @@ type Table struct {
 	bounds  bounds
 	returns returns // Not replicated.
 
+	successions map[ShardID]*wire.Succession
 	candidacies int
 	revoked     int // Of the leases.
 	limits      limits
@@ -194,6 +196,7 @@ func NewTable(head *wire.Head) *Table {
 		rules:      wire.Rules,
 
 		rebalancing: head.GetRebalancing(),
+		successions: map[ShardID]*wire.Succession{},
 	}
 }
 
@@ -209,6 +212,9 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 			return false
 		}
 		t.setKnown(id, lastKnown{k.Position, k.MaxLag, t.nodeIDs[k.Node], true, k.Overruled})
+	}
+	if record.Succession != nil {
+		t.setSuccession(id, ownCopy(record.Succession))
 	}
 	s.Retired = record.Retired
 	if record.PinnedTo != "" {

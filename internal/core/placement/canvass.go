@@ -47,10 +47,14 @@ type bid struct {
 	node       lease.NodeID
 	stage      stage
 	bidden     bool // It has made an offer. An heir is invited without one.
-	abandoned  bool // Its position is in a history that was given up.
+	doubted    bool // Its position may be in a history that was given up...
+	abandoned  bool // ...or it is...
+	undecided  bool // ...or only an operator can tell.
 	refreshing bool // It has answered, and has been asked again while another is waited for.
 	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
 	missedOnce bool // It has been invited again because it did not answer.
+
+	hasEveryWrite bool // It has reached the position at which the last holder stopped.
 	question
 }
 
@@ -143,10 +147,15 @@ func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
 	var reached []*pb.BidRequest_Bid
+	was := c.node(n.ID).positionedAs
 	for batch := range slices.Chunk(bids, lease.Batch) {
 		reached = append(reached, c.takeBids(now, n, batch)...)
 	}
 	c.office.Reached(n, reached)
+	if own := c.node(n.ID); own.positionedAs == n.Incarnation && own.positionedAs != was && !n.Positioned {
+		c.learned.Positioned = append(c.learned.Positioned, n.Name)
+	}
+	c.logLearned()
 }
 
 // takeBids returns those that may raise a known position.
@@ -160,10 +169,11 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 	for i, v := range found {
 		answer := bids[i]
 		c.takeSounding(now, ids[i], n.ID, answer)
+		isLast := c.takeReport(now, ids[i], v, n.ID, answer)
 		if v == nil {
 			c.noteRecovery(ids[i], n.ID, answer)
+			c.takeEvidence(now, ids[i], n.ID, answer)
 		}
-		isLast := c.takeReport(ids[i], v, n.ID, answer)
 		if c.takeProbeAnswer(ids[i], n.ID, answer) || isLast {
 			reached = append(reached, answer)
 		}
@@ -186,6 +196,9 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 			b.position = answer.Position
 			b.positioned = answer.CanvassedAt != 0
 			c.node(n.ID).positioned = b.positioned
+			if b.positioned {
+				c.node(n.ID).positionedAs = n.Incarnation
+			}
 			c.enter(now, v, b, offered)
 			if bound := c.office.Bound(v.shard); bound.Set && b.position > bound.Position && !c.sidelined(v, n.ID) {
 				reached = append(reached, answer)
@@ -269,7 +282,7 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, node lease.NodeID, first s
 // conclude takes a canvass in which nobody is left to answer. It ends with an invitation, with more questions, or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	t := c.trouble(v.shard)
-	c.markAbandoned(now, v)
+	c.judgeDoubts(now, v)
 	offers := c.offersFor(now, v, s, t)
 	t.giveATurn(now, offers)
 	best := choose(offers, c.office.Bound(v.shard))
@@ -308,6 +321,7 @@ func (c *Chooser) askTheRest(now mono.Instant, v *vacancy, s *lease.Shard) {
 // offersFor returns what the rule of choice needs to know of each bid that stands. That is good until the next call.
 func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *trouble) []offer {
 	c.scratch.offers = c.scratch.offers[:0]
+	floor := c.requiredPosition(now, v)
 	for i := range v.bids {
 		b := &v.bids[i]
 		if b.stage != offered || b.abandoned {
@@ -317,7 +331,7 @@ func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *tro
 		o := offer{
 			node: b.node, position: b.position, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
 			priority: s.Candidate(b.node).Priority, load: int(n.Held + c.node(b.node).invited),
-			favour: c.favour(v.shard, b.node), excluded: c.office.PinnedElsewhere(s, b.node),
+			favour: c.favour(v.shard, b.node), excluded: c.office.PinnedElsewhere(s, b.node), short: b.positioned && b.position < floor,
 		}
 		switch {
 		case b.node == s.Successor && !n.Drained:

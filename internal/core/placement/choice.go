@@ -13,6 +13,7 @@ type offer struct {
 	node     lease.NodeID
 	standing standing
 	excluded bool // A pause keeps the shard for another.
+	short    bool // It is below the floor.
 	position uint64
 	failures int  // Its recent ones, with this shard.
 	heldLast bool // It has just given the shard up, or had it revoked.
@@ -40,7 +41,7 @@ func choose(offers []offer, bound lease.Bound) (best *offer) {
 	}
 	for i := range offers {
 		o := &offers[i]
-		if !o.excluded && bound.Allows(o.position) && (best == nil || o.beats(best)) {
+		if !o.excluded && !o.short && bound.Allows(o.position) && (best == nil || o.beats(best)) {
 			best = o
 		}
 	}

@@ -71,6 +71,8 @@ func (c *Chooser) stillBest(now mono.Instant, v *vacancy, s *lease.Shard, b *bid
 		return false
 	case !b.positioned:
 		return true
+	case b.position < c.requiredPosition(now, v):
+		return false
 	}
 	for i := range s.Candidates {
 		if other := v.bid(s.Candidates[i].Node); (other == nil || other.stage == out) && c.hasSay(now, s, &s.Candidates[i]) {
@@ -116,7 +118,7 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
 		return true // It is never canvassed, so it has to ask.
 	}
-	if c.office.Bound(shard).Position > 0 {
+	if c.office.Bound(shard).Position > 0 || c.office.Succession(shard).GetFloor() > 0 && s.Candidate(node) != nil && c.node(node).positioned {
 		return false // Only a bid shows that a node is near enough.
 	}
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.

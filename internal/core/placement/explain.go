@@ -135,15 +135,24 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 	case v.obstacle == lagging:
 		bound := c.office.Bound(id)
 		return fmt.Sprintf("every candidate that answers is more than max_lag (%d) behind position %d; "+
-			"bring back one that is nearer, or accept the loss with `tenure lease move`", bound.MaxLag, bound.Position)
+			"bring back one that is nearer, or accept the loss with `tenure lease move --accept-loss`", bound.MaxLag, bound.Position)
 	case v.obstacle == outrun:
 		return fmt.Sprintf("it is paused, and its last holder is behind %s; let that catch up, or run `tenure lease resume`", c.office.Node(v.awaited).Name)
 	case v.obstacle == silent:
 		return fmt.Sprintf("it waits for %s, which is live and may be the furthest ahead, but does not answer; "+
-			"mend or stop that node, or accept the loss with `tenure lease move`", c.office.Node(v.awaited).Name)
+			"mend or stop that node, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
 	case v.obstacle == owed:
-		return fmt.Sprintf("it waits for %s, which gave it up by plan, and has writes that the others lack; "+
-			"start that replica, or accept the loss with `tenure lease move`", c.office.Node(v.awaited).Name)
+		return fmt.Sprintf("it waits for %s to catch up with position %d, since it was given up by plan with writes that the others lack; "+
+			"start a replica that has them, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name, c.floor(now, v))
+	case v.obstacle == forsaken:
+		return fmt.Sprintf("only %s offers to lead, and an earlier failover gave its writes up, so it lacks all that came after; "+
+			"bring back another, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
+	case v.obstacle == forked:
+		return fmt.Sprintf("%s is the furthest ahead, but has been away since a failover that may have given its writes up; "+
+			"drain it if so, or else accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
+	case v.obstacle == unmeasured:
+		return fmt.Sprintf("%s had long led it without giving a position, so no other is known to be within max_lag; "+
+			"bring that back, or accept the loss with `tenure lease move --accept-loss`", c.office.Succession(id).GetUnmeasured())
 	case v.obstacle == restarting:
 		return fmt.Sprintf("it waits a few seconds for %s, which is coming back from a restart and may be the furthest ahead", c.office.Node(v.awaited).Name)
 	case v.obstacle == catchingUp:

@@ -30,6 +30,8 @@ type node struct {
 	tells       bool // Of its promotions. Until it has made an offer, neither this nor the next is known.
 	leadsAtOnce bool // It does not tell of its promotions, so a grant is all that can be known.
 
+	positionedAs uint64 // The last of its incarnations to have bid a position.
+
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
 	queued bool
 	due    []lease.ShardID

@@ -7,6 +7,7 @@
 //
 // The best is the furthest ahead, within any max_lag (choice.go, probes.go). The choice is put off while a candidate that may
 // be further has not answered (waiting.go) or is coming back (returning.go), and one that keeps failing is passed over (failures.go).
+// Planned work ends at no replica that is behind (floor.go), and nothing ends at one whose writes were given up (doubts.go).
 // Who may have a shard at all is asked again when the node accepts (eligible.go).
 //
 // A message costs far more than a shard's place in one, so it is nodes that queue, and not shards. In its turn
@@ -14,7 +15,7 @@
 // notices are answered (window.go). More vacancies therefore make longer notices, which are cheaper for each
 // shard, and never a longer wait for an answer.
 //
-// Nothing here can make two holders, and only the positions for a max_lag are logged, so a new leader starts again. No call
+// Nothing here can make two holders, and only what keeps a laggard out is logged, so a new leader starts again. No call
 // does work that grows with the table. Every instant is a reading of the lease.Clock.
 package placement
 
@@ -25,6 +26,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
 const (
@@ -73,6 +75,8 @@ type Chooser struct {
 	soundings map[lease.ShardID]sounding
 	troubles  troubles
 	probes    probes
+	inquiries inquiries
+	learned   *wire.Learned // Empty between calls.
 }
 
 // A wait is a shard's place in a queue.
@@ -83,13 +87,20 @@ type wait struct {
 
 // New returns a Chooser that will find the table's vacancies, moves and bounds over its first few calls.
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
-	return &Chooser{
+	c := &Chooser{
 		office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
 		reports: map[lease.ShardID]report{}, soundings: map[lease.ShardID]sounding{},
-		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
-		probes:   probes{unanswered: map[lease.ShardID]bool{}},
+		troubles:  troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
+		probes:    probes{unanswered: map[lease.ShardID]bool{}, missed: map[lease.ShardID]int{}},
+		inquiries: inquiries{of: map[lease.ShardID]*inquiry{}}, learned: &wire.Learned{},
 	}
+	for _, n := range office.Nodes() {
+		if n.Positioned {
+			c.node(n.ID).positioned = true
+		}
+	}
+	return c
 }
 
 // Changed takes note of applied commands.
@@ -103,6 +114,7 @@ func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 		for _, touch := range batch {
 			c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
 		}
+		c.logLearned()
 	}
 }
 
@@ -115,7 +127,9 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	}
 	c.noteReign(now, id)
 	c.noteBound(now, id, c.vacancies.at(id) != nil)
+	c.inquire(now, id)
 	if v := c.vacancies.at(id); v != nil && (!vacant(s) || vacated) {
+		c.raiseDoubts(v)
 		c.dismiss(v)
 		c.vacancies.remove(id)
 		if s.Token != 0 {
@@ -137,6 +151,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		v.bids = v.room[:0]
 		v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
 		c.vacancies.add(v)
+		c.logFloor(now, v)
 		if last, given := c.lastPosition(v); given { // It was not logged if it came just behind the release.
 			c.office.Reached(c.office.Node(s.LastHolder), []*pb.BidRequest_Bid{{Shard: s.Name, Position: last}})
 		}
@@ -153,7 +168,7 @@ func (c *Chooser) forgetEarlierLeases(id lease.ShardID, token lease.Token) {
 	if c.reports[id].token != token {
 		delete(c.reports, id)
 	}
-	if c.soundings[id].token != token {
+	if found := c.soundings[id]; found.token != token || found.target != c.office.Shard(id).Successor {
 		delete(c.soundings, id)
 	}
 }
@@ -169,6 +184,8 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.repeatProbes(now)
 	c.reviewTroubles(now)
 	c.watchNodes(now)
+	c.repeatInquiries(now)
+	c.logLearned()
 }
 
 // TakeNotices hands over the notices for which the window has room.
@@ -191,7 +208,7 @@ func (c *Chooser) survey(now mono.Instant) {
 	for budget := sliceSize * skipsPerStep; budget > 0 && c.unseen > 0; budget-- {
 		id := c.unseen
 		c.unseen--
-		if s := c.office.Shard(id); (vacant(s) || s.Successor != 0 || c.office.Bounded(s)) && c.vacancies.at(id) == nil {
+		if s := c.office.Shard(id); (vacant(s) || s.Successor != 0 || c.office.Bounded(s) || c.office.Succession(id) != nil) && c.vacancies.at(id) == nil {
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
 		}

@@ -62,8 +62,10 @@ func (f *fleet) elect() {
 func (f *fleet) apply(c *pb.Call) {
 	f.t.Helper()
 	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: c}})
-	if refusal := f.office.Apply(f.now, f.office.TakeProposals()[0]).GetRefusal(); refusal != nil {
-		f.t.Fatal(refusal)
+	for _, cmd := range f.office.TakeProposals() {
+		if refusal := f.office.Apply(f.now, cmd).GetRefusal(); refusal != nil {
+			f.t.Fatal(refusal)
+		}
 	}
 	f.chooser.Changed(f.now, f.office.TakeChanges())
 }
@@ -365,7 +367,8 @@ func TestAMoveEndsWithAHolderThatDidNotYield(t *testing.T) {
 	for name, c := range map[string]struct {
 		end  func(*fleet)
 		want string
-	}{"expired": {expire, "n2"}, "dead": {die, "n2"}, "late": {revoke(true), "n2"}, "revoked by the operator": {revoke(false), "n3"}} {
+	}{"expired": {expire, "n2"}, "dead": {die, "n2"}, "late": {revoke(true), "n2"}, "revoked by the operator": {revoke(false), "n2"},
+		"revoked, with the loss accepted": {func(f *fleet) { f.moveAccepting("n3", true); revoke(false)(f) }, "n3"}} {
 		t.Run(name, func(t *testing.T) {
 			f := held(t)
 			f.apply(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n3"}))

@@ -6,6 +6,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
 // A max_lag is measured from the last known position, and a holder that has died cannot give that. So while such a shard is
@@ -15,11 +16,14 @@ const (
 	probeEvery = time.Second
 	// That is 25,000 a second. With more such shards than that, each is probed less often.
 	probesPerTick = 128
+	// A live holder that gives no position for so many probes may have got anywhere. Our clients wait as long for a slow replica.
+	maxMissed = 15
 )
 
 // probes has the shards that are led and have a max_lag, and no other.
 type probes struct {
 	unanswered map[lease.ShardID]bool // It has each of those. A holder cannot fill the log with answers that nobody asked for.
+	missed     map[lease.ShardID]int  // How many probes in a row a live holder has left so.
 	rounds     queue[wait]            // Each of them, once.
 }
 
@@ -33,6 +37,7 @@ func (c *Chooser) noteBound(now mono.Instant, id lease.ShardID, granted bool) {
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 	}
 	if !listed || granted {
+		delete(c.probes.missed, id)
 		c.probe(now, id)
 	}
 }
@@ -41,8 +46,10 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 	for id := range due(&c.probes.rounds, now, probesPerTick) {
 		if s := c.office.Shard(id); s.Token == 0 || !c.office.Bounded(s) {
 			delete(c.probes.unanswered, id)
+			delete(c.probes.missed, id)
 			continue
 		}
+		c.countMissed(now, id)
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 		c.probe(now, id)
 	}
@@ -63,9 +70,42 @@ func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
 
 // takeProbeAnswer reports whether a bid is the first answer to a probe of its node's present lease.
 func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
-	if !c.probes.unanswered[id] || answer.Decline || !c.fromHolder(c.office.Shard(id), n, answer) {
+	s := c.office.Shard(id)
+	if !c.probes.unanswered[id] || !c.fromHolder(s, n, answer) {
+		return false
+	}
+	if answer.Following { // It takes no writes.
+		delete(c.probes.missed, id)
+	}
+	if answer.Decline {
 		return false
 	}
 	c.probes.unanswered[id] = false
+	delete(c.probes.missed, id)
+	if c.office.Succession(id).GetUnmeasured() != "" {
+		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(false)})
+	}
 	return true
+}
+
+// countMissed takes a shard that is about to be probed again.
+func (c *Chooser) countMissed(now mono.Instant, id lease.ShardID) {
+	s := c.office.Shard(id)
+	if !c.probes.unanswered[id] || !c.office.InUse(s) || !c.office.Glance(now, s.Holder).Live || c.reports[id].stopped {
+		return
+	}
+	c.probes.missed[id]++
+	if c.probes.missed[id] >= maxMissed && c.office.Succession(id).GetUnmeasured() == "" {
+		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(true)})
+	}
+}
+
+// unmeasured reports whether a vacant shard's known position is too old to measure from, and its last holder has yet to give a newer.
+func (c *Chooser) unmeasured(v *vacancy) bool {
+	name := c.office.Succession(v.shard).GetUnmeasured()
+	if _, given := c.lastPosition(v); name == "" || given || !c.office.Bound(v.shard).Set {
+		return false
+	}
+	n := c.office.NodeNamed(name)
+	return n == nil || v.bid(n.ID) == nil || !v.bid(n.ID).bidden
 }

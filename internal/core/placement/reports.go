@@ -4,6 +4,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
 // A grant is not yet a reign, and a release does not say how far the holder had got. Only the holder can tell either, and does so in its bids.
@@ -12,8 +13,9 @@ import (
 type report struct {
 	token    lease.Token
 	reign    reign
-	position uint64 // The latest that it has given.
-	stopped  bool   // It had then taken its last write.
+	position uint64       // The latest that it has given.
+	stopped  bool         // It had then taken its last write.
+	logAfter mono.Instant // A holder cannot fill the log with positions that nobody asked for.
 }
 
 // A reign is how far a shard is from being led.
@@ -26,18 +28,18 @@ const (
 )
 
 // takeReport takes any bid, and reports whether that is the first to give a lease's last position.
-func (c *Chooser) takeReport(id lease.ShardID, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) (news bool) {
-	if v != nil && !answer.Last {
-		return false
+func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) (news bool) {
+	if v != nil {
+		return (answer.Last || answer.Position > 0) && c.takeLateReport(now, v, n, answer)
 	}
 	s, r := c.office.Shard(id), c.reports[id]
+	unasked := answer.CanvassedAt == uint64(s.Token) && !answer.Decline // It is about to release, so this is logged ahead of that.
 	switch {
-	case v != nil && n == s.LastHolder && v.ended != 0 && answer.CanvassedAt == uint64(v.ended) && !answer.Decline: // Its release has overtaken it.
-		c.reports[id] = report{token: v.ended, stopped: true, position: r.atLeast(v.ended, answer.Position)}
-		return !r.stopped
 	case !c.fromHolder(s, n, answer), r.token == s.Token && r.stopped:
-	case answer.Last && answer.CanvassedAt == uint64(s.Token) && !answer.Decline:
-		c.reports[id] = report{token: s.Token, stopped: true, position: r.atLeast(s.Token, answer.Position)}
+	case answer.Last && unasked:
+		r = report{token: s.Token, stopped: true, position: r.atLeast(s.Token, answer.Position)}
+		c.reports[id] = r
+		c.learn(id, &wire.Learned_Shard{Token: uint64(r.token), Floor: r.position, Final: true})
 		return true
 	default:
 		if r.token != s.Token {
@@ -50,15 +52,38 @@ func (c *Chooser) takeReport(id lease.ShardID, v *vacancy, n lease.NodeID, answe
 		if !answer.Decline {
 			r.position = answer.Position
 		}
+		due := c.soundings[id].token == s.Token && c.office.Succession(id).GetFloorToken() != uint64(s.Token)
+		if unasked && now >= r.logAfter {
+			due = true
+			r.logAfter = now.Add(probeEvery)
+		}
+		if due && r.position > 0 {
+			c.learn(id, &wire.Learned_Shard{Token: uint64(r.token), Floor: r.position})
+		}
 		c.reports[id] = r
 	}
 	return false
 }
 
+// takeLateReport is takeReport for a lease that has ended. Its release may have overtaken the bid, or its holder may be making an offer.
+func (c *Chooser) takeLateReport(now mono.Instant, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) (news bool) {
+	s, r := c.office.Shard(v.shard), c.reports[v.shard]
+	last, stopped := answer.Last && answer.CanvassedAt == uint64(v.ended), r.token == v.ended && r.stopped
+	if n != s.LastHolder || v.ended == 0 || answer.Decline || answer.CanvassedAt < uint64(v.ended) || !last && (stopped || !s.Continuous || !c.planned(now, v)) {
+		return false
+	}
+	c.reports[v.shard] = report{token: v.ended, stopped: last, position: r.atLeast(v.ended, answer.Position)}
+	c.logFloor(now, v)
+	return last && !stopped
+}
+
 // fromHolder reports whether a bid was made under the shard's present lease. A node's next process never had that, and may have an empty disk.
 func (c *Chooser) fromHolder(s *lease.Shard, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
-	outdated := answer.CanvassedAt != 0 && answer.CanvassedAt < uint64(s.Token)
-	return s.Holder == n && c.office.InUse(s) && !outdated
+	return s.Holder == n && c.office.InUse(s) && !predates(answer, s.Token)
+}
+
+func predates(answer *pb.BidRequest_Bid, token lease.Token) bool {
+	return answer.CanvassedAt != 0 && answer.CanvassedAt < uint64(token)
 }
 
 // atLeast keeps a last position from being lower than one that was given under the same token. A demotion may have emptied the replica.

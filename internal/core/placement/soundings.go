@@ -9,11 +9,12 @@ import (
 	"tenure/internal/core/timing"
 )
 
-// A drain must not depose a healthy primary for nobody. So where replicas can lag, the others are sounded out first, and the holder is
-// asked to yield only once one of them makes an offer within the max_lag. It need not have caught up: it can do that once the writes stop.
+// A drain or a move must not depose a healthy primary for nobody. So where replicas can lag, the others or the target are sounded out first, and the holder is
+// asked to yield only once one of them makes an offer, which for a drain must be within the max_lag. It need not have caught up: it can do that once the writes stop.
 
 type sounding struct {
 	token          lease.Token
+	target         lease.NodeID // Of a move.
 	since, askedAt mono.Instant
 	willing        bool
 }
@@ -30,7 +31,7 @@ func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 	case found.token != s.Token && !c.canLag(s):
 		return true
 	case found.token != s.Token:
-		found = sounding{token: s.Token, since: now}
+		found = sounding{token: s.Token, target: s.Successor, since: now}
 		c.askHolder(now, s) // It may give no position once it has been demoted.
 	case found.willing, now.Sub(found.askedAt) < probeEvery:
 		return found.willing
@@ -38,11 +39,16 @@ func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 	found.askedAt = now
 	c.soundings[id] = found
 	for i, candidate := range s.Candidates {
-		if c.Eligible(now, s, &s.Candidates[i]) {
+		if c.sounded(now, s, &s.Candidates[i]) {
 			c.AskPosition(now, candidate.Node, s.Name)
 		}
 	}
 	return false
+}
+
+// sounded reports whether a candidate's offer would be reason enough to ask the holder to yield. The candidate may be nil.
+func (c *Chooser) sounded(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
+	return c.Eligible(now, s, candidate) && (candidate.Node == s.Successor || c.office.Node(s.Holder).Drained)
 }
 
 // takeSounding takes any bid.
@@ -51,10 +57,11 @@ func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeI
 	if !asked || found.willing || answer.Decline {
 		return
 	}
-	if s := c.office.Shard(id); s.Token == found.token && c.Eligible(now, s, s.Candidate(n)) && c.office.Bound(id).Allows(answer.Position) {
+	if s := c.office.Shard(id); s.Token == found.token && c.sounded(now, s, s.Candidate(n)) && (n == s.Successor || c.office.Bound(id).Allows(answer.Position)) {
 		found.willing = true
 		c.soundings[id] = found
 		c.node(s.Holder).drainAt = now
+		c.noteMove(now, id)
 	}
 }
 

@@ -12,8 +12,7 @@ import (
 func (f *fleet) comeBack(node string) {
 	f.t.Helper()
 	suspect := &wire.Suspect{Node: node, Incarnation: f.incarnation(node), RemainingNs: 1, AsOf: f.office.Revision()}
-	f.office.Propose(&wire.Command{Kind: &wire.Command_Suspect{Suspect: suspect}})
-	f.office.Apply(f.now, f.office.TakeProposals()[0])
+	f.commit(&wire.Command{Kind: &wire.Command_Suspect{Suspect: suspect}})
 	f.apply(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(f.office.Revision())}))
 	if !f.office.NodeNamed(node).Unconfirmed {
 		f.t.Fatalf("%s is not unconfirmed", node)

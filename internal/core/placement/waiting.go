@@ -20,7 +20,10 @@ const (
 	outrun     // The node for which a pause keeps the shard is behind another.
 	silent     // A live candidate does not answer.
 	declining  // One has only just begun to decline.
-	owed       // The holder has given the shard up by plan, has writes that the others lack, and makes no offer.
+	owed       // Every offer is below the floor.
+	forsaken   // The only offers are of a history that was given up.
+	forked     // The furthest may be of such a history.
+	unmeasured // The last holder had long given no position for the max_lag.
 	restarting // One has a new process, which has yet to stand.
 	returning  // See returning.go.
 	catchingUp // The shard was given up by plan, and those that should have it are behind.
@@ -32,9 +35,18 @@ func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best 
 	t := c.trouble(v.shard)
 	switch {
 	case !slices.ContainsFunc(offers, func(o offer) bool { return !o.excluded }):
+		if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == offered && b.abandoned }); i >= 0 {
+			return forsaken, v.bids[i].node
+		}
 		return noOffers, 0
-	case best == nil:
+	case best == nil && !slices.ContainsFunc(offers, func(o offer) bool { return o.short && !o.excluded }):
 		return lagging, 0
+	case best == nil:
+		return v.awaitedForFloor(offers)
+	case v.bid(best.node).undecided:
+		return forked, best.node
+	case c.unmeasured(v):
+		return unmeasured, 0
 	}
 	if ahead := v.aheadOf(best.position, t); ahead != 0 {
 		return outrun, ahead
@@ -53,6 +65,20 @@ func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best 
 	return noObstacle, 0
 }
 
+// awaitedForFloor takes offers that are all too far behind. It returns a candidate that has yet to answer, or else the nearest.
+func (v *vacancy) awaitedForFloor(offers []offer) (obstacle, lease.NodeID) {
+	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == unheard }); i >= 0 {
+		return silent, v.bids[i].node
+	}
+	var nearest *offer
+	for i := range offers {
+		if o := &offers[i]; !o.excluded && (nearest == nil || o.beats(nearest)) {
+			nearest = o
+		}
+	}
+	return owed, nearest.node
+}
+
 // mayBeFurther looks for a replica that has made no offer, and may have writes that the best lacks.
 func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, best *offer) (obstacle, lease.NodeID) {
 	s, t := c.office.Shard(v.shard), c.trouble(v.shard)
@@ -64,9 +90,6 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 	}
 	if end, known := c.endOfWrites(now, v); known && best.position >= end {
 		return noObstacle, 0
-	}
-	if c.planned(now, v) && c.lacksWrites(v, offers, best) && c.hasSay(now, s, s.Candidate(s.LastHolder)) {
-		return owed, s.LastHolder
 	}
 	for i := range v.bids {
 		switch b, run := &v.bids[i], v.decliners[v.bids[i].node]; {
@@ -83,7 +106,7 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 			}
 		}
 	}
-	// An earlier leader may have been told that a holder which has just stopped was further.
+	// An earlier leader may have been told that a holder which has just stopped was further, and not have logged it.
 	if v.ended == 0 && s.Ending == lease.HandedOver && s.Candidate(s.LastHolder) == nil && now.Sub(s.VacatedAt()) < timing.ReplicaWait {
 		return returning, 0
 	}
@@ -113,28 +136,10 @@ func (c *Chooser) planned(now mono.Instant, v *vacancy) bool {
 	return s.Ending == lease.HandedOver || s.Ending == lease.Released && c.askedFor(now, v.shard, s.LastHolder, v.ended)
 }
 
-// markAbandoned looks for offers beyond the last holder's last write. Those are of a history that an earlier failover gave up, and lack
-// all that came after. But a holder may understate its position. So this takes an operator's drain, or else a node that has been
-// away and a move's target that bears the holder out.
-func (c *Chooser) markAbandoned(now mono.Instant, v *vacancy) {
-	s := c.office.Shard(v.shard)
-	end, _ := c.endOfWrites(now, v)
-	borneOut := slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage == offered && b.node == s.Successor && b.position == end })
-	for i := range v.bids {
-		b := &v.bids[i]
-		b.abandoned = false
-		if end > 0 && b.position > end && b.node != s.LastHolder && b.node != s.Successor {
-			n := c.office.Glance(now, b.node)
-			wasAway := n.Restart.Company > 0 || n.Absence.Length > 0 || c.HasFailed(v.shard, b.node)
-			b.abandoned = n.Drained && !v.spurned || wasAway && borneOut
-		}
-	}
-}
-
 // sidelined reports whether a node is asked only to compare. Its position may be abandoned, so it must not become the known one.
 func (c *Chooser) sidelined(v *vacancy, n lease.NodeID) bool {
 	s := c.office.Shard(v.shard)
-	return (c.office.Node(n).Drained || s.Successor != 0 && n != s.Successor) && n != s.LastHolder
+	return (c.office.Node(n).Drained || c.doubt(v.shard, n) != nil || s.Successor != 0 && n != s.Successor) && n != s.LastHolder
 }
 
 // mayBeat reports whether a bid that is no offer now might be a better one than the best. An equal of one that has failed has one more chance.
@@ -166,16 +171,15 @@ func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, offers []offer, best 
 	if i := slices.IndexFunc(offers, func(o offer) bool { return o.standing == sound && !o.excluded && v.bid(o.node).positioned }); i >= 0 && best.standing == drained {
 		return offers[i].node
 	}
-	if c.lacksWrites(v, offers, best) {
+	if c.lacksWrites(now, v, offers, best) {
 		return best.node
 	}
 	return 0
 }
 
-// lacksWrites reports whether the best is behind a position that the last holder gave while it led, and that holder makes no offer.
-func (c *Chooser) lacksWrites(v *vacancy, offers []offer, best *offer) bool {
-	r := c.reports[v.shard]
-	return r.token == v.ended && best.position < r.position && v.bid(best.node).positioned && !offeredBy(offers, c.office.Shard(v.shard).LastHolder)
+// lacksWrites reports whether the best is below the floor, as a max_lag may allow, and the last holder makes no offer.
+func (c *Chooser) lacksWrites(now mono.Instant, v *vacancy, offers []offer, best *offer) bool {
+	return best.position < c.floor(now, v) && v.bid(best.node).positioned && !offeredBy(offers, c.office.Shard(v.shard).LastHolder)
 }
 
 // askAgain repeats each question that has had no answer, and reports whether there was one. The others' answers stand, or two that

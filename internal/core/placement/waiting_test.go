@@ -424,11 +424,11 @@ func TestPlannedWorkDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
 	f.release("a")
 	f.goesTo("n1", 2*timing.ReplicaWait, 9, 8, 1000)
 
-	f = held(t)
-	f.restart("n3")
-	f.move("n2")
+	f = failedOver(t)
+	f.restart("n1")
+	f.move("n3")
 	f.release("a")
-	f.goesTo("n2", tick, 9, 9, 1000)
+	f.goesTo("n3", tick, 1000, 9, 9)
 }
 
 // The holder gives only what it has replayed, and a standby was left behind just there.

@@ -18,7 +18,7 @@ func (c *Chooser) noteMove(now mono.Instant, id lease.ShardID) {
 	if s.Token == 0 || s.Successor == 0 {
 		return
 	}
-	if c.Eligible(now, s, s.Candidate(s.Successor)) {
+	if c.Eligible(now, s, s.Candidate(s.Successor)) && (s.Heir() != 0 || c.soundOut(now, id)) {
 		c.askToYield(now, s)
 	}
 	if !c.moving[id] {

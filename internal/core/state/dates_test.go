@@ -9,7 +9,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 // dated gives a request the date that a client would now.
@@ -70,6 +69,9 @@ var overtakings = map[string]struct {
 }{
 	"move, then stay":           {nil, move, requests{&pb.MoveRequest{Shard: "a", Node: "n1"}}},
 	"move, then pause":          {nil, move, requests{longPause}},
+	"drain, then move":          {nil, &pb.DrainRequest{Node: "n2"}, requests{move}},
+	"rebalance, then move":      {nil, rebalance, requests{move}},
+	"retire, then pause":        {nil, retire, requests{&pb.PauseRequest{Prefix: "b", Duration: longPause.Duration}}},
 	"drain, then undo":          {nil, drain, requests{&pb.DrainRequest{Node: "n3", Undo: true}}},
 	"drain, then a new machine": {nil, drain, requests{forget, &pb.RegisterRequest{Node: "n3"}}},
 	"forget, then drain":        {nil, forget, requests{drain}},
@@ -144,12 +146,24 @@ func TestABanSparesNothingThatAnEarlierBanWasToReplace(t *testing.T) {
 	s.answers(&pb.BanRequest{Role: "node", Name: "n3", BeforeUnix: 100}, pb.Reason_INVALID)
 }
 
-func TestALateDrainUndoesNoNewerMove(t *testing.T) {
-	bug := known.Bug(t, "late-orders-remain")
+func TestAMoveDoesNotOutliveARevocation(t *testing.T) {
 	s := withFleet(t)
-	late := s.dated(&pb.DrainRequest{Node: "n2"})
-	s.orders(move)
-	if a := s.do(pb.CallOf(late))[0]; a.GetRefusal() == nil {
-		bug.Errorf("the target of the move is drained")
-	}
+	late := s.dated(move)
+	s.order(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: "n1", Tokens: []uint64{s.token}}}})
+	s.answers(late, pb.Reason_TOO_OLD)
+}
+
+func TestALateRetirementDeletesNothingThatALaterLeaseWrote(t *testing.T) {
+	s := withFleet(t)
+	late := s.dated(&pb.RetireRequest{Shards: []string{"a"}})
+	s.do(s.put("k", "v", &pb.PutRequest{}))
+	s.release()
+	s.answers(late, pb.Reason_TOO_OLD)
+}
+
+func TestAResumeThatFindsNothingOvertakesAPause(t *testing.T) {
+	s := withFleet(t)
+	late := s.dated(longPause)
+	s.answers(s.dated(resume), pb.Reason_NOT_FOUND)
+	s.answers(late, pb.Reason_TOO_OLD)
 }

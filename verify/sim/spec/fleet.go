@@ -108,6 +108,9 @@ func (s *Spec) resume(r *pb.ResumeRequest) outcome {
 	case late:
 		return outcome{allows: succeeded}
 	case !paused:
+		if !s.orders.before9 {
+			st.changedAt = st.revision
+		}
 		return refusedAs(pb.Reason_NOT_FOUND)
 	}
 	delete(st.pauses, r.Prefix)
@@ -182,6 +185,10 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		return refusedAs(pb.Reason_TOO_OLD)
 	case !r.KeepMetadata && slices.ContainsFunc(r.Shards, func(shard string) bool { return st.leases[shard].token != 0 }):
 		return refusedAs(pb.Reason_HELD)
+	case !r.KeepMetadata && !s.orders.before9 && slices.ContainsFunc(r.Shards, func(shard string) bool {
+		return st.retired[shard] == 0 && (st.inUse(shard) && since(r.IfNoneSince, st.movedAt[shard]) || since(r.IfNoneSince, st.pausedAt(shard)))
+	}):
+		return refusedAs(pb.Reason_TOO_OLD)
 	}
 	for _, shard := range r.Shards {
 		if st.retired[shard] == 0 || !s.orders.before9 {

@@ -116,7 +116,7 @@ func (s *Spec) rebalance(r *pb.RebalanceRequest) outcome {
 	case pb.RebalanceRequest_ONCE:
 		next.automatic, next.once = was.automatic, policy{true, r.Rate, cmp.Or(r.PreferZone, was.automatic.zone)}
 	}
-	late := r.IfNoneSince != nil && was.askedAt > *r.IfNoneSince
+	late := since(r.IfNoneSince, was.askedAt) || r.Mode != pb.RebalanceRequest_STOP && since(r.IfNoneSince, s.orders.movedAt)
 	switch {
 	case st.lacksZone(r):
 		return refusedAs(pb.Reason_NOT_FOUND)

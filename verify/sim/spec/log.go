@@ -389,6 +389,9 @@ func (s *Spec) revoke(token uint64, late bool) {
 	if late && !l.revoked {
 		delete(s.latest().successors, t.shard)
 	}
+	if !l.revoked && !s.orders.before9 {
+		s.latest().movedAt[t.shard] = s.latest().revision
+	}
 	l.revoked = true
 	s.latest().leases[t.shard] = l
 }
@@ -491,6 +494,13 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		st.successors[r.Shard] = r.Node
 	}
 	st.movedAt[r.Shard] = st.revision
+	if n := st.nodes[r.Node]; !s.orders.before9 {
+		s.orders.movedAt = st.revision
+		if !n.drained {
+			n.drainedAt = st.revision
+			st.nodes[r.Node] = n
+		}
+	}
 	return outcome{true, succeeded}
 }
 

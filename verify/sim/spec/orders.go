@@ -15,9 +15,9 @@ const rememberedOrders = 16
 
 // orders is what late copies of operators' calls are judged by.
 type orders struct {
-	done               []order
-	bannedAt, sparesAt uint64
-	before9            bool // The rules of version 9 are not yet in force.
+	done                        []order
+	bannedAt, sparesAt, movedAt uint64
+	before9                     bool // The rules of version 9 are not yet in force.
 }
 
 // JudgeOrdersBy takes the wire.Batch.Rules of the commands that are committed next.

@@ -35,6 +35,8 @@ type Candidate struct {
 	bids    gathering[bid]
 	bidding bool
 	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
+	// A last position is among the bids that have gathered, or in the call that is under way.
+	toTell, telling bool
 	// Invitations gather in the same way.
 	invitations gathering[struct{}]
 }
@@ -213,6 +215,7 @@ func (c *Candidate) Hung(shard string) {
 func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
 	if !r.None && !r.Failed {
 		c.bids.add(shard, bid{position: r.Position, canvassedAt: token, last: true})
+		c.toTell = true
 		if _, finding := c.canvassed[shard]; finding {
 			c.canvassed[shard] = canvass{overtaken: true}
 		}
@@ -244,9 +247,14 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		}
 	}
 	c.bidding = true
+	c.telling = c.toTell
+	c.toTell = c.toTell && !c.bids.empty()
 	c.bidAt = 0
 	c.calls.Start(now, calls.NewOp(calls.ToBid, &pb.Call{Request: &pb.Call_Bid{Bid: request}}))
 }
 
 // BidsFinished notes that the call of SendBids has finished.
-func (c *Candidate) BidsFinished() { c.bidding = false }
+func (c *Candidate) BidsFinished() { c.bidding, c.telling = false, false }
+
+// Telling reports whether the cluster has yet to hear of a last position.
+func (c *Candidate) Telling() bool { return c.toTell || c.telling }

@@ -18,10 +18,11 @@ type releasing struct {
 	single   int
 	shared   map[*calls.Op][]*calls.Op // The releases for which each call stands.
 	gathered []*calls.Op
+	heldBack bool
 }
 
 func (b *Broker) startRelease(now mono.Instant, op *calls.Op) {
-	if r := &b.releasing; r.single < maxReleasing && len(r.gathered) == 0 {
+	if r := &b.releasing; r.single < maxReleasing && len(r.gathered) == 0 && !r.heldBack {
 		r.single++
 		b.calls.Start(now, op)
 	} else {
@@ -30,12 +31,15 @@ func (b *Broker) startRelease(now mono.Instant, op *calls.Op) {
 	}
 }
 
+// HoldBack has releases gather, or lets them go again.
+func (b *Broker) HoldBack(held bool) { b.releasing.heldBack = held }
+
 // Gathering reports whether any release waits for SendReleases.
 func (b *Broker) Gathering() bool { return len(b.releasing.gathered) > 0 }
 
 // SendReleases starts calls for the releases that have gathered, as far as there is room.
 func (b *Broker) SendReleases(now mono.Instant) {
-	for r := &b.releasing; len(r.gathered) > 0 && len(r.shared) < maxReleasing; {
+	for r := &b.releasing; len(r.gathered) > 0 && len(r.shared) < maxReleasing && !r.heldBack; {
 		first := r.gathered[0].Call.GetRelease()
 		request := &pb.ReleaseManyRequest{Node: first.Node, Incarnation: first.Incarnation, Why: first.Why}
 		var ops []*calls.Op

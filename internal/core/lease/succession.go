@@ -1,0 +1,136 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/core/wire"
+)
+
+// Some of what a leader learns about a shard's replicas is needed just when that leader may have gone: how far a holder had got when
+// it stopped by plan, and which replicas may have writes that were given up. Package placement decides what that is, and the table keeps it
+// for as long as it has the shard. Shards whose nodes give no positions pay nothing for it.
+
+// Succession may return nil. The result is never changed in place.
+func (t *Table) Succession(id ShardID) *wire.Succession {
+	if len(t.successions) == 0 {
+		return nil
+	}
+	return t.successions[id]
+}
+
+// Learn proposes the command, unless the cluster's version does not have it.
+func (o *Office) Learn(m *wire.Learned) {
+	if o.rules >= wire.RulesOf9 {
+		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
+	}
+}
+
+// learned applies the command.
+func (t *Table) learned(m *wire.Learned) {
+	for _, name := range m.Positioned {
+		if n := t.NodeNamed(name); n != nil {
+			t.editNode(n).Positioned = true
+		}
+	}
+	for _, news := range m.Shards {
+		if id := t.ShardNamed(news.Name); !t.Shard(id).absent() {
+			t.editSuccession(id, func(next *wire.Succession) { t.takeNews(t.Shard(id), news, next) })
+		}
+	}
+}
+
+func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Succession) {
+	held := s.Token != 0 && s.Token == Token(news.Token)
+	if news.Floor > 0 && (held || s.Token == 0) && news.Token >= next.FloorToken {
+		if news.Token > next.FloorToken { // With no max_lag, positions may start again at a promotion.
+			next.Floor = 0
+		}
+		next.Floor = max(next.Floor, news.Floor)
+		next.FloorToken = news.Token
+		next.Final = held && (next.Final || news.Final)
+	}
+	if held && news.Unmeasured != nil {
+		next.Unmeasured = ""
+		if *news.Unmeasured {
+			next.Unmeasured = t.name(s.Holder)
+		}
+	}
+	for _, d := range news.Doubts {
+		if d.Node != t.name(s.Holder) {
+			next.Doubts = append(withoutDoubtOf(next.Doubts, d.Node), proto.CloneOf(d))
+		}
+	}
+	next.Doubts = withoutDoubtOf(next.Doubts, news.Cleared...)
+	if len(news.Doubts) > 0 { // A forgotten node may come back, but such names must not pile up.
+		next.Doubts = slices.DeleteFunc(next.Doubts, func(d *wire.Doubt) bool { return t.NodeNamed(d.Node) == nil })
+		next.Doubts = next.Doubts[max(0, len(next.Doubts)-maxCandidates):]
+	}
+}
+
+func withoutDoubtOf(doubts []*wire.Doubt, nodes ...string) []*wire.Doubt {
+	return slices.DeleteFunc(doubts, func(d *wire.Doubt) bool { return slices.Contains(nodes, d.Node) })
+}
+
+// succeed takes a grant, and whether an operator has accepted what it may lose. The holder's history is now the shard's.
+func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
+	if !t.Shard(id).succession {
+		return
+	}
+	t.editSuccession(id, func(next *wire.Succession) {
+		next.Doubts = withoutDoubtOf(next.Doubts, holder.Name)
+		next.Unmeasured = ""
+		if accepted {
+			next.Floor, next.FloorToken = 0, 0
+		}
+	})
+}
+
+// bequeathFloor takes a lease that has ended. What a failure may lose is for a max_lag to bound, so that leaves no floor, unless the
+// holder had already stopped, or had never begun.
+func (t *Table) bequeathFloor(id ShardID, how Ending) {
+	if !t.Shard(id).succession {
+		return
+	}
+	t.editSuccession(id, func(next *wire.Succession) {
+		if !next.Final && how != HandedOver && how != NeverLed {
+			next.Floor, next.FloorToken = 0, 0
+		}
+		next.Final = false
+		if how == NeverLed {
+			next.Unmeasured = ""
+		}
+	})
+}
+
+// editSuccession changes a copy, since the last may be on its way to the store.
+func (t *Table) editSuccession(id ShardID, change func(*wire.Succession)) {
+	next := &wire.Succession{}
+	proto.Merge(next, t.Succession(id))
+	if change(next); next.SizeVT() == 0 {
+		next = nil
+	}
+	t.editShard(id)
+	t.setSuccession(id, next)
+}
+
+func (t *Table) setSuccession(id ShardID, record *wire.Succession) {
+	t.Shard(id).succession = record != nil
+	if record == nil {
+		delete(t.successions, id)
+	} else {
+		t.successions[id] = record
+	}
+}
+
+// ownCopy shares no string with a record that is being loaded.
+func ownCopy(record *wire.Succession) *wire.Succession {
+	own := proto.CloneOf(record)
+	own.Unmeasured = strings.Clone(own.Unmeasured)
+	for _, d := range own.Doubts {
+		d.Node = strings.Clone(d.Node)
+	}
+	return own
+}

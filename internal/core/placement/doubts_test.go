@@ -1,0 +1,99 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// failedOver is a fleet in which n1 has died at position 1000, and n2 has taken over at 5.
+func failedOver(t *testing.T) *fleet {
+	f := held(t)
+	f.proveDead("n1")
+	f.goesTo("n2", tick, mute, 5, 4)
+	f.answer(time.Second)
+	return f
+}
+
+func TestNothingEndsAtAHistoryThatWasGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		end func(*fleet)
+		n2  int
+	}{
+		"a death":                                {func(f *fleet) { f.proveDead("n2") }, mute},
+		"a stop":                                 {func(f *fleet) { f.stop(50) }, mute},
+		"a drain":                                {func(f *fleet) { f.drain("n2"); f.answer(2*tick, 1000, 50, 50); f.release("a") }, 50},
+		"a move whose holder is slow to come up": {func(f *fleet) { f.move("n3"); f.release("a") }, declines},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := failedOver(t)
+			f.elect()
+			f.restart("n1")
+			f.answer(3*tick, 1000, 50, 50)
+			f.elect()
+			c.end(f)
+			f.goesTo("n3", 10*time.Second, 1000, c.n2, 50)
+		})
+	}
+}
+
+func TestOnlyAnOperatorGoesBackToAHistoryThatWasGivenUp(t *testing.T) {
+	f := failedOver(t)
+	f.restart("n1")
+	f.answer(time.Second, 1000, 50)
+	f.answer(2*time.Second, 1000, 5000)
+	f.proveDead("n2")
+	f.waits("gave its writes up", 20*time.Second, 1000, mute, declines)
+	f.moveAccepting("n1", true)
+	f.goesTo("n1", time.Second, 1000, mute, declines)
+}
+
+func TestAFailoverDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
+	f := failedOver(t)
+	f.restart("n1")
+	f.drain("n1")
+	f.proveDead("n2")
+	f.goesTo("n3", time.Second, 1000, mute, 50)
+}
+
+func TestAFormerHolderThatReturnsOnlyAfterItsSuccessorIsLeftToAnOperator(t *testing.T) {
+	f := failedOver(t)
+	f.proveDead("n2")
+	f.run(tick)
+	f.restart("n1")
+	f.waits("drain it if so", 20*time.Second, 1000, mute, 50)
+	f.drain("n1")
+	f.goesTo("n3", time.Second, 1000, mute, 50)
+}
+
+func TestAFormerHolderThatFollowsIsBelieved(t *testing.T) {
+	for name, sightings := range map[string][][]int{
+		"it is level with the holder":        {{50, 50}},
+		"it is rebuilt":                      {{1000, 50}, {40, 50}},
+		"the holder's reading was old":       {{1000, 50}, {1000, 1000}},
+		"the holder gives what it replayed":  {{1000, 5}},
+		"the holder gives no position":       {{900, declines}, {1000, declines}},
+		"nothing has been written meanwhile": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := failedOver(t)
+			f.restart("n1")
+			for _, positions := range sightings {
+				f.answer(2*time.Second, positions...)
+			}
+			f.drain("n1")
+			f.proveDead("n2")
+			f.goesTo("n1", time.Second, 1000, mute, 5)
+		})
+	}
+}
+
+func TestAHolderThatGivesNoPositionIsAskedOnlyOnce(t *testing.T) {
+	f := failedOver(t)
+	f.restart("n1")
+	f.answer(tick, 1000, declines)
+	f.told = nil
+	if f.answer(10*time.Second, 1000); slices.Contains(f.told, "n2 canvass a") {
+		t.Error(f.told)
+	}
+}

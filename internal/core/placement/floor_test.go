@@ -1,0 +1,138 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+)
+
+func (f *fleet) moveAccepting(node string, loss bool) {
+	f.apply(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: node, AcceptLoss: &loss}))
+}
+
+func TestAHolderThatIsSlowToRestartLosesNoWrites(t *testing.T) {
+	f := held(t)
+	f.stop(9)
+	f.proveDead("n1")
+	for range 2 {
+		f.waits("position 9", 20*time.Second, mute, 8, 1)
+		f.elect()
+	}
+	f.restart("n1")
+	f.goesTo("n1", time.Second, 9, 8, 1)
+}
+
+func TestAStoppedHolderLosesNoWritesThoughItsReleaseIsLost(t *testing.T) {
+	f := held(t)
+	f.send("n1", &pb.BidRequest_Bid{Position: 9, CanvassedAt: f.explain().Token, Last: true})
+	f.commit()
+	f.elect()
+	f.proveDead("n1")
+	f.waits("position 9", 20*time.Second, mute, 8, 1)
+}
+
+func TestPlannedWorkLosesNothingInAnElection(t *testing.T) {
+	for name, plan := range map[string]func(*fleet){"drain": func(f *fleet) { f.drain("n1") }, "move": func(f *fleet) { f.move("n2") }} {
+		t.Run(name, func(t *testing.T) {
+			f := canvassed(t)
+			f.goesTo("n1", tick, 3, 2, 1)
+			plan(f)
+			f.answer(2*tick, 9, 8, 1)
+			f.elect()
+			f.releaseAs(pb.ReleaseRequest_PLANNED)
+			f.waits("position 9", 20*time.Second, declines, 8, 1)
+			f.goesTo("n2", 10*time.Second, declines, 9, 1)
+		})
+	}
+}
+
+func TestAPausedHolderThatReturnsEmptyWaitsThoughEveryStandbyIsDown(t *testing.T) {
+	f := held(t)
+	f.pause()
+	f.proveDead("n3")
+	f.stop(9)
+	f.restart("n1")
+	f.waits("position 9", 30*time.Second, 0, declines, mute)
+}
+
+func TestAFloorOutlastsAPromotionThatFails(t *testing.T) {
+	f := held(t)
+	f.stop(9)
+	f.goesTo("n2", tick, mute, 9, 1)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.waits("position 9", 20*time.Second, mute, declines, 1)
+}
+
+func TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion(t *testing.T) {
+	for _, end := range []func(*fleet){func(f *fleet) { f.proveDead("n2") }, func(f *fleet) { f.stop(2) }} {
+		f := held(t)
+		f.stop(9)
+		f.goesTo("n2", tick, mute, 9, 1)
+		end(f)
+		f.goesTo("n3", tick, mute, mute, 2)
+	}
+}
+
+func TestAMaxLagTakesThePlaceOfTheFloorOfAHolderThatHasGone(t *testing.T) {
+	f := bounded(t)
+	f.stop(100)
+	f.goesTo("n2", 6*time.Second, mute, 90, 1)
+}
+
+func TestOnlyAMoveThatSaysSoAcceptsALoss(t *testing.T) {
+	f := held(t)
+	f.proveDead("n1")
+	f.moveAccepting("n3", false)
+	f.goesTo("n2", time.Second, mute, 9, 1)
+
+	f.stop(9)
+	f.moveAccepting("n3", false)
+	f.waits("position 9", 20*time.Second, mute, mute, 1)
+	f.moveAccepting("n3", true)
+	f.goesTo("n3", time.Second, mute, mute, 1)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.goesTo("n3", time.Second, mute, mute, 1)
+}
+
+func TestAMaxLagHoldsThoughTheHolderHasStoppedGivingItsPosition(t *testing.T) {
+	for _, says := range []int{declines, mute} {
+		f := bounded(t)
+		f.answer(20*time.Second, says) // It goes on writing.
+		f.proveDead("n1")
+		f.elect()
+		f.waits("without giving a position", 10*time.Second, mute, 100, 100)
+		f.restart("n1")
+		f.goesTo("n1", time.Second, 500, 100, 100)
+	}
+}
+
+func TestAGapInAHoldersPositionsStopsNoFailoverIfItHidesNoWrites(t *testing.T) {
+	recovers, promoting := bounded(t), bounded(t)
+	recovers.answer(20*time.Second, declines)
+	recovers.answer(time.Second, 100)
+	for range 20 {
+		promoting.run(probeEvery)
+		promoting.send("n1", &pb.BidRequest_Bid{Decline: true, Following: true})
+	}
+	for _, f := range []*fleet{recovers, promoting} {
+		f.proveDead("n1")
+		f.goesTo("n2", tick, mute, 100, 99)
+	}
+}
+
+func TestANewLeaderDeposesNoHolderForNobody(t *testing.T) {
+	for name, plan := range map[string]func(*fleet){"drain": func(f *fleet) { f.drain("n1") }, "move": func(f *fleet) { f.move("n2") }} {
+		f := canvassed(t)
+		f.goesTo("n1", tick, 9, 8, 7)
+		f.elect()
+		plan(f)
+		if f.answer(10*time.Second, 9, declines, declines); slices.Contains(f.told, "n1 yield 1") {
+			t.Errorf("a %s asks the holder to yield, though both standbys are down", name)
+		}
+		if f.answer(time.Second, 9, 8, declines); !slices.Contains(f.told, "n1 yield 1") {
+			t.Errorf("a %s does not go on once a standby is up", name)
+		}
+	}
+}

@@ -48,6 +48,9 @@ var mishaps = []mishap{
 	{"handover-to-a-laggard", (*trial).handOver, nil},
 	{"slow-position", (*trial).slowDown, nil},
 	{"paused-primary-returns-empty", (*trial).emptyPausedPrimary, nil},
+	{"slow-restart", (*trial).restartSlowly, nil},
+	{"move-meets-a-vacancy", (*trial).moveTooLate, nil},
+	{"abandoned-primary-returns", (*trial).bringBackAbandoned, nil},
 	{"operator-tidies-up", (*trial).tidyUp, new(uint64(50))},
 }
 

@@ -89,6 +89,7 @@ func (r *run) miss(promise string, limit time.Duration) {
 // seconds after its death, and no promise says how fast the cluster must then be.
 func (r *run) calm() {
 	r.LoseLate()
+	r.ReplicasLag = false
 	r.Loss, r.Straggling, r.Download.Max, r.LimitEntries = 0, 0, min(r.Download.Max, 100*ms), 1000
 	all := r.machines()
 	for _, from := range all {

@@ -15,6 +15,7 @@ import (
 // handOver drains the primary or moves its shard, and then perhaps the primary dies, or the target catches up.
 func (t *trial) handOver() {
 	primary, target := t.db.Replicas[0], pick(t.run, t.db.Replicas[1:]...)
+	primary.Demotion = pick(t.run, 0, 8*time.Second)
 	if t.Chance(0.5) {
 		t.ask(&pb.DrainRequest{Node: primary.Name})
 	} else {
@@ -30,7 +31,7 @@ func (t *trial) handOver() {
 		target.Position = primary.Position
 	}
 	t.Run(world.Promptly)
-	t.requirePrimary(t.ttl + returnTime)
+	t.requirePrimary(t.ttl + primary.Demotion + returnTime)
 }
 
 // slowDown takes the primary while the next replica is slow to find its position.
@@ -47,12 +48,24 @@ func (t *trial) slowDown() {
 func (t *trial) emptyPausedPrimary() {
 	primary := t.db.Replicas[0]
 	t.ask(&pb.PauseRequest{Prefix: t.db.Shard, Duration: durationpb.New(time.Hour)})
-	primary.Do((*holder.Node).Close)
+	others, down := t.db.Replicas[1:], t.Chance(0.5)
+	others[0].Position = primary.Position
+	for _, r := range others {
+		r.Down = down
+	}
+	if down || t.Chance(0.5) {
+		primary.Stop()
+	} else {
+		primary.Do((*holder.Node).Close) // It gives no last position.
+	}
 	t.Run(world.Promptly)
 	primary.Position = 0
 	t.start(primary, primary.Name, 0)
 	t.mayElect(world.Promptly)
 	t.Run(t.ttl + returnTime)
+	for _, r := range others {
+		r.Down = false
+	}
 	t.ask(&pb.ResumeRequest{Prefix: t.db.Shard})
 	t.requirePrimary(returnTime)
 }
@@ -76,4 +89,54 @@ func (t *trial) tidyUp() {
 	}
 	t.Run(returnTime)
 	t.requireUnled(time.Second, "max_lag")
+}
+
+// restartSlowly stops the primary in good order, and starts it again after any time.
+func (t *trial) restartSlowly() {
+	primary := t.db.Replicas[0]
+	t.mayElect(pick(t.run, 20*ms, 8*time.Second))
+	primary.Stop()
+	t.Run(t.between(world.Promptly, 20*time.Second))
+	t.start(primary, primary.Name, 0)
+	t.requirePrimary(returnTime)
+}
+
+// moveTooLate has a planned move to a laggard arrive at about the time that a dead primary's lease runs out.
+func (t *trial) moveTooLate() {
+	primary, next, laggard := t.db.Replicas[0], t.db.Replicas[1], t.db.Replicas[2]
+	next.Slowness = time.Second
+	primary.Gone = true
+	primary.Kill()
+	if t.Chance(0.3) {
+		t.ask(&pb.RevokeRequest{Shard: t.db.Shard, Token: t.ask(&pb.GetLeaseRequest{Shard: t.db.Shard}).GetLease().GetToken()})
+	}
+	t.Run(t.between(t.ttl-time.Second, t.ttl+500*ms))
+	t.ask(&pb.MoveRequest{Shard: t.db.Shard, Node: laggard.Name, AcceptLoss: new(false)})
+	t.mayElect(time.Second)
+	t.requirePrimary(2*t.ttl + returnTime)
+}
+
+// bringBackAbandoned has a primary come back with the writes that a failover gave up, and then takes its successor.
+func (t *trial) bringBackAbandoned() {
+	first, second, third := t.db.Replicas[0], t.db.Replicas[1], t.db.Replicas[2]
+	first.Abandoned = true
+	first.Kill()
+	t.mayElect(t.ttl + time.Second)
+	t.requirePrimary(2*t.ttl + returnTime)
+	t.mayElect(pick(t.run, 0, world.Promptly))
+	second.Position, third.Position = 950, 950
+	t.Run(world.Promptly)
+	t.start(first, first.Name, 0)
+	t.Run(rejoinTime)
+	t.mayElect(t.ttl)
+	switch t.Rand.IntN(3) {
+	case 0:
+		t.ask(&pb.DrainRequest{Node: second.Name})
+	case 1:
+		second.Stop()
+	case 2:
+		second.Kill()
+	}
+	t.Run(world.Promptly)
+	t.requirePrimary(2*t.ttl + returnTime)
 }

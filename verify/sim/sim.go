@@ -187,6 +187,7 @@ func playIn(w *world.World, seed uint64, v variant) (Tally, error) {
 		r.startOperator()
 	}
 	r.startTrouble()
+	r.ReplicasLag = true
 	r.RunUntil(r.turmoil, func() bool { return r.over })
 
 	r.over = true

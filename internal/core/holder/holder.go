@@ -366,7 +366,7 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 		n.grants.Deregistered(op)
 	case calls.ToStand:
 		n.candidacy.Stood(op)
-	case calls.ToBid:
+	case calls.ToBid, calls.ToTellLast:
 		n.candidacy.BidsFinished()
 	}
 }

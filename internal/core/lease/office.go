@@ -36,6 +36,7 @@ type Office struct {
 	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
 	draining  map[drainee]int // Drains, which hold up grants.
 	moving    map[string]int  // Moves, likewise.
+	flooring  map[Token]int   // The leases whose floors are on their way.
 	reaching  int             // Positions.
 	barring   map[string]int
 	lifting   bool
@@ -71,6 +72,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office.warning = map[string]int{}
 	t.office.draining = map[drainee]int{}
 	t.office.moving = map[string]int{}
+	t.office.flooring = map[Token]int{}
 	t.office.barring = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
@@ -154,6 +156,12 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		o.endingOverdue += by
 	case cmd.GetReached() != nil:
 		o.reaching += by * len(cmd.GetReached().Shards)
+	case cmd.GetLearned() != nil:
+		for _, news := range cmd.GetLearned().Shards {
+			if news.Floor > 0 {
+				add(o.flooring, Token(news.Token), by)
+			}
+		}
 	case cmd.GetWarn() != nil:
 		add(o.warning, cmd.GetWarn().Node, by)
 	case cmd.GetClear() != nil:

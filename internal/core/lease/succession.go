@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
 )
 
@@ -26,6 +27,12 @@ func (o *Office) Learn(m *wire.Learned) {
 	if o.rules >= wire.RulesOf9 {
 		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
 	}
+}
+
+// Flooring reports whether a position that one of the bids gave unasked has yet to be committed. They must not be answered before:
+// their node would release, and the next leader might know of that and not of the floor.
+func (o *Office) Flooring(bids []*pb.BidRequest_Bid) bool {
+	return len(o.flooring) > 0 && slices.ContainsFunc(bids, func(b *pb.BidRequest_Bid) bool { return o.flooring[Token(b.CanvassedAt)] > 0 })
 }
 
 // learned applies the command.

@@ -118,7 +118,7 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
 		return true // It is never canvassed, so it has to ask.
 	}
-	if c.office.Bound(shard).Position > 0 || c.office.Succession(shard).GetFloor() > 0 && s.Candidate(node) != nil && c.node(node).positioned {
+	if c.office.Bound(shard).Position > 0 || c.office.Succession(shard).GetFloor() > 0 && (s.Candidate(node) != nil || v.isIgnored()) {
 		return false // Only a bid shows that a node is near enough.
 	}
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.

@@ -41,6 +41,10 @@ type Replica struct {
 	Priority int32
 	// Gone means that it is out of reach, and is not about to come back. Nobody need wait for it.
 	Gone bool
+	// Down means that it declines, and will be back. Abandoned means that its position is in a history that was given up.
+	Down, Abandoned bool
+	// Demotion is for how long it is down once it has yielded.
+	Demotion time.Duration
 	// While it is sick it gives up each lease after FailsAfter, and if it is Mute it declines too.
 	FailsAfter time.Duration
 	Mute       bool
@@ -77,6 +81,25 @@ func (db *Database) Start(w *World, r *Replica, cfg holder.Config, standAfter ti
 			})
 		})
 	})
+}
+
+// Stop ends a replica's process in good order, as the client package does.
+func (r *Replica) Stop() {
+	r.Do(func(h *holder.Node, now mono.Instant) {
+		for _, t := range r.Acting() {
+			h.TellLast(holder.Token(t.Token), holder.Reading{Position: r.Position})
+		}
+		h.Close(now)
+	})
+}
+
+// demote takes a replica, which may be nil, that is about to yield.
+func (r *Replica) demote(h *holder.Node, token uint64) {
+	if r != nil && r.Demotion > 0 && !r.Down {
+		h.TellLast(holder.Token(token), holder.Reading{Position: r.Position})
+		r.Down = true
+		r.w.After(r.Demotion, func() { r.Down = false })
+	}
 }
 
 // Primary is the replica that leads and is well, or nil.
@@ -119,7 +142,7 @@ func (r *Replica) fail(token uint64) {
 
 func (r *Replica) willing() bool {
 	resting := len(r.failures) > 0 && r.w.now < r.failures[len(r.failures)-1]+r.Rest
-	return !resting && !(r.sick && r.Mute)
+	return !resting && !r.Down && !(r.sick && r.Mute)
 }
 
 func (r *Replica) hadItsTries(now Time) bool {
@@ -140,12 +163,15 @@ func (w *World) checkChoice(lease *pb.Lease, at *Server) {
 func (w *World) checkChosen(db *Database, chosen *Replica, term uint64) {
 	for _, other := range db.Replicas {
 		switch {
-		case other.Gone:
+		case other.Gone, other.Abandoned:
 		case other.Position > chosen.Position && !other.hadItsTries(w.now):
 			w.Violate(furthestChosen, "%s goes to %s at position %d, past %s at %d", db.Shard, chosen, chosen.Position, other, other.Position)
 		case other.Position == chosen.Position && len(other.failures) == 0 && chosen.failedIn == term:
 			w.Violate(everyoneTries, "%s goes to %s again, past %s", db.Shard, chosen, other)
 		}
+	}
+	if chosen.Abandoned {
+		w.Violate(furthestChosen, "%s goes to %s, whose writes were given up", db.Shard, chosen)
 	}
 	if db.MaxLag != nil && chosen.Position+*db.MaxLag < db.Known {
 		w.Violate(boundedLoss, "%s goes to %s at position %d, more than %d behind %d", db.Shard, chosen, chosen.Position, *db.MaxLag, db.Known)

@@ -145,11 +145,11 @@ func (n *Node) bid(h *holder.Node, shard string) {
 	}
 }
 
-// drawPosition has a replica be behind at random. It has caught up if it is asked again within a second.
+// drawPosition has a replica be behind at random. While there is turmoil it may stay so, and otherwise it has caught up if it is asked again within a second.
 func (n *Node) drawPosition(shard string) uint64 {
 	const furthest = 2
 	position := n.w.Rand.Uint64N(furthest + 1)
-	if at, asked := n.askedAt[shard]; asked && n.w.now-at < time.Second {
+	if at, asked := n.askedAt[shard]; asked && n.w.now-at < time.Second && !n.w.ReplicasLag {
 		position = furthest
 	}
 	n.askedAt[shard] = n.w.now
@@ -236,7 +236,10 @@ func (n *Node) act(event holder.LeaseEvent) {
 		n.logf("%s %v, token %d", event.Shard, event.Change, event.Token)
 	}
 	if event.Change == holder.Yield {
-		n.soon(func(h *holder.Node, now mono.Instant) { h.Release(now, holder.Token(event.Token)) })
+		n.soon(func(h *holder.Node, now mono.Instant) {
+			n.replica.demote(h, event.Token)
+			h.Release(now, holder.Token(event.Token))
+		})
 		return
 	}
 	if event.Change == holder.Granted && n.replica != nil {

@@ -54,7 +54,8 @@ type Physics struct {
 	Latency Range // One way, between any two machines.
 	// InOrder gains queues like a real link's, which was not measured. It is off because reordering is the harder test of safety. Turn it on
 	// where waits are judged. See journal/squeezes.md.
-	InOrder bool // No envelope overtakes another in its lane, as with TCP.
+	InOrder     bool // No envelope overtakes another in its lane, as with TCP.
+	ReplicasLag bool // No node's replica can be counted on to catch up.
 	// The chances that an envelope is lost, that it comes twice, and that a copy is late by Straggle.
 	Loss, Duplication, Straggling float64
 	Straggle                      Range

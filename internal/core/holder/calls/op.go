@@ -85,7 +85,8 @@ const (
 	ToDeregister
 	ToStand
 	ToBid
-	ToProbe // It is about one stream, so it is never started, sent again or finished.
+	ToTellLast // A bid that has a last position.
+	ToProbe    // It is about one stream, so it is never started, sent again or finished.
 )
 
 func PurposeOf(op *Op) Purpose { return op.purpose }
@@ -93,7 +94,7 @@ func PurposeOf(op *Op) Purpose { return op.purpose }
 // persistent calls are never given up, because the node must come to know their outcome. An accept that was
 // given up would be granted all the same, and its shards would be unled until those leases ended.
 func (p Purpose) persistent() bool {
-	return p == ToRegister || p == ToAccept || p == ToRelease || p == ToDeregister || p == ToStand
+	return p == ToRegister || p == ToAccept || p == ToRelease || p == ToDeregister || p == ToStand || p == ToTellLast
 }
 
 // routine calls never run out, so a node is idle whatever becomes of them.

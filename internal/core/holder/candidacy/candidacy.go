@@ -250,7 +250,11 @@ func (c *Candidate) SendBids(now mono.Instant) {
 	c.telling = c.toTell
 	c.toTell = c.toTell && !c.bids.empty()
 	c.bidAt = 0
-	c.calls.Start(now, calls.NewOp(calls.ToBid, &pb.Call{Request: &pb.Call_Bid{Bid: request}}))
+	purpose := calls.ToBid
+	if c.telling {
+		purpose = calls.ToTellLast
+	}
+	c.calls.Start(now, calls.NewOp(purpose, &pb.Call{Request: &pb.Call_Bid{Bid: request}}))
 }
 
 // BidsFinished notes that the call of SendBids has finished.

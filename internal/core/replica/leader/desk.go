@@ -304,7 +304,11 @@ func (d *desk) decideForNode(c *requests.Call) {
 		if !c.InDoubt { // Its stamp had to be checked first.
 			d.bid(c)
 		}
-		d.Requests.Answer(c, &pb.Answer{})
+		if d.office.Flooring(req.Bid.Bids) {
+			d.block(c)
+		} else {
+			d.Requests.Answer(c, &pb.Answer{})
+		}
 	case *pb.Call_Release:
 		d.proposeUnless(c, d.office.Fence(req.Release))
 	case *pb.Call_Register:

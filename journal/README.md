@@ -38,6 +38,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
 | [five-rules-of-choosing](five-rules-of-choosing.md) | a live replica that may be further is waited for, and planned work loses nothing | stands |  |
+| [floors-and-doubts](floors-and-doubts.md) | the log has a holder's last position, and the replicas that a grant may have passed | stands |  |
 | [choosing](choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |
 | [kept-candidacies](kept-candidacies.md) | a node that restarts confirms its candidacies by a digest | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
@@ -157,14 +158,15 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
 | [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | open |
+| [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | open |
-| [drain-deposes-after-an-election](bug-drain-deposes-after-an-election.md) | a primary is demoted though no standby can take over | open |
-| [first-to-restart-wins](bug-first-to-restart-wins.md) | a node that is slow to restart counts as dead | open |
 | [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
-| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
+| [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
+| [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
+| [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | open |
@@ -219,6 +221,16 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [survey-loses-its-connection](bug-survey-loses-its-connection.md) | `cluster status` said that a running server did not answer | fixed |
 | [emptied-by-demotion-ends-the-wait](bug-emptied-by-demotion-ends-the-wait.md) | a holder that its demotion had emptied let a laggard win | fixed |
 | [furthest-is-taken-for-abandoned](bug-furthest-is-taken-for-abandoned.md) | a drain passed over the furthest replica | fixed |
+| [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | fixed |
+| [drain-deposes-after-an-election](bug-drain-deposes-after-an-election.md) | a primary is demoted though no standby can take over | fixed |
+| [first-to-restart-wins](bug-first-to-restart-wins.md) | a node that is slow to restart counts as dead | fixed |
+| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | fixed |
+| [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | fixed |
+| [move-meets-a-vacancy](bug-move-meets-a-vacancy.md) | a planned move accepted a loss because it came a moment late | fixed |
+| [drained-furthest-is-passed-over](bug-drained-furthest-is-passed-over.md) | a drained standby with every write lost to a laggard | fixed |
+| [unfit-node-acquires](bug-unfit-node-acquires.md) | a Go node won a new lease after it had stood as unfit | fixed |
+| [hung-promotion-is-green](bug-hung-promotion-is-green.md) | the status called a shard led while its promotion hung | fixed |
+| [dead-node-is-never-forgotten](bug-dead-node-is-never-forgotten.md) | on slow disks a dead node was "being heard from" | fixed |
 | [audit-slowness-costs-a-lease](bug-audit-slowness-costs-a-lease.md) | short leases lapse when the leader dies beside a voter that is catching up | fixed |
 | [awaited-server-backs-off](bug-awaited-server-backs-off.md) | the only server that could be elected waited longest to open a census | fixed |
 | [bar-cuts-a-lease-short](bug-bar-cuts-a-lease-short.md) | a barred node's lease was granted to another while it still led | fixed |

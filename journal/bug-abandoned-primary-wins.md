@@ -1,13 +1,16 @@
 # abandoned-primary-wins: a primary whose writes were given up came back and won
 
-**Open for a failover, and partly fixed for planned work.** Found by a model that tested the first version of [the five rules](five-rules-of-choosing.md).
+**Fixed, but for a moment after its return.** Found by a model that tested the first version of [the five rules](five-rules-of-choosing.md).
 
 **How it showed.** A primary died at 1,000,000, and its successor wrote from 5 to 5,000. The first came back, drained, and won the next move.
 
 **Cause.** Position now counts for more than a drain or a move, and a position need not say which history it is of.
 
-**What was done.** An offer beyond the last holder's final position is left out if its node is drained, or has been away while a move's target bears the holder out. Leaving out every such offer would lose writes wherever a primary understates its position. After a crash there is no final position, and a drained replica that is rightly ahead looks the same. Before the five rules a drain kept the node out, so this is their cost. Positions that begin with an epoch avoid it.
+**The first try.** An offer beyond the last holder's final position was left out if its node was drained, or if a move's target bore the holder out. That did nothing after a crash, and lost writes where a primary understates its position.
 
-**Test.** `TestPlannedWorkDoesNotEndAtAHistoryThatWasGivenUp`, and `TestAFailoverDoesNotEndAtAHistoryThatWasGivenUp`, which is expected to fail, in `internal/core/placement`.
+**Fix.** Each grant logs [a doubt](floors-and-doubts.md) of the replicas that may have been ahead, and those are compared with the holder when they return. That page has the options and the cost.
 
-**What is left of planned work.** A second tester found that a move still promotes the drained node if the demoted holder takes over 5 s to come up. A drain or a stop ends at one that is not drained, as it did before the five rules.
+**Test.** `doubts_test.go` in `internal/core/placement`, and the trial `abandoned-primary-returns`.
+
+**What is left.** If the holder dies before the two have been compared, and the replica is not drained, it looks just like one that has been mended and is rightly the furthest. It is believed. `TestAFormerHolderThatHasJustReturnedIsNotBelieved` is expected to fail.
+Nor is a replica doubted if its writes were given up before version 9, or before a restore.

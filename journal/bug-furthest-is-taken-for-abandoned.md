@@ -10,4 +10,4 @@
 
 **Test.** `TestTheFurthestIsNotTakenForAbandoned` in `internal/core/placement`.
 
-**Cost.** A drain or a stop can again end at an abandoned replica that is not drained.
+**A second fix.** Another tester showed the same loss by a move. So the rule is gone, and [doubts](floors-and-doubts.md) have taken its place.

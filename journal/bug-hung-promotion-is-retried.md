@@ -8,6 +8,6 @@ With a `--promote-time` over 90 s, each failure was forgotten before the next.
 **Cause.** The leader could not tell a long promotion that failed from a reign that went well.
 
 **Fix.** `hold` releases with the new reason `NEVER_LED`. Such failures add up however far apart, and a second that took 30 s ends the node's tries. One try would be too few, since the furthest replica may only have had the most to replay.
-The status still calls the shard led during those two tries, as it does during any promotion.
+That the status called the shard led meanwhile was [another bug](bug-hung-promotion-is-green.md).
 
 **Tests.** `TestAPromotionThatHangsIsTriedTwice` and `TestOnlyFailedPromotionsAddUpHoweverLongEachTakes`.

@@ -1,6 +1,6 @@
 # late-orders-remain: a delayed order can still undo a later one of another kind
 
-**Open.** Found by a model that tested [the dates of orders](bug-late-undo-revives-a-retired-shard.md). e5991674 has each case too. The causes were read, and not proved.
+**Partly fixed.** Found by a model that tested [the dates of orders](bug-late-undo-revives-a-retired-shard.md). e5991674 has each case too.
 
 | the late order | what it undoes | cause |
 |---|---|---|
@@ -10,4 +10,12 @@
 | a drain or a rebalance | Later moves | Each is compared only with its own kind |
 | a pause, a reshape or a transfer | A resume or a cancel that found nothing, or a transfer to the sitting leader | Those renew no date |
 
-**Test.** `TestALateDrainUndoesNoNewerMove` in `internal/core/state` shows the drain, and is expected to fail.
+**Fix.** A revocation outdates moves, and no longer turns one that was made earlier into the acceptance of a loss. A move outdates drains of its node, and rebalancing. A resume that finds nothing outdates pauses.
+A retirement that deletes is outdated by whatever outdates a move of the shard. `Conn` gives no new date to that, nor to a move that does not say whether it accepts a loss.
+
+**Cost.** A retirement fails if one of its shards loses a lease while the command runs, and must be run again.
+
+**Test.** `dates_test.go` in `internal/core/state`.
+
+**What is left.** A shard with no holder and no candidate is not in the table, so nothing dates its last lease. `TestALateRetirementSparesAShardThatHasSinceBeenUsedAndLeft` is expected to fail. One date for all such shards would refuse every retirement in a fleet that acquires and releases all the time.
+A cancel that finds nothing and a transfer to the sitting leader are not logged, so they still renew no date.

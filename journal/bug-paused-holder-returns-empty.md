@@ -12,4 +12,6 @@
 
 **Cost.** A restarted holder waits for its standbys' answers, as in a failover.
 
-**What is left.** With no `max_lag`, the empty holder still gets the shard back if every standby is stopped or down. Its last position ends or lengthens a wait, and is no floor. That has no test.
+**A second fix.** A tester found that the empty holder still won if every standby was stopped or down. Its last position is now a [floor](floors-and-doubts.md), for itself too. `TestAPausedHolderThatReturnsEmptyWaitsThoughEveryStandbyIsDown` shows it.
+
+**What is left.** A holder that crashes gives no last position, so with no `max_lag` the furthest live replica wins, as it would with no pause. To know more, every paused holder would have to be probed, which a `hold` of e5991674 may not survive. `TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby` is expected to fail.

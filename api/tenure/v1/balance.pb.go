@@ -90,7 +90,7 @@ type RebalanceRequest struct {
 	// Among a shard's candidates of the highest priority, prefer those in this zone. It is NOT_FOUND if no node has registered there.
 	// While the automatic mode is on, a single run and a dry run take its zone by default, and a single run may not name another.
 	PreferZone string `protobuf:"bytes,3,opt,name=prefer_zone,json=preferZone,proto3" json:"prefer_zone,omitempty"`
-	// Optional, as in a MoveRequest: nobody has started or stopped rebalancing since.
+	// Optional, as in a MoveRequest: nobody has started or stopped rebalancing since. A start is also outdated by any move.
 	IfNoneSince *uint64 `protobuf:"varint,4,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	// For a dry run, which may take longer than a call can. Unless one began within this time, the call has one begun, and is
 	// answered with no balance. Ask again, with the time since you first asked. The default is a minute.

@@ -942,8 +942,8 @@ func (x *Notice) GetRevision() uint64 {
 // A BidRequest answers a canvass. Candidates are compared only by positions that were read once the shard was
 // vacant, because one read earlier could miss the last holder's last writes.
 //
-// A holder that is stopping cannot be canvassed afterwards, so it should give its last position unasked, before it releases.
-// A replica that is behind that is then given 5 s to catch up, and the node as long to come back.
+// A holder that is stopping cannot be canvassed afterwards, so it should give its last position unasked, and release once that is answered.
+// No replica that is behind it is then chosen, unless a max_lag allows that or an operator accepts the loss.
 type BidRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1159,7 +1159,7 @@ type DrainRequest struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Let the node hold shards again.
 	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
-	// Optional, as in a MoveRequest: the node has not been drained or let back since.
+	// Optional, as in a MoveRequest: the node has not been drained or let back since, nor had a shard moved to it.
 	IfNoneSince *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	// In place of a node: all that have registered in this zone, in one step, so that none is given another's shards.
 	// It is NOT_FOUND if there are none. A node that first registers there later is not drained.

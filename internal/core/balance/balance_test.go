@@ -10,7 +10,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 // lopsided is a fleet in which a holds so many shards, and b and c stand for them all.
@@ -164,7 +163,6 @@ func TestAReplicaIsGivenNothingUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestAReplicaThatNeverCatchesUpLeavesTheOthersEven(t *testing.T) {
-	bug := known.Bug(t, "laggard-keeps-its-share")
 	f := newFleet(t, "a", "b", "c")
 	f.add(30, "a", "b", "c")
 	f.nodes["c"].lag = time.Minute
@@ -174,7 +172,7 @@ func TestAReplicaThatNeverCatchesUpLeavesTheOthersEven(t *testing.T) {
 		t.Fatalf("a and b hold %d and %d, and should share all 30", a, b)
 	}
 	if a != b {
-		bug.Errorf("a holds %d, and b %d", a, b)
+		t.Errorf("a holds %d, and b %d", a, b)
 	}
 }
 

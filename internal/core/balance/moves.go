@@ -35,6 +35,9 @@ const (
 	// A move that has failed is retried after this long, and twice as long after each further failure, up to 43 minutes.
 	firstRest    = 10 * time.Second
 	maxDoublings = 8
+	// A node that was behind for so many moves in a row is left out of plans, so that the others get its share. That lasts until a
+	// retry succeeds, or none has been made for longer than any rest.
+	shunAfter, shunFor = 8, 2 * firstRest << maxDoublings
 )
 
 // A plan is the moves that have yet to begin, and the load at which they leave each node.
@@ -90,6 +93,7 @@ type mover struct {
 	traffic  map[lease.NodeID]traffic
 	nextAt   mono.Instant
 	rests    map[lease.ShardID]rest
+	laggards map[lease.NodeID]laggard
 
 	moved, abandoned, diverted uint64
 }
@@ -105,15 +109,30 @@ type rest struct {
 	failures int
 }
 
+// A laggard is a node that has not caught up for its last few moves.
+type laggard struct {
+	inARow int
+	last   mono.Instant
+}
+
+func (mv *mover) shuns(now mono.Instant, n lease.NodeID) bool {
+	l := mv.laggards[n]
+	return l.inARow >= shunAfter && now.Sub(l.last) < shunFor
+}
+
 func newMover(office *lease.Office, chooser *placement.Chooser) mover {
 	return mover{
 		office: office, chooser: chooser,
 		byShard: map[lease.ShardID]*move{}, traffic: map[lease.NodeID]traffic{}, rests: map[lease.ShardID]rest{},
+		laggards: map[lease.NodeID]laggard{},
 	}
 }
 
 // forgive ends every rest, for an operator who may have mended something.
-func (mv *mover) forgive() { mv.rests = map[lease.ShardID]rest{} }
+func (mv *mover) forgive() {
+	mv.rests = map[lease.ShardID]rest{}
+	clear(mv.laggards)
+}
 
 func (mv *mover) adopt(now mono.Instant, p plan) {
 	mv.plan = p
@@ -248,7 +267,18 @@ func (mv *mover) bid(now mono.Instant, n lease.NodeID, bids []*pb.BidRequest_Bid
 		m := mv.byShard[mv.office.ShardNamed(answer.Shard)]
 		if m != nil && m.awaits(n, answer) {
 			m.take(now, n, answer)
+			mv.noteCheck(now, m)
 		}
+	}
+}
+
+// noteCheck takes a move that may just have found out whether its target has caught up. A holder that gives no position is not the target's fault.
+func (mv *mover) noteCheck(now mono.Instant, m *move) {
+	switch {
+	case m.phase == yielding:
+		delete(mv.laggards, m.to)
+	case m.phase == failed && (m.marked || m.asked == 0):
+		mv.laggards[m.to] = laggard{mv.laggards[m.to].inARow + 1, now}
 	}
 }
 

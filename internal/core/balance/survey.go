@@ -153,8 +153,17 @@ func (s *survey) readShard(now mono.Instant, id lease.ShardID) {
 		s.readResting(now, planned{id, sh.Holder, s.spread.lightest(options), true}, outranked)
 	default:
 		s.worthwhile = s.worthwhile || outranked
-		s.spread.add(id, sh.Holder, options)
+		s.spread.add(id, sh.Holder, s.withoutLaggards(now, sh, options))
 	}
+}
+
+// withoutLaggards leaves a shard's options as they are if that would leave none.
+func (s *survey) withoutLaggards(now mono.Instant, sh *lease.Shard, options []lease.NodeID) []lease.NodeID {
+	sound := func(n lease.NodeID) bool { return n == sh.Holder || !s.mover.shuns(now, n) }
+	if !slices.ContainsFunc(options, sound) {
+		return options
+	}
+	return slices.DeleteFunc(options, func(n lease.NodeID) bool { return !sound(n) })
 }
 
 // movable reports whether a shard is ours to move: no operator is moving it, its lease is in use, and its holder could take it back.

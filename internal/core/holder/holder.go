@@ -94,8 +94,8 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	n.leases = leases.New(cfg.terms(), &n.out.Leases)
 	n.calls = calls.New(cfg.calls(), &n.alarm, &n.out.Traffic)
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
-	n.grants = grants.New(cfg.terms(), n.calls, n.leases)
 	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls)
+	n.grants = grants.New(cfg.terms(), n.calls, n.leases, n.candidacy.Fit)
 	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
 	n.register(now, register, 0)
 	return n, nil

@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
@@ -123,5 +124,17 @@ func TestAShortLeaseAmongManyDoesNotKeepTheSweepBusy(t *testing.T) {
 	n.visit.lookedAt = mono.Instant(time.Hour)
 	if rest := n.nextLook().Sub(n.visit.lookedAt); rest < 30*time.Millisecond {
 		t.Errorf("%d leases are looked at every %v", len(n.Held), rest)
+	}
+}
+
+func TestOneTeamsLiveNodesLeaveRoomForAnothers(t *testing.T) {
+	bug := known.Bug(t, "dead-nodes-use-the-limits")
+	table, beats := fleet(0)
+	table.limits.shards, table.limits.share = 2, 1
+	for i, shard := range []string{"ours/1", "ours/2", "theirs/1"} {
+		stand := pb.CallOf(&pb.StandRequest{Node: beats[i].Node, Incarnation: beats[i].Incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}})
+		if refusal := table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: stand}}).GetRefusal(); refusal != nil && shard == "theirs/1" {
+			bug.Errorf("the other team is refused: %v", refusal)
+		}
 	}
 }

@@ -87,8 +87,8 @@ func (t *Table) reschedule(n *Node) {
 // Sweep proposes the expiries and suspicions that are due, the warnings that must come before them, and the
 // lifting of warnings that have served.
 //
-// While the log is slow it suspects nobody. The silence may be our own lateness, and a live node that is
-// suspected cannot renew until two entries have committed. Suspicion only saves time, so it can wait.
+// While the log is slow it suspects only those that are long gone. The silence may be our own lateness, and a live node that is
+// suspected cannot renew until two entries have committed. For a holder, suspicion only saves time.
 func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	for swept := 0; swept < maxSwept && o.expiringLeases < maxExpiring && o.agenda.due(now); {
 		n := o.agenda[0].node
@@ -106,12 +106,18 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 		case !n.expected(), o.inFlux(n.Name, n.Incarnation):
 		case !n.silent(heard):
 			o.proposeClear(n)
-		case !slowLog && o.forewarn(n):
+		case (!slowLog || n.longGone(heard)) && o.forewarn(n):
 			o.proposeSuspect(now, n)
 			swept += len(n.Held)
 		}
 		o.agenda.move(n, max(now, o.onceHeard(now, n, n.nextVisit())))
 	}
+}
+
+// longGone reports whether a node has nothing to lose by being suspected, and has been silent for longer than any lateness of ours.
+// Until it is suspected it can be neither forgotten nor evicted.
+func (n *Node) longGone(heard mono.Instant) bool {
+	return len(n.Held) == 0 && n.silent(heard.Add(-oneReturn))
 }
 
 // proposeExpiry ends all of a node's leases that have run out. That is one command, unless applying it would take

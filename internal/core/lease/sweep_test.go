@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 const (
@@ -116,5 +117,40 @@ func TestALeaderThatIsBehindActsAgainstNobody(t *testing.T) {
 	o.Sweep(now, false)
 	if proposed := o.TakeProposals(); len(proposed) != fleetNodes || o.Live(now, o.NodeNamed("node0")) {
 		t.Fatalf("once the queue has shown that all are silent, %d are warned, or a node is live", len(proposed))
+	}
+}
+
+func TestADeadNodeCanBeForgottenThoughTheLogIsSlow(t *testing.T) {
+	table, _ := fleet(1)
+	o := table.TakeOffice(0)
+	for now := mono.Instant(0); now.Sub(0) < 2*oneReturn; now = now.Add(100 * time.Millisecond) {
+		o.Sweep(now, true)
+		for _, cmd := range o.TakeProposals() {
+			o.Apply(now, cmd)
+		}
+	}
+	if refusal := o.RefuseForget(&pb.ForgetRequest{Node: "node0"}); refusal != nil {
+		t.Error(refusal)
+	}
+}
+
+func TestALeaseThatNobodyRenewsEndsThoughElectionsAreFrequent(t *testing.T) {
+	bug := known.Bug(t, "lease-never-ends")
+	table, beats := fleet(1)
+	beats[0].Tokens = nil
+	for now := mono.Instant(0); now.Sub(0) < 5*fleetTTL; {
+		o := table.TakeOffice(now)
+		for range fleetTTL / 2 / fleetBeat {
+			now = now.Add(fleetBeat)
+			o.Renew(now, pb.CallOf(beats[0]))
+			o.Sweep(now, false)
+			for _, cmd := range o.TakeProposals() {
+				o.Apply(now, cmd)
+			}
+		}
+		o.Leave()
+	}
+	if table.Leases() != 0 {
+		bug.Errorf("it has lasted for five times its ttl")
 	}
 }

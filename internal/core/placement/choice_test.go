@@ -354,3 +354,22 @@ func TestAPromotionThatHangsIsTriedTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardWhosePromotionHangsCountsAsUnled(t *testing.T) {
+	f := canvassed(t)
+	f.send("n1", &pb.BidRequest_Bid{Position: 9, Following: true})
+	f.acquire("n1", "a")
+	says := func(lasts time.Duration, following bool, wantUnled int) {
+		t.Helper()
+		for range lasts / probeEvery {
+			f.send("n1", &pb.BidRequest_Bid{Decline: true, Following: following})
+			f.run(probeEvery)
+		}
+		if f.chooser.Progress(f.now).Unled != wantUnled || len(f.chooser.SomeUnled(f.now)) != wantUnled || (f.explain().WhyUnled != "") != (wantUnled > 0) {
+			t.Fatalf("at %v: %v", f.now.Sub(0), f.explain())
+		}
+	}
+	says(promotionOverdue-time.Second, true, 0)
+	says(3*time.Second, true, 1)
+	says(2*time.Second, false, 0)
+}

@@ -176,9 +176,7 @@ func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 		b := &v.bids[i]
 		b.abandoned, b.undecided = false, false
 		switch d := c.doubt(v.shard, b.node); {
-		case b.position == 0, b.node == s.LastHolder:
-		case d == nil: // Its writes may have been given up before doubts were logged.
-			b.abandoned = end > 0 && b.position > end && !v.spurned && c.office.Node(b.node).Drained
+		case d == nil, b.position == 0:
 		case b.position == d.AbandonedAt:
 			b.abandoned = true
 		case d.Beyond < sound && sound < b.position:

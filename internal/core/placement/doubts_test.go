@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tenure/verify/known"
 )
 
 // failedOver is a fleet in which n1 has died at position 1000, and n2 has taken over at 5.
@@ -95,5 +97,16 @@ func TestAHolderThatGivesNoPositionIsAskedOnlyOnce(t *testing.T) {
 	f.told = nil
 	if f.answer(10*time.Second, 1000); slices.Contains(f.told, "n2 canvass a") {
 		t.Error(f.told)
+	}
+}
+
+func TestAFormerHolderThatHasJustReturnedIsNotBelieved(t *testing.T) {
+	bug := known.Bug(t, "abandoned-primary-wins")
+	f := failedOver(t)
+	f.restart("n1")
+	f.run(tick)
+	f.proveDead("n2")
+	if f.answer(10*time.Second, 1000, mute, 50) == "n1" {
+		bug.Errorf("n1 is chosen, and only n3 has what n2 wrote")
 	}
 }

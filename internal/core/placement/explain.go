@@ -54,7 +54,7 @@ func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
 
 // HeldAreLed reports whether only vacant shards count as unled.
 func (c *Chooser) HeldAreLed(now mono.Instant) bool {
-	return len(c.troubles.restless) == 0 && c.office.Unusable(now) == 0 && len(c.office.Pauses(now)) == 0
+	return len(c.troubles.restless)+len(c.promotions.overdue) == 0 && c.office.Unusable(now) == 0 && len(c.office.Pauses(now)) == 0
 }
 
 // Unled describes a shard that counts as unled and has the prefix, and returns nil for any other.
@@ -85,12 +85,14 @@ func (v *vacancy) position(n lease.NodeID) *uint64 {
 	return nil
 }
 
-// SomeUnled names a few of the shards that are vacant or restless.
+// SomeUnled names a few of the shards that are vacant or restless, or whose promotion is overdue.
 func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
 	const few = 5
 	ids := c.vacancies.first(few)
-	if len(c.troubles.restless) <= sliceSize { // More would take too long to sort.
-		ids = append(ids, slices.Sorted(maps.Keys(c.troubles.restless))...)
+	for _, held := range [...]map[lease.ShardID]bool{c.troubles.restless, c.promotions.overdue} {
+		if len(held) <= sliceSize { // More would take too long to sort.
+			ids = append(ids, slices.Sorted(maps.Keys(held))...)
+		}
 	}
 	for _, id := range ids[:min(len(ids), few)] {
 		some = append(some, &pb.StatusResponse_Unled{Shard: c.office.Shard(id).Name, Why: c.whyUnled(now, id)})
@@ -111,6 +113,8 @@ func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
 		return "the process that held it has ended, and its lease is being waited out"
 	case c.troubles.restless[id]:
 		return c.trouble(id).String()
+	case c.promotions.overdue[id]:
+		return fmt.Sprintf("%s was granted it over %v ago, and has yet to be promoted; see its log", holder.Name, promotionOverdue)
 	}
 	return ""
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 func (f *fleet) moveAccepting(node string, loss bool) {
@@ -134,5 +135,28 @@ func TestANewLeaderDeposesNoHolderForNobody(t *testing.T) {
 		if f.answer(time.Second, 9, 8, declines); !slices.Contains(f.told, "n1 yield 1") {
 			t.Errorf("a %s does not go on once a standby is up", name)
 		}
+	}
+}
+
+func TestAHolderThatStopsWithoutAPositionHasTimeToRestart(t *testing.T) {
+	f := held(t)
+	f.run(time.Minute)
+	f.stop()
+	f.waits("coming back", 4*time.Second, mute, 8, 1)
+	f.restart("n1")
+	f.goesTo("n1", time.Second, 9, 8, 1)
+}
+
+func TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby(t *testing.T) {
+	bug := known.Bug(t, "paused-holder-returns-empty")
+	f := canvassed(t)
+	f.goesTo("n1", tick, 9, 8, 7)
+	f.pause()
+	f.answer(2*time.Second, 9)
+	f.proveDead("n3")
+	f.proveDead("n1")
+	f.restart("n1")
+	if f.answer(30*time.Second, 0, declines, mute) == "n1" {
+		bug.Errorf("an empty replica is chosen")
 	}
 }

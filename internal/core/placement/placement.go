@@ -70,13 +70,14 @@ type Chooser struct {
 
 	handovers handovers
 
-	respites  map[lease.ShardID]respite
-	reports   map[lease.ShardID]report
-	soundings map[lease.ShardID]sounding
-	troubles  troubles
-	probes    probes
-	inquiries inquiries
-	learned   *wire.Learned // Empty between calls.
+	respites   map[lease.ShardID]respite
+	reports    map[lease.ShardID]report
+	soundings  map[lease.ShardID]sounding
+	troubles   troubles
+	probes     probes
+	inquiries  inquiries
+	promotions promotions
+	learned    *wire.Learned // Empty between calls.
 }
 
 // A wait is a shard's place in a queue.
@@ -94,6 +95,7 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 		troubles:  troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
 		probes:    probes{unanswered: map[lease.ShardID]bool{}, missed: map[lease.ShardID]int{}},
 		inquiries: inquiries{of: map[lease.ShardID]*inquiry{}}, learned: &wire.Learned{},
+		promotions: promotions{dueAt: map[lease.ShardID]mono.Instant{}, overdue: map[lease.ShardID]bool{}},
 	}
 	for _, n := range office.Nodes() {
 		if n.Positioned {
@@ -122,6 +124,9 @@ func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 // already, and need not gather them. The token that has ended is zero if that was before this term.
 func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended lease.Token) {
 	s := c.office.Shard(id)
+	if vacated {
+		delete(c.promotions.overdue, id)
+	}
 	if vacated && vacant(s) {
 		c.noteEnding(now, id, ended)
 	}
@@ -135,6 +140,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		if s.Token != 0 {
 			c.meter.filled++
 			c.noteFilled(now, v)
+			c.notePromotion(now, id)
 		}
 	}
 	if s.Token == 0 && len(s.Candidates) == 0 {
@@ -185,6 +191,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.reviewTroubles(now)
 	c.watchNodes(now)
 	c.repeatInquiries(now)
+	c.followPromotions(now)
 	c.logLearned()
 }
 

@@ -8,7 +8,7 @@ import (
 
 // Progress says how granting is going.
 type Progress struct {
-	Unled  int    // The shards that have a candidate and no holder, or that keep changing hands.
+	Unled  int    // The shards that have a candidate and no holder, that keep changing hands, or whose promotion is overdue.
 	Filled uint64 // The vacancies that have been given a holder, in this term.
 	// For so long some node has always been waiting for its turn. The leader is then granting as fast as it can,
 	// and has filled so many vacancies a second.
@@ -30,7 +30,7 @@ func (m *meter) keptUp(now mono.Instant) {
 
 // Progress is for the cluster's status.
 func (c *Chooser) Progress(now mono.Instant) Progress {
-	p := Progress{Unled: c.vacancies.count + len(c.troubles.restless), Filled: c.meter.filled}
+	p := Progress{Unled: c.vacancies.count + len(c.troubles.restless) + len(c.promotions.overdue), Filled: c.meter.filled}
 	if c.turns.len() > 0 && now > c.meter.keptUpAt {
 		p.Saturated = now.Sub(c.meter.keptUpAt)
 		p.Rate = float64(c.meter.filled-c.meter.filledBefore) / p.Saturated.Seconds()

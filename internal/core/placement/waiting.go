@@ -106,8 +106,9 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 			}
 		}
 	}
-	// An earlier leader may have been told that a holder which has just stopped was further, and not have logged it.
-	if v.ended == 0 && s.Ending == lease.HandedOver && s.Candidate(s.LastHolder) == nil && now.Sub(s.VacatedAt()) < timing.ReplicaWait {
+	// A holder that has just stopped without giving a position may only be restarting.
+	stopped := slices.ContainsFunc(s.Kept(), func(kept lease.Candidate) bool { return kept.Node == s.LastHolder })
+	if stopped && s.Ending == lease.HandedOver && c.floor(now, v) == 0 && now.Sub(s.VacatedAt()) < timing.ReplicaWait {
 		return returning, 0
 	}
 	if c.awaitsReturn(now, s, offers) {

@@ -418,11 +418,12 @@ func TestAHolderThatYieldedIsWaitedForWhileTheOthersLackWhatItHad(t *testing.T) 
 }
 
 func TestPlannedWorkDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
-	f := held(t)
-	f.drain("n3")
-	f.move("n2")
+	f := failedOver(t)
+	f.restart("n1")
+	f.drain("n1")
+	f.move("n3")
 	f.release("a")
-	f.goesTo("n1", 2*timing.ReplicaWait, 9, 8, 1000)
+	f.goesTo("n2", 2*timing.ReplicaWait, 1000, 9, 8)
 
 	f = failedOver(t)
 	f.restart("n1")
@@ -437,6 +438,18 @@ func TestTheFurthestIsNotTakenForAbandoned(t *testing.T) {
 	f.restart("n3")
 	f.stop(9)
 	f.goesTo("n3", tick, mute, 9, 1000)
+
+	f = held(t)
+	f.drain("n3")
+	f.stop(9)
+	f.goesTo("n3", 2*timing.ReplicaWait, mute, 9, 1000)
+
+	f = failedOver(t)
+	f.restart("n1")
+	f.answer(3*time.Second, 1000, 5, 5)
+	f.move("n3")
+	f.release("a")
+	f.goesTo("n1", 2*timing.ReplicaWait, 1000, 5, 5)
 }
 
 func TestAHolderThatItsDemotionEmptiesEndsNoWait(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 // dated gives a request the date that a client would now.
@@ -166,4 +167,15 @@ func TestAResumeThatFindsNothingOvertakesAPause(t *testing.T) {
 	late := s.dated(longPause)
 	s.answers(s.dated(resume), pb.Reason_NOT_FOUND)
 	s.answers(late, pb.Reason_TOO_OLD)
+}
+
+func TestALateRetirementSparesAShardThatHasSinceBeenUsedAndLeft(t *testing.T) {
+	bug := known.Bug(t, "late-orders-remain")
+	s := newServer(t)
+	late := s.dated(&pb.RetireRequest{Shards: []string{"a"}})
+	s.do(s.put("k", "v", &pb.PutRequest{}))
+	s.release()
+	if s.do(pb.CallOf(late))[0].GetRefusal() == nil {
+		bug.Errorf("the shard is retired, and its new key will be deleted")
+	}
 }

@@ -177,6 +177,9 @@ func (c *Candidate) Invited(shards []string, revision uint64) {
 	}
 }
 
+// Fit reports whether the node stands for the shard, and may lead it.
+func (c *Candidate) Fit(shard string) bool { return c.fit[shard] }
+
 // HasInvitations reports whether any have gathered.
 func (c *Candidate) HasInvitations() bool { return !c.invitations.empty() }
 

@@ -36,6 +36,7 @@ type Broker struct {
 	acquiring   map[string]*acquisition
 	waiting     map[*calls.Op]*acquisition
 	releases    map[leases.Token]*calls.Op // The latest of each token that has been surrendered, and is not known to be dead.
+	fit         func(shard string) bool
 	releasing   releasing
 	accepting   bool
 	lastRequest uint64
@@ -61,10 +62,10 @@ func (a *acquisition) doubt() {
 	}
 }
 
-// New returns a Broker that asks for leases on the given terms.
-func New(terms leases.Terms, table *calls.Table, book *leases.Book) *Broker {
+// New returns a Broker that asks for leases on the given terms. It follows up invitations only while the node is fit for them.
+func New(terms leases.Terms, table *calls.Table, book *leases.Book, fit func(shard string) bool) *Broker {
 	return &Broker{
-		ttl: terms.TTL, calls: table, book: book,
+		ttl: terms.TTL, calls: table, book: book, fit: fit,
 		acquiring: map[string]*acquisition{}, waiting: map[*calls.Op]*acquisition{}, releases: map[leases.Token]*calls.Op{},
 	}
 }
@@ -205,6 +206,9 @@ func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 		if token != 0 {
 			a.doubt() // Whoever still waits was not given the grant, which has taken effect all the same.
 		}
+		if a.invited && !b.fit(shard) {
+			b.turnDown(now, a)
+		}
 		b.strays = b.strays || token == 0 && call.Unaccounted || a.untaken != 0 && !a.wanted()
 		if a.wanted() {
 			b.ask(now, a)
@@ -225,6 +229,14 @@ func (b *Broker) fail(now mono.Instant, a *acquisition, call *calls.Op) {
 // giveBackUntaken is for a grant whose renewal has had no answer. Its shard would otherwise be unled for a ttl after the cluster is back.
 func (b *Broker) giveBackUntaken(now mono.Instant, a *acquisition, why error) {
 	if _, renewing := b.book.Find(a.untaken); a.untaken != 0 && !renewing && errors.Is(why, calls.ErrNoAnswer) {
+		b.Release(now, leases.Lease{Shard: a.shard, Token: a.untaken})
+	}
+}
+
+// turnDown ends an invitation that the node is no longer fit for. To ask again could win a new lease.
+func (b *Broker) turnDown(now mono.Instant, a *acquisition) {
+	a.invited = false
+	if _, renewing := b.book.Find(a.untaken); a.untaken != 0 && !renewing && !a.wanted() {
 		b.Release(now, leases.Lease{Shard: a.shard, Token: a.untaken})
 	}
 }

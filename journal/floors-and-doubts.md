@@ -1,0 +1,36 @@
+# Floors and doubts
+
+## The problem
+
+After [the five rules](five-rules-of-choosing.md), testers could still promote a laggard by timing alone: a restart of 6 s, an election during a demotion, a move that met a vacancy. And a primary whose writes had been given up could come back and win.
+In each case what would have prevented it was in one leader's memory, or nowhere. It is now in the log, as a shard's `Succession`, from version 9 on. Nodes that give no positions cause no entry.
+
+## The floor
+
+| question | chosen | rejected |
+|---|---|---|
+| where to keep a holder's last position | a record of its own | The known position with a `max_lag` of 0. That has the next holder probed, and a `hold` of e5991674 steps down if its hook fails three times on a primary |
+| how long it binds | until the next lease ends, unless that never led | For ever. With no `max_lag`, the manual of e5991674 let positions start again at a promotion |
+| beside a `max_lag` | the bound takes its place once the holder has gone | The stricter of the two. Nobody could then ask for a failover at each stop |
+| how it reaches the log | the last bid is answered only once it is committed, and the Go client releases only then | A field of the release, which would have needed a new client in each language |
+| whether it keeps the shard in the table | no; a kept candidacy does that | Yes. Each short-lived shard would have left a record for good |
+
+It costs an orderly stop one more commit, and a planned handover one to three small entries. A primary that is stopped beside standbys that can never catch up leaves its shard unled until an operator acts.
+The PostgreSQL example's primary now gives the furthest WAL that a standby has flushed, since the rest holds no confirmed commit, and must not hold up a failover.
+
+## Doubts
+
+| option | |
+|---|---|
+| a drained node comes last, as at e5991674 | It loses writes whenever a zone with the primary and its best standby is drained |
+| leave out a drained offer beyond the holder's last position, or one that a move's target contradicts | Built, and removed. Testers showed [each](bug-drained-furthest-is-passed-over.md) [losing writes](bug-furthest-is-taken-for-abandoned.md) where a primary understates its position |
+| compare every node that stands with the holder | Each restart of a fleet would canvass all of it, and without the position at the grant an idle holder looks like one that understates |
+| log who may have been passed at each grant, and compare only those | Chosen |
+| wait for an operator whenever such a replica is the furthest and has not been compared | Chosen only if its node started after the holder had gone. Otherwise a primary that dies just after a mended one has rejoined would stop the shard, even where positions have epochs |
+
+It costs an entry for each failover and each verdict, and a reading a second from a doubted replica and its holder. The doubt is logged just after the grant, so a leader that dies between the two commits leaves none.
+
+## Wrong guesses
+
+- We first let the last bid be answered as any other, after a ReadIndex round. Writing down what the audit could demand under every fault showed that the release could then be logged, by the next leader, without the floor.
+- We first left a lagging node out of rebalancing for a minute. Plans then differed from one minute to the next, and `TestItComesToRest` failed.

@@ -171,7 +171,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
-| [rival-censuses-race](bug-rival-censuses-race.md) | two servers that cannot hear each other keep undoing each other's census | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
 | [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
 | [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | open |
@@ -310,6 +309,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [import-cannot-be-finished](bug-import-cannot-be-finished.md) | large values stopped every second run | fixed |
 | [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
+| [rival-censuses-race](bug-rival-censuses-race.md) | two servers that cannot hear each other keep undoing each other's census | fixed |
+| [bench-is-kept-for-nobody](bug-bench-is-kept-for-nobody.md) | the only two voters waited 0.8 s for a third to come forward | fixed |
 | [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | fixed |
 | [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | fixed |
 | [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` let nodes in beside the leases of the lost history | fixed |

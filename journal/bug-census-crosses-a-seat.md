@@ -26,4 +26,4 @@ A majority of heirs of seated runs closes the next census (`membership/heirs.go`
 The planted bugs are `answer-leaves-no-heir` and `heir-doubts-nobody`. The model now checks that a majority which no fault has befallen can always close a census (`TestAWholeMajorityCanAlwaysElect`), and fails that without heirs.
 The simulator no longer accepts the risk for an heir.
 
-**Cost.** A few dozen bytes of gossip, while a server has no seat. A server of version 8 has no heirs. Nor does a process remember its forebears when it restarts, which is left in [census-waits](bug-census-waits.md).
+**Cost.** A few dozen bytes of gossip, while a server has no seat. A server of version 8 has no heirs. Each answer is saved with the identity, so that a restart forgets no forebear. What is left is in [census-waits](bug-census-waits.md).

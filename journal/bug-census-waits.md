@@ -12,8 +12,8 @@ stopped on their first machines, with their witnesses. Started there without a, 
 **A voter whose seat was vacated returns with its data, beside a dead server.** We tried on paper to count a vacant seat's answer as a seated one, since nothing has been decided with it.
 But a could then close a census with c, and b another with an older disk of c, and each would commit without the other. That takes only one bad disk.
 
-**Servers restart their processes between answering a census and being seated, beside a dead voter.** The witness keeps the run, but not its forebears or their doubts. A server gets those back from any other that still has the census,
-so this needs all of them to restart within a few milliseconds of their answers. The witness could keep them, at the price of a record of variable length. That was not built.
+**Every server that has answered a census is killed before it has saved that, beside a dead voter.** The witness keeps the run, and the identity the census that began it. An answer must not wait for a disk, so one save's time is left.
+Before that save was added, any restart of them all waited (`TestAMajorityServesThoughItsProcessesRestartInACensus`).
 An heir can also be left without a seat, by a `SEAT` that follows a census which it was too late to answer.
 
-**Test.** `TestAMajorityServesThoughItsProcessesRestartInACensus` and `TestAMajorityServesAfterARebootBesideACopiedVoter` in `internal/core/replica`, which are expected to fail.
+**Test.** `TestAMajorityServesAfterARebootBesideACopiedVoter` in `internal/core/replica`, which is expected to fail.

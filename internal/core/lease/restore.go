@@ -51,10 +51,10 @@ func (t *Table) RestoredAgo(wall time.Time) *durationpb.Duration {
 	began := max(t.restored.firstRevision, t.bars.acceptedAt)
 	since := max(0, time.Duration(wall.UnixMicro()-int64(began))*time.Microsecond)
 	switch {
-	case t.restored.takenAtUnix != 0:
-		return durationpb.New(since)
 	case t.bars.acceptedAt != 0:
 		return durationpb.New(since + pb.MaxTTL)
+	case t.restored.takenAtUnix != 0:
+		return durationpb.New(since)
 	}
 	return nil
 }

@@ -179,16 +179,10 @@ func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 }
 
 func TestAMajorityServesThoughItsProcessesRestartInACensus(t *testing.T) {
-	bug := known.Bug(t, "census-waits")
-	for _, restart := range [][]string{nil, {"kill s1 s2", "run 10ms", "start s1 s2"}} {
-		s := played(t, "run 1s", "drop kind=MsgVote", "kill s1", "off s3", "start s1 s3", "until answers s2", "run 5ms", "off s3")
-		s.playAll(append(restart, "heal")...)
-		switch led := s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }); {
-		case s.Err() != nil, !led && restart == nil:
-			t.Errorf("%v leads (%v)", s.Leader(), s.Err())
-		case !led:
-			bug.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
-		}
+	s := played(t, "run 1s", "drop kind=MsgVote", "kill s1", "off s3", "start s1 s3", "until answers s2", "run 5ms", "off s3",
+		"kill s1 s2", "run 10ms", "start s1 s2", "heal")
+	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		t.Errorf("s2 awaits %v (%v)", s.Server("s2").Status().Description.Awaits, s.Err())
 	}
 }
 
@@ -228,28 +222,28 @@ func TestAnHeirMakesNoMajorityWithAnOriginalWhoseCopyWasCounted(t *testing.T) {
 	}
 }
 
-// As the story abandoned_tail_outside_the_census, beside a learner. s1 and s2 go on undoing each other's censuses.
+// As the story abandoned_tail_outside_the_census, beside a learner. s1 and s2 must not go on undoing each other's censuses.
 func TestASickServersCensusesLeaveASoundRivalTimeToWin(t *testing.T) {
-	bug, s := known.Bug(t, "rival-censuses-race"), &script{t: t}
+	s := &script{t: t}
 	s.playAll("found s1 s2 s3 majority", "ask s1 reshape s1 s2 s3 s4", "run 500ms", "stall s4", "send s1 put j a", "run 2s", "holds n1",
 		"drop to=s3 kind=MsgApp,tail", "ask s1 put k a", "heal", "drop from=s1 kind=MsgApp,tail", "send s1 put k stuck", "run 10ms",
 		"drop from=s1 to=s2", "off s2 s3", "start s3", "run 5s", "start s2")
 	if led := s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }); s.Err() != nil {
 		t.Error(s.Err())
 	} else if !led {
-		bug.Errorf("nobody leads")
+		t.Error("nobody leads")
 	}
 }
 
-// As the story loser_waits_longer_on_a_slow_network, with a longer round trip. The loser's turn grows too slowly.
+// As the story loser_waits_longer_on_a_slow_network, with a longer round trip.
 func TestRivalCensusesEndPromptlyOnASlowNetwork(t *testing.T) {
-	bug, s := known.Bug(t, "rival-censuses-race"), &script{t: t}
+	s := &script{t: t}
 	s.playAll("found s1 s2 s3 majority", "ask s1 reshape s1 s2 s3 s4", "run 500ms", "drop kind=MsgApp", "send s1 put k a", "run 10ms",
 		"off s1 s2 s3", "heal", "drop from=s2 to=s1", "drop kind=tail", "start s1 s2 s3", "latency 40ms")
 	if led := s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }); s.Err() != nil {
 		t.Error(s.Err())
 	} else if !led {
-		bug.Errorf("nobody leads")
+		t.Error("nobody leads")
 	}
 }
 

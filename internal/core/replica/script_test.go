@@ -252,10 +252,10 @@ func (s *script) befall(server *world.Server, c command) {
 		server.RestoreBlocks(disk)
 	case "forget-saves": // The same after a kill, which the witness outlives.
 		server.LoseSaves(s.backups[server.Name])
-	case "forget-hint": // As if the power had gone before the identity was saved with it.
+	case "forget-hint", "forget-census": // As if the process had ended before the identity was saved with either.
 		disk := server.Disk()
 		disk.Identity = proto.CloneOf(disk.Identity)
-		disk.Identity.CommitHint = nil
+		disk.Identity.CommitHint, disk.Identity.Census = nil, nil
 		server.LoseSaves(disk)
 	case "forget-commit": // As if its entries had been stored without the commit index.
 		disk := server.Disk()

@@ -3015,7 +3015,9 @@ type Identity struct {
 	// The most that it has known each other member's disk to hold.
 	HighWater []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	// The last configuration entry that it has applied. The log stores a commit index only with later entries.
-	CommitHint    *EntryID `protobuf:"bytes,6,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
+	CommitHint *EntryID `protobuf:"bytes,6,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
+	// The Census whose answer began its run, while that has no seat. It is of use only to a process that goes on with the same run.
+	Census        []byte `protobuf:"bytes,7,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3081,6 +3083,13 @@ func (x *Identity) GetHighWater() []*HighWater {
 func (x *Identity) GetCommitHint() *EntryID {
 	if x != nil {
 		return x.CommitHint
+	}
+	return nil
+}
+
+func (x *Identity) GetCensus() []byte {
+	if x != nil {
+		return x.Census
 	}
 	return nil
 }
@@ -3897,7 +3906,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0fKeyspaceSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x17\n" +
-	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\xe8\x01\n" +
+	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\x80\x02\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -3905,7 +3914,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\x125\n" +
 	"\vcommit_hint\x18\x06 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
-	"commitHintJ\x04\b\x05\x10\x06\"\x81\x01\n" +
+	"commitHint\x12\x16\n" +
+	"\x06census\x18\a \x01(\fR\x06censusJ\x04\b\x05\x10\x06\"\x81\x01\n" +
 	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -3344,6 +3344,13 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Census) > 0 {
+		i -= len(m.Census)
+		copy(dAtA[i:], m.Census)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Census)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.CommitHint != nil {
 		size, err := m.CommitHint.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4917,6 +4924,10 @@ func (m *Identity) SizeVT() (n int) {
 	}
 	if m.CommitHint != nil {
 		l = m.CommitHint.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Census)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -12333,6 +12344,40 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.CommitHint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Census", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Census = append(m.Census[:0], dAtA[iNdEx:postIndex]...)
+			if m.Census == nil {
+				m.Census = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -628,6 +628,8 @@ type Gossip struct {
 	Checkup *Checkup `protobuf:"bytes,300,opt,name=checkup,proto3" json:"checkup,omitempty"`
 	// What it would give as CensusAnswer.forebears.
 	Forebears []uint64 `protobuf:"fixed64,320,rep,packed,name=forebears,proto3" json:"forebears,omitempty"`
+	// And as CensusAnswer.abandoned, if it has led by a census and has yet to be seated.
+	Abandoned []*Abandoned `protobuf:"bytes,321,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Where it stands in Raft, synced or not.
 	Term   uint64   `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
@@ -923,6 +925,13 @@ func (x *Gossip) GetCheckup() *Checkup {
 func (x *Gossip) GetForebears() []uint64 {
 	if x != nil {
 		return x.Forebears
+	}
+	return nil
+}
+
+func (x *Gossip) GetAbandoned() []*Abandoned {
+	if x != nil {
+		return x.Abandoned
 	}
 	return nil
 }
@@ -2062,7 +2071,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x8f\x11\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xc6\x11\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -2103,7 +2112,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0elateness_nanos\x184 \x01(\x03R\rlatenessNanos\x12\x17\n" +
 	"\x04room\x18< \x01(\x12H\x01R\x04room\x88\x01\x01\x12/\n" +
 	"\acheckup\x18\xac\x02 \x01(\v2\x14.tenure.wire.CheckupR\acheckup\x12\x1d\n" +
-	"\tforebears\x18\xc0\x02 \x03(\x06R\tforebears\x12\x12\n" +
+	"\tforebears\x18\xc0\x02 \x03(\x06R\tforebears\x125\n" +
+	"\tabandoned\x18\xc1\x02 \x03(\v2\x16.tenure.wire.AbandonedR\tabandoned\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
 	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
 	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1d\n" +
@@ -2303,33 +2313,34 @@ var file_wire_peer_proto_depIdxs = []int32{
 	26, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
 	7,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
 	6,  // 19: tenure.wire.Gossip.checkup:type_name -> tenure.wire.Checkup
-	26, // 20: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 21: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	19, // 22: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	26, // 23: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	10, // 24: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	11, // 25: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	1,  // 26: tenure.wire.Checkup.shut_out:type_name -> tenure.wire.Checkup.ShutOut
-	20, // 27: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	8,  // 28: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	21, // 29: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	22, // 30: tenure.wire.Census.eldest:type_name -> tenure.wire.Census.EldestEntry
-	26, // 31: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	26, // 32: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	26, // 33: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	12, // 34: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	23, // 35: tenure.wire.CensusAnswer.doubted:type_name -> tenure.wire.CensusAnswer.DoubtedEntry
-	26, // 36: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	31, // 37: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	32, // 38: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	33, // 39: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	34, // 40: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	9,  // 41: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	12, // 20: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
+	26, // 21: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 22: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	19, // 23: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	26, // 24: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	10, // 25: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	11, // 26: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	1,  // 27: tenure.wire.Checkup.shut_out:type_name -> tenure.wire.Checkup.ShutOut
+	20, // 28: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	8,  // 29: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	21, // 30: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	22, // 31: tenure.wire.Census.eldest:type_name -> tenure.wire.Census.EldestEntry
+	26, // 32: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	26, // 33: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	26, // 34: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	12, // 35: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	23, // 36: tenure.wire.CensusAnswer.doubted:type_name -> tenure.wire.CensusAnswer.DoubtedEntry
+	26, // 37: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	31, // 38: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	32, // 39: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	33, // 40: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	34, // 41: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	9,  // 42: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }

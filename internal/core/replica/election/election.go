@@ -217,9 +217,17 @@ func claim(v View) wire.Gossip_Claim {
 
 // choose is rule 1.
 func (j *Judge) choose(v View) Health {
-	var best Health
+	best := j.firstOf(v, func(h Health) bool { return !j.benched(v, h) })
+	mayComeForward := func(h Health) bool { return h.there() && !h.available() && v.Known.Server(h.ID).GetRole() == pb.Voter }
+	if best.ID == nobody && !slices.ContainsFunc(v.Servers, mayComeForward) { // The bench would be for nobody's sake.
+		return j.firstOf(v, Health.available)
+	}
+	return best
+}
+
+func (j *Judge) firstOf(v View, test func(Health) bool) (best Health) {
 	for _, h := range v.Servers {
-		if h.available() && !j.benched(v, h) && (best.ID == nobody || j.compare(v, h, best) < 0) {
+		if h.available() && test(h) && (best.ID == nobody || j.compare(v, h, best) < 0) {
 			best = h
 		}
 	}

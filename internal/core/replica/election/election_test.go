@@ -289,7 +289,9 @@ func TestTheLimitsDoubleWhenSuccessorsDoNoBetterAndComeDownAgain(t *testing.T) {
 	for _, doublings := range []int{0, 0, 1} {
 		b.wantAccusationAfter(timing.Stall << doublings)
 	}
-	for _, doublings := range []int{2, 3, 4} { // Each has now been accused before, and sits on the bench first.
+	b.wantAccusationAfter(timing.Stall << 2) // Each has now been accused before, but there is nobody else to wait for.
+	b.of(2).Claim = none
+	for _, doublings := range []int{3, 4} { // They sit on the bench first, in case that one comes forward.
 		limit := timing.Stall << doublings
 		b.wantAccusationAfter(limit + limit/benchedFor)
 	}

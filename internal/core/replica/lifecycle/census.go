@@ -34,6 +34,7 @@ type opening struct {
 	dueSince    mono.Instant // Since when enough servers have, and a census could have closed.
 	attempts    int          // How many it has answered since one last closed.
 	closed      int          // How many have closed since it last had a seat and a leader.
+	ledByCensus bool         // One of those has made it leader.
 
 	lastSeat   *wire.EntryID // The last SEAT in its log...
 	lastSeatAt mono.Instant  // ...and since when it has known of that.
@@ -65,6 +66,17 @@ func (l *Life) hearCensus(g *wire.Gossip) {
 		s.census.Census = heard
 	case maps.Equal(s.census.GetAsked(), heard.Asked) && proto.Equal(s.census.Basis, heard.Basis): // Several may open the same one.
 		l.addAnswers(heard, s.census.Answers)
+	}
+}
+
+// recallCensus takes the one that was saved with the identity. Runs are drawn at random, so no old disk has an answer that names ours.
+func (l *Life) recallCensus(saved []byte) {
+	c := &wire.Census{}
+	if err := proto.Unmarshal(saved, c); err != nil || l.answered().Census != nil {
+		return
+	}
+	if ours := c.Answers[l.env.ID]; ours != nil && ours.Run == l.env.Run {
+		l.standing.census.Census = c
 	}
 }
 
@@ -106,6 +118,7 @@ func (l *Life) answer() {
 	l.addAnswers(question, map[uint64]*wire.CensusAnswer{l.env.ID: answer})
 	l.opening.dueSince = mono.Never
 	l.opening.attempts++
+	l.save()
 	l.env.Note(slog.LevelInfo, "answered a census", "asked", len(question.Asked))
 }
 
@@ -165,6 +178,9 @@ func (l *Life) openCensus() {
 		o.dueSince = mono.Never
 		return
 	}
+	if o.ledByCensus && l.raft.Leads() { // Nobody would vote for the rival meanwhile.
+		l.raft.Resign()
+	}
 	o.dueSince = min(o.dueSince, l.env.Now)
 	if l.env.Since(o.dueSince) >= l.turnToOpen(expected) {
 		l.standing.question = &wire.Census{Asked: expected.Asked, Eldest: expected.Eldest, Basis: expected.Basis}
@@ -175,6 +191,7 @@ func (l *Life) openCensus() {
 // are a majority, they get the time that their disks need to elect a leader and to commit a seat.
 func (l *Life) weighCensus() {
 	o, wanted := &l.opening, false
+	o.ledByCensus = o.ledByCensus || l.raft.Leads() && l.raft.ByCensus()
 	if last := l.raft.Outlook().Logged.Seated; o.lastSeat.Before(last) {
 		o.lastSeat, o.lastSeatAt = last, l.env.Now
 	}
@@ -246,12 +263,13 @@ func (l *Life) censusNeeded() bool {
 }
 
 // turnToOpen orders the servers by log and by id. After one attempt, the first turn is for answers that are on their way.
-// If a census has closed and a voter will not vote for us, that turn is for a rival's election, which we would otherwise undo each time.
+// If a census has closed and a voter will not vote for us, or we have led by it and seated nobody, that turn is for a rival's election,
+// which we would otherwise undo each time.
 func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
 	refuses := func(p *peers.Peer) bool {
 		return l.peers.InTouch(p.ID) && p.Gossip.GetRefuses() && l.peers.Applied().Server(p.ID).GetRole() == pb.Voter
 	}
-	refused := l.opening.closed > 0 && slices.ContainsFunc(l.peers.All(), refuses)
+	refused := l.opening.closed > 0 && slices.ContainsFunc(l.peers.All(), refuses) || l.opening.ledByCensus
 	if l.opening.attempts > 0 || refused {
 		// Servers that hear different voters may each take the same turn for theirs, so each has its own moment within it.
 		servers := l.peers.Applied().Servers

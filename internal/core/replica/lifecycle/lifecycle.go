@@ -109,6 +109,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		l.stage = pb.Description_VERIFYING
 		l.opening.lastSeat, l.opening.lastSeatAt = raft.Outlook().Logged.Seated, env.Now
 		others.TakeHint(identity.CommitHint)
+		l.recallCensus(identity.Census)
 		l.Learn(others.Applied())
 		if opts.Trust.verified {
 			l.takePart()
@@ -342,6 +343,9 @@ func (l *Life) save() {
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
 		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Seated: mark.Seated})
+	}
+	if l.forebears() != nil {
+		identity.Census = wire.Encode(l.answered().Census)
 	}
 	l.env.Out.Identity = identity
 	l.savedConfig = identity.Configuration

@@ -101,6 +101,7 @@ func (l *Life) noteSeat() {
 		l.risk.once = false
 		l.opening.attempts = 0
 		l.opening.closed = 0
+		l.opening.ledByCensus = false
 	}
 }
 
@@ -137,6 +138,9 @@ func (l *Life) tellRun(p *peers.Peer, g *wire.Gossip) {
 	g.Run = l.env.Run
 	g.Census = l.standing.census.Census
 	g.Forebears = l.forebears()
+	if l.opening.ledByCensus && !l.raft.Leads() && !l.raft.HasReady() {
+		g.Abandoned = l.raft.Abandoned()
+	}
 	g.Old = l.standing.old
 	g.WantsCensus = l.opening.wanted
 	g.AcceptsRisk = l.risk.accepted()

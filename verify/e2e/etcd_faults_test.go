@@ -18,7 +18,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/verify/known"
 )
 
 // A retired server has no log to learn the bans from, and forwards under its own certificate.
@@ -141,7 +140,6 @@ func TestEtcdsStreamsEndWhenTheirServerIsASpareAgain(t *testing.T) {
 }
 
 func TestOnFullDisksEtcdsLeasesLastAndEndAndDeletesMakeRoom(t *testing.T) {
-	bug := known.ByHand(t, "etcd-deletes-free-no-room")
 	c := newCluster(t).withEtcd().onSmallDisks()
 	e, holder := c.servers[0].etcdCaller(nil), c.servers[0].etcdCaller(nil)
 	lease := holder.grant(3)
@@ -176,5 +174,5 @@ func TestOnFullDisksEtcdsLeasesLastAndEndAndDeletesMakeRoom(t *testing.T) {
 			return
 		}
 	}
-	bug.Errorf("after %d MiB were deleted: %v", written*junkBytes>>20, err)
+	t.Errorf("after %d MiB were deleted: %v", written*junkBytes>>20, err)
 }

@@ -16,7 +16,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/etcdimport"
-	"tenure/verify/known"
 )
 
 // An importing has two clusters, of which one stands for etcd. verify/compat imports from a real one.
@@ -185,17 +184,18 @@ func TestAWatchThatResumesFromARevisionOfEtcdsIsCompacted(t *testing.T) {
 	own := i.to.put("/other", "", 0).Revision
 	deleted := i.deleteAndImport()
 	for start := own; start <= deleted+2; start++ {
-		equal(t, []any{start, i.to.isCompactedAt(start)}, []any{start, start > own+2 && start <= deleted})
+		equal(t, []any{start, i.to.isCompactedAt(start)}, []any{start, start <= deleted})
 	}
+	others, _ := i.to.watch("/other", own)
+	equal(t, len(must(others.Recv()).Events), 1)
 }
 
 func TestAWatchThatResumesFromARevisionThatBothIssuedIsCompacted(t *testing.T) {
-	bug := known.Bug(t, "moved-watch-misses-a-delete")
 	i := newImporting(t)
 	for range 20 {
 		i.to.put("/other", "", 0)
 	}
 	if !i.to.isCompactedAt(i.deleteAndImport()) {
-		bug.Errorf("the watch goes on, and is never told of the delete")
+		t.Errorf("the watch goes on, and is never told of the delete")
 	}
 }

@@ -14,6 +14,9 @@ const (
 // LeastRevisionHeader, on a transaction of etcd's API, first takes the revision up to the number given. `tenure etcd import` sends it.
 const LeastRevisionHeader = "tenure-least-revision"
 
+// ImportPrefixHeader goes with that, and has the prefix of the keys that are imported.
+const ImportPrefixHeader = "tenure-import-prefix-bin"
+
 // kind gives every call the class of metadata, so that none can crowd out a renewal or a grant.
 func (r *KeyspaceRequest) kind() Kind {
 	k := Kind{Metadata, 1 + len(r.GetTxn())/1024, ByOperator, AtMostOnce, 0}

@@ -43,6 +43,7 @@ const (
 	// Ends a lease that has run out, if it is still the one with that serial. Only a leader proposes it, and nobody is answered.
 	KeyspaceRequest_LAPSE KeyspaceRequest_Op = 12
 	// Takes the revision up to from_revision, if it is lower, so that an import repeats none of its source's. It needs a session.
+	// Its txn is the prefix that is imported. A READ with a from_revision is told, as its keys, the prefixes whose sources had reached that.
 	KeyspaceRequest_RAISE KeyspaceRequest_Op = 13
 )
 

@@ -20,7 +20,7 @@ var errChanged = errors.New("somebody else has just changed it")
 // Import makes the endpoint equal to the source, and returns the plan that did so. It makes that plan once no lease can end
 // under it, and goes no further unless permit agrees.
 func (e *Endpoint) Import(ctx context.Context, source Source, permit func(*Plan) error) (plan *Plan, err error) {
-	if err := e.raise(ctx, source.Revision); err != nil {
+	if err := e.raise(ctx, source.Revision, source.Prefix); err != nil {
 		return nil, fmt.Errorf("raise the revision to etcd's: %w", err)
 	}
 	err = e.keeping(ctx, source.TTLs, func(ctx context.Context) (err error) {
@@ -40,14 +40,13 @@ func (e *Endpoint) Import(ctx context.Context, source Source, permit func(*Plan)
 
 // raise sees to it that no revision up to the least is issued from now on. Programs use them as fencing tokens.
 // It goes one further, so that a watcher that lacks etcd's last event starts inside the gap, and is told so.
-func (e *Endpoint) raise(ctx context.Context, least int64) error {
-	for _, ctx := range []context.Context{ctx, metadata.AppendToOutgoingContext(ctx, tenurev1.LeastRevisionHeader, strconv.FormatInt(least+1, 10))} {
-		answer, err := pb.NewKVClient(e.conn).Txn(ctx, &pb.TxnRequest{})
-		if err != nil || answer.Header.GetRevision() >= least {
-			return err
-		}
+func (e *Endpoint) raise(ctx context.Context, least int64, prefix []byte) error {
+	ctx = metadata.AppendToOutgoingContext(ctx, tenurev1.LeastRevisionHeader, strconv.FormatInt(least+1, 10), tenurev1.ImportPrefixHeader, string(prefix))
+	answer, err := pb.NewKVClient(e.conn).Txn(ctx, &pb.TxnRequest{})
+	if err == nil && answer.Header.GetRevision() < least {
+		return errors.New("the server cannot do that; upgrade it")
 	}
-	return errors.New("the server cannot do that; upgrade it")
+	return err
 }
 
 // apply puts the keys one at a time, so that each has a revision of its own.

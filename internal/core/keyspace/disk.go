@@ -22,6 +22,7 @@ const (
 	leasePrefix   = Prefix + "l" // LEASE: wire.KeyspaceLease
 	sessionPrefix = "vs"         // SESSION: wire.KeyspaceSession
 	receiptPrefix = "vr"         // SESSION SEQUENCE: the pb.KeyspaceResponse to that request
+	importPrefix  = "vi"         // PREFIX: the first revision that the source of its import had not reached
 	windowPrefix  = "w"          // REVISION: its events, as an etcdserverpb.WatchResponse
 )
 
@@ -55,7 +56,7 @@ func Load(store Reader, head *wire.Head) (*Replica, error) {
 		load   func(name, value []byte) (fits bool)
 	}{
 		{headKey, s.loadHead}, {leasePrefix, s.loadLease}, {keyPrefix, s.loadKey},
-		{sessionPrefix, s.loadSession}, {receiptPrefix, s.loadReceipt}, {windowPrefix, s.loadEvents},
+		{sessionPrefix, s.loadSession}, {receiptPrefix, s.loadReceipt}, {windowPrefix, s.loadEvents}, {importPrefix, s.loadImport},
 	} {
 		var bad error
 		err := store.Scan([]byte(part.prefix), PrefixEnd([]byte(part.prefix)), func(key, value []byte) bool {
@@ -87,6 +88,7 @@ func (s *space) loadLease(_, value []byte) bool {
 	l := &wire.KeyspaceLease{}
 	err := codec.Decode(value, l)
 	s.leases.ReplaceOrInsert(l.Id, lease{KeyspaceLease: l})
+	s.teams.addLeases(l.Scope, 1)
 	return err == nil && l.Ttl > 0
 }
 

@@ -49,8 +49,12 @@ type draft struct {
 }
 
 func newDraft(before *Snapshot, req *pb.KeyspaceRequest, allowance int64) *draft {
+	return &draft{before: before, base: before.revision, scope: req.GetScope(), allowance: allowanceFor(req, allowance)}
+}
+
+func allowanceFor(req *pb.KeyspaceRequest, least int64) int64 {
 	const passes = 4 // Over a value that is compared, looked up, and replaced by one as large.
-	return &draft{before: before, base: before.revision, scope: req.GetScope(), allowance: max(allowance, passes*int64(len(req.GetTxn())))}
+	return max(least, passes*int64(len(req.GetTxn())))
 }
 
 func (d *draft) fail(why pb.KeyspaceResponse_Failure) { d.failure = cmp.Or(d.failure, why) }

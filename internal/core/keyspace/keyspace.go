@@ -36,6 +36,7 @@ type Snapshot struct {
 	leases   *btreemap.BTreeMap[int64, lease]
 	attached *btreemap.BTreeMap[attachment, struct{}]
 	window   *btreemap.BTreeMap[int64, []byte] // An encoded etcdserverpb.WatchResponse for each of the latest revisions.
+	imports  imports
 }
 
 type lease struct {
@@ -60,12 +61,14 @@ type space struct {
 	Snapshot
 	windowBytes int64
 	sessions    map[uint64]*session
+	teams       teams
 }
 
 // newSpace is at revision 1, as etcd is before its first write.
 func newSpace() *space {
 	const degree = 8 // The first write after a snapshot copies a node at each level, so they are small.
-	return &space{sessions: map[uint64]*session{}, Snapshot: Snapshot{
+	return &space{sessions: map[uint64]*session{}, teams: teams{leases: map[string]int{}, weights: map[string]int64{}}, Snapshot: Snapshot{
+		imports:  imports{},
 		revision: 1,
 		keys:     btreemap.New[[]byte, *mvccpb.KeyValue](degree, bytes.Compare),
 		leases:   btreemap.New[int64, lease](degree, cmp.Compare),
@@ -75,7 +78,7 @@ func newSpace() *space {
 }
 
 func (s *space) snapshot() *Snapshot {
-	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Clone(), s.leases.Clone(), s.attached.Clone(), s.window.Clone()}
+	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Clone(), s.leases.Clone(), s.attached.Clone(), s.window.Clone(), s.imports}
 }
 
 // raise takes the keyspace past every revision that another history issued.

@@ -50,6 +50,7 @@ type rig struct {
 	now                       mono.Instant
 	serial, session, sequence uint64
 	first                     uint64
+	terms                     Terms
 }
 
 func newRig(t *testing.T) *rig {
@@ -81,7 +82,7 @@ func (r *rig) send(req *pb.KeyspaceRequest) *pb.KeyspaceResponse {
 	r.keeper.Applied(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: req}})
 	b := r.keeper.TakeBatch(r.head())
 	b.BeginAt(r.store, r.first)
-	answer := b.Write(r.store, req, r.serial, false)
+	answer := b.Write(r.store, req, r.serial, r.terms)
 	b.Finish()
 	r.keeper.Stored(r.now, r.serial)
 	return answer.GetKeyspace()
@@ -417,7 +418,7 @@ func BenchmarkPut(b *testing.B) {
 		}
 		serial++
 		req.Session, req.Sequence, req.SettledBelow = 1, serial, serial
-		if got := batch.Write(nowhere{}, req, serial, false).GetKeyspace(); got.Failure != none {
+		if got := batch.Write(nowhere{}, req, serial, Terms{}).GetKeyspace(); got.Failure != none {
 			b.Fatal(got)
 		}
 	}

@@ -31,6 +31,9 @@ func (s *Snapshot) Query(req *pb.KeyspaceRequest) *pb.KeyspaceResponse {
 		response.Leases = leaseIDs(d)
 	default:
 		response.Txn = runTxn(d, req)
+		if req.FromRevision > 0 {
+			response.Keys, response.OldestRevision = s.imports.past(req.FromRevision)
+		}
 	}
 	if !d.ok() {
 		return &pb.KeyspaceResponse{Revision: s.revision, Failure: d.failure}

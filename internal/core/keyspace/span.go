@@ -11,6 +11,17 @@ import (
 // above it. Otherwise it is from Key up to End, which is left out.
 type Span struct{ Key, End []byte }
 
+// Under returns the keys that have a prefix.
+func Under(prefix []byte) Span {
+	if end := PrefixEnd(prefix); end != nil {
+		return Span{prefix, end}
+	}
+	return Span{prefix, []byte{0}}
+}
+
+// Meets reports whether any key of the span has the prefix.
+func (s Span) Meets(prefix []byte) bool { return bytes.HasPrefix(s.Key, prefix) || s.Has(prefix) }
+
 func (s Span) Single() bool  { return len(s.End) == 0 }
 func (s Span) Endless() bool { return len(s.End) == 1 && s.End[0] == 0 }
 

@@ -1,6 +1,8 @@
 package keyspace
 
 import (
+	"cmp"
+
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
@@ -19,13 +21,11 @@ const (
 	maxLeases = 1 << 18
 )
 
-// Growth is about the most that a call can add to the state for good. The window and the receipts have bounds of their own.
-func Growth(r *pb.KeyspaceRequest) int {
-	const record = 64
-	if r.Op == pb.KeyspaceRequest_PUT || r.Op == pb.KeyspaceRequest_GRANT {
-		return record + len(r.Txn)
-	}
-	return 0
+// Terms are what the log says of a command, besides its request.
+type Terms struct {
+	Rules  uint32
+	NoRoom bool        // The disks are full.
+	Team   pb.Prefixes // Of its caller's certificate. No leader logs those before wire.RulesOf9.
 }
 
 // A Batch is the keyspace's part of one update. It is the storer's until the update is stored. Batches must be carried out in order.
@@ -43,7 +43,7 @@ type Batch struct {
 
 // Write carries out a command, unless a copy of it has been before. The serial is a number that no other command has.
 // A lapse has no answer.
-func (b *Batch) Write(to Writer, req *pb.KeyspaceRequest, serial uint64, noRoom bool) *pb.Answer {
+func (b *Batch) Write(to Writer, req *pb.KeyspaceRequest, serial uint64, terms Terms) *pb.Answer {
 	b.to = to
 	switch req.Op {
 	case pb.KeyspaceRequest_LAPSE:
@@ -52,7 +52,7 @@ func (b *Batch) Write(to Writer, req *pb.KeyspaceRequest, serial uint64, noRoom 
 	case pb.KeyspaceRequest_OPEN_SESSION:
 		return b.Answer(b.applied.Term, &pb.KeyspaceResponse{Revision: b.revision, Session: b.openSession(serial)})
 	}
-	receipt := b.once(req, serial, func() *pb.KeyspaceResponse { return b.write(req, serial, noRoom) })
+	receipt := b.once(req, serial, func() *pb.KeyspaceResponse { return b.write(req, serial, terms) })
 	return b.Answer(b.applied.Term, &pb.KeyspaceResponse{Failure: receipt.Failure, Revision: receipt.Revision, Txn: receipt.Txn})
 }
 
@@ -79,19 +79,28 @@ func (b *Batch) set(key []byte, value proto.Message) {
 	b.to.Set(key, b.record)
 }
 
-func (b *Batch) write(req *pb.KeyspaceRequest, serial uint64, noRoom bool) *pb.KeyspaceResponse {
+func (b *Batch) write(req *pb.KeyspaceRequest, serial uint64, terms Terms) *pb.KeyspaceResponse {
 	d, response := newDraft(&b.Snapshot, req, writeAllowance[req.Effort]), &pb.KeyspaceResponse{}
+	if terms.NoRoom && terms.Rules >= wire.RulesOf9 {
+		b.cramp()
+	}
 	switch {
-	case noRoom:
+	case terms.NoRoom && req.Op != pb.KeyspaceRequest_DELETE:
 		d.fail(pb.KeyspaceResponse_NO_SPACE)
 	case req.Op == pb.KeyspaceRequest_GRANT:
-		b.grant(d, req, serial)
+		b.grant(d, req, serial, terms.Team)
 	case req.Op == pb.KeyspaceRequest_REVOKE:
 		b.revoke(d, req.Lease)
 	case req.Op == pb.KeyspaceRequest_RAISE:
 		b.skipTo(req.FromRevision)
+		if terms.Rules >= wire.RulesOf9 {
+			b.noteImport(req.Txn, req.FromRevision)
+		}
 	default:
 		txn := runTxn(d, req)
+		if !b.roomForKeys(terms.Team, d.growth) || terms.NoRoom && int64(len(txn))+d.growth > crampedAnswer {
+			d.fail(pb.KeyspaceResponse_NO_SPACE)
+		}
 		if b.commit(d); d.ok() {
 			response.Txn = txn
 		}
@@ -118,17 +127,18 @@ func (b *Batch) lapse(req *pb.KeyspaceRequest) {
 	}
 }
 
-func (b *Batch) grant(d *draft, req *pb.KeyspaceRequest, serial uint64) {
+func (b *Batch) grant(d *draft, req *pb.KeyspaceRequest, serial uint64, team pb.Prefixes) {
 	switch {
 	case req.Lease == 0, req.Ttl == 0:
 		d.fail(pb.KeyspaceResponse_MALFORMED)
 	case b.leases.Has(req.Lease):
 		d.fail(pb.KeyspaceResponse_LEASE_EXISTS)
-	case b.leases.Len() >= maxLeases:
+	case !b.roomForLease(team, req.Scope):
 		d.fail(pb.KeyspaceResponse_NO_SPACE)
 	default:
 		l := &wire.KeyspaceLease{Id: req.Lease, Ttl: req.Ttl, Serial: serial, Scope: append([]byte(nil), req.Scope...)}
 		b.leases.ReplaceOrInsert(l.Id, lease{KeyspaceLease: l})
+		b.teams.addLeases(l.Scope, 1)
 		b.set(numbered(leasePrefix, l.Id), l)
 		b.leaseChanges = append(b.leaseChanges, l)
 	}
@@ -147,16 +157,14 @@ func (b *Batch) revoke(d *draft, id int64) {
 		d.delete(d.stored(key))
 	}
 	b.commit(d)
-	b.leases.Delete(id)
+	_, l, _ := b.leases.Delete(id)
+	b.teams.addLeases(l.Scope, -1)
 	b.to.Delete(numbered(leasePrefix, id))
 	b.leaseChanges = append(b.leaseChanges, &wire.KeyspaceLease{Id: id})
 }
 
-// commit writes a draft that has succeeded, if there is room, and gives it a revision if it has changed any key.
+// commit writes a draft that has succeeded, and gives it a revision if it has changed any key.
 func (b *Batch) commit(d *draft) {
-	if b.bytes+d.growth > MaxBytes {
-		d.fail(pb.KeyspaceResponse_NO_SPACE)
-	}
 	if !d.ok() || len(d.events) == 0 {
 		return
 	}
@@ -200,6 +208,7 @@ func (b *Batch) apply(e *mvccpb.Event) {
 // replace changes a key in memory. Either may be nil.
 func (s *space) replace(prev, kv *mvccpb.KeyValue) {
 	s.bytes += weigh(kv) - weigh(prev)
+	s.teams.addWeight(cmp.Or(kv, prev).Key, weigh(kv)-weigh(prev))
 	if kv == nil {
 		s.keys.Delete(prev.Key)
 	} else {

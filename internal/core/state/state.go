@@ -98,6 +98,7 @@ type Write struct {
 	Awaited bool
 	// As in wire.Head.
 	FirstRevision uint64
+	Rules         uint32 // Of its batch.
 }
 
 // Load reads the memory's part of the state.
@@ -203,7 +204,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
 			m.writes = slices.Grow(m.writes, len(batch.Commands)-i)
-			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited, m.Leases.FirstRevision()})
+			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited, m.Leases.FirstRevision(), batch.Rules})
 			m.Keyspace.Applied(cmd.GetCall())
 		case cmd.GetCall().GetSetSpares() != nil:
 			answers[i] = m.setSpares(cmd.GetCall())

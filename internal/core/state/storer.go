@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
 )
@@ -41,7 +42,8 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		forgotten = s.forgetBefore(w, write.Revision, forgotten)
 		if req := write.Call.GetKeyspace(); req != nil {
 			u.Keyspace.BeginAt(w, write.FirstRevision)
-			if answer := u.Keyspace.Write(w, req, write.Revision, write.NoRoom); write.Awaited && answer != nil {
+			terms := keyspace.Terms{Rules: write.Rules, NoRoom: write.NoRoom, Team: write.Call.Within()}
+			if answer := u.Keyspace.Write(w, req, write.Revision, terms); write.Awaited && answer != nil {
 				answers = append(answers, answer)
 			}
 			continue

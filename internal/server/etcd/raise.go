@@ -1,7 +1,9 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
 )
 
 // raiseIfAsked obeys pb.LeastRevisionHeader. Anybody who may write may ask, since a gap in the revisions harms nobody.
@@ -21,12 +24,14 @@ func (d *Door) raiseIfAsked(ctx context.Context) error {
 		return nil
 	}
 	least, err := strconv.ParseInt(asked[0], 10, 64)
+	a := guestOf(ctx).access
+	prefix := []byte(cmp.Or(slices.Concat(metadata.ValueFromIncomingContext(ctx, pb.ImportPrefixHeader), a.prefixes)...))
 	switch {
-	case !guestOf(ctx).access.mayLease():
+	case !a.covers(keyspace.Under(prefix)):
 		return rpctypes.ErrGRPCPermissionDenied
 	case err != nil, least > time.Now().UnixMicro():
 		return status.Error(codes.InvalidArgument, "tenure: the revision can be raised only to a number below the wall clock in microseconds")
 	}
-	_, err = d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_RAISE, FromRevision: least})
+	_, err = d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_RAISE, FromRevision: least, Txn: prefix})
 	return err
 }

@@ -136,10 +136,11 @@ func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
 	if len(r.Key) == 0 {
 		r.Key = []byte{0} // The least key that there can be.
 	}
-	current, err := s.current(s.ctx)
+	now, err := s.call(s.ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ, FromRevision: r.StartRevision})
 	if err != nil {
 		return err
 	}
+	current := now.Revision
 	w := &watcher{WatchCreateRequest: r, cursor: cursor{id: r.WatchId, span: keyspace.Span{Key: r.Key, End: r.RangeEnd}, wake: s.due}}
 	if reason := s.refuse(w); reason != "" {
 		return s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: noWatcher, Created: true, Canceled: true, CancelReason: reason})
@@ -154,6 +155,9 @@ func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
 	gapEnds, err := s.gapAround(s.ctx, from, current)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(now.Keys, w.span.Meets) {
+		gapEnds = max(gapEnds, now.OldestRevision)
 	}
 	s.watchers[w.id] = w
 	s.guest.account.Hold(w.bytes())

@@ -116,6 +116,7 @@ func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool)
 	case *pb.Call_Delete:
 		o = s.write(p, r.Delete, r.Delete.IfRevision, nil, false)
 	case *pb.Call_Keyspace:
+		noRoom = noRoom && r.Keyspace.Op != pb.KeyspaceRequest_DELETE // No answer here is large enough to be refused.
 		o.effect = s.commitKeyspace(at, r.Keyspace, noRoom) && !noRoom
 	case *pb.Call_Move:
 		o = s.move(r.Move)

@@ -58,18 +58,24 @@ func (d *desk) refuseEmbargoed(c *requests.Call) (refused bool) {
 // proposeKeyspace treats what takes room as proposePut does.
 func (d *desk) proposeKeyspace(c *requests.Call) {
 	req := c.GetKeyspace()
-	switch growth := keyspace.Growth(req); {
+	cmd, growth := commandOf(&pb.Call{Request: c.Request}), keyspace.Growth(req)
+	takes, atNine := growth+keyspace.Receipt(req), d.State.Rules() >= wire.RulesOf9
+	switch {
 	case d.Requests.RefuseUnraised(c), d.refuseEmbargoed(c):
-	case growth > 0 && d.room.full:
+		return
+	case d.room.full && growth > 0:
 		bare := &pb.KeyspaceRequest{Op: req.Op, Session: req.Session, Sequence: req.Sequence, SettledBelow: req.SettledBelow}
-		cmd := commandOf(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: bare}})
+		cmd.GetCall().Request = &pb.Call_Keyspace{Keyspace: bare}
 		cmd.NoRoom = true
-		d.proposals.add(d.office, c, cmd)
-	case growth == 0, d.room.spend(growth):
-		d.proposals.add(d.office, c, commandOf(&pb.Call{Request: c.Request}))
-	default:
+	case d.room.full: // Only the log can tell whether a delete's answer takes more than it frees.
+		cmd.NoRoom = takes > 0 && atNine
+	case takes > 0 && !d.room.spend(takes):
 		d.Requests.Refuse(c, d.Requests.Policy.DisksFilling())
+		return
+	case growth > 0 && atNine && !c.Within().All():
+		cmd.GetCall().Certificate = &pb.Certificate{Prefixes: c.Within()}
 	}
+	d.proposals.add(d.office, c, cmd)
 }
 
 // decideKeyspace takes the confirmed calls that only a leader can answer.

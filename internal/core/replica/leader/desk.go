@@ -209,7 +209,7 @@ func commandOf(c *pb.Call) *wire.Command {
 // caller would be told that it had not. Or an earlier copy may be on its way, and find room.
 func (d *desk) proposePut(c *requests.Call) {
 	switch {
-	case c.GetPut().IsIntent() && d.room.spendOnIntent(c.GetPut().SizeVT()): // From the reserve, or full disks would stop failovers.
+	case c.GetPut().IsIntent() && d.room.spendOnIntent(c.GetPut().Node, c.GetPut().SizeVT()): // From the reserve, or full disks would stop failovers.
 		d.proposals.add(d.office, c, commandOf(&pb.Call{Request: c.Request}))
 	case d.room.full:
 		put := proto.CloneOf(c.GetPut())

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tenure/internal/core/membership"
@@ -21,9 +22,9 @@ const (
 	// Leases and candidacies are paid for from the reserve. But one node's share of the table can take 200 MB, so once this much
 	// of it has gone, a node that has thousands of either gets no more.
 	maxOverdraft = 64 << 20
-	// Beyond that, a leader still pays for some ten thousand failovers under `tenure hold`: it may be anything that has filled
+	// Beyond that, a leader still pays for some twenty thousand failovers under `tenure hold`: it may be anything that has filled
 	// the disks. There is a limit because an intent for each shard that there has ever been could use up the rest.
-	lastIntents = 4 << 20
+	lastIntents = 8 << 20
 )
 
 // room keeps puts from filling the servers' disks. Every server stores the same, so they would all stop together, and
@@ -36,7 +37,8 @@ type room struct {
 	spentAt   mono.Instant // Since when there has been no room, or mono.Never.
 	full      bool         // For so long that puts are refused.
 	overdrawn bool
-	onIntents int // How many bytes have gone on them since it was last not overdrawn.
+	onIntents int            // How many bytes have gone on them since it was last not overdrawn.
+	intentsBy map[string]int // The same, by node.
 }
 
 func newRoom(p *Post) room {
@@ -56,7 +58,7 @@ func (r *room) renew() {
 	left := r.ofMajority()
 	r.overdrawn = left < -maxOverdraft
 	if !r.overdrawn {
-		r.onIntents = 0
+		r.onIntents, r.intentsBy = 0, nil
 	}
 	r.budget = left / roomShare
 	if r.budget > 0 {
@@ -83,11 +85,18 @@ func (r *room) spend(bytes int) bool {
 	return true
 }
 
-// spendOnIntent reports whether the reserve pays for one of so many bytes.
-func (r *room) spendOnIntent(bytes int) bool {
-	if r.overdrawn && r.onIntents >= lastIntents {
+// spendOnIntent reports whether the reserve pays for one of so many bytes. A node may take as much as it leaves to the others.
+func (r *room) spendOnIntent(node string, bytes int) bool {
+	if !r.overdrawn {
+		return true
+	}
+	if r.intentsBy[node] >= lastIntents-r.onIntents {
 		return false
 	}
+	if r.intentsBy == nil {
+		r.intentsBy = map[string]int{}
+	}
+	r.intentsBy[strings.Clone(node)] += bytes // The name points into a message.
 	r.onIntents += bytes
 	return true
 }

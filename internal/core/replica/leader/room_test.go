@@ -1,16 +1,33 @@
 package leader
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
+
+const intentBytes = 1 << 10
+
+// intentsOf has a node write them until it is refused, and returns their bytes.
+func intentsOf(r *room, node string) (spent int) {
+	for spent <= lastIntents && r.spendOnIntent(node, intentBytes) {
+		spent += intentBytes
+	}
+	return spent
+}
 
 func TestIntentsCannotUseUpAnOverdrawnReserve(t *testing.T) {
-	const size = 1 << 10
-	r := room{overdrawn: true}
-	for spent := 0; spent < lastIntents; spent += size {
-		if !r.spendOnIntent(size) {
-			t.Fatalf("an intent is refused after %d bytes", spent)
-		}
+	r, spent := &room{overdrawn: true}, 0
+	for node := range 100 {
+		spent += intentsOf(r, fmt.Sprint(node))
 	}
-	if r.spendOnIntent(size) {
-		t.Error("intents have no limit")
+	if spent != lastIntents {
+		t.Errorf("intents are refused after %d bytes", spent)
+	}
+}
+
+func TestOneNodesIntentsLeaveRoomForAnothers(t *testing.T) {
+	r := &room{overdrawn: true}
+	if first, second := intentsOf(r, "a"), intentsOf(r, "b"); first != lastIntents/2 || second != lastIntents/4 {
+		t.Errorf("one node has had %d bytes, and the next %d", first, second)
 	}
 }

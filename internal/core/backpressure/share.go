@@ -63,9 +63,13 @@ func (p *Policy) Share(class pb.Class) int { return p.Open[class] / shares }
 // AtShare judges a call whose caller has so much of its class open.
 func (p *Policy) AtShare(class pb.Class, open int) *pb.Refusal {
 	if open >= p.Share(class) {
-		return p.refuse("this caller has its share of the calls of this kind open")
+		return p.OverShare()
 	}
 	return nil
+}
+
+func (p *Policy) OverShare() *pb.Refusal {
+	return p.refuse("this caller has its share of the calls of this kind open")
 }
 
 // AtUnaryRead judges a unary call whose caller has so much of its earlier answers unsent. They leave together, at the caller's pace, so

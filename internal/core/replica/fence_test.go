@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -94,4 +95,29 @@ func TestTheLeaderRefusesWhatIsRelayedForABannedCertificate(t *testing.T) {
 	for _, request := range []proto.Message{heartbeat, acquire("kv/2"), put, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_KEEP_ALIVE, Lease: 1}} {
 		s.wantReason(s.askAs("s2", request), pb.Reason_UNAUTHENTICATED)
 	}
+}
+
+func TestManyCertificatesTogetherDoNotFillAClass(t *testing.T) {
+	s := played(t)
+	heartbeat, _ := s.teamNode()
+	put := &pb.PutRequest{Node: "kv", Incarnation: heartbeat.Incarnation, Shard: "kv/1", Token: heartbeat.Tokens[0], Key: "k"}
+	refused, value := 0, make([]byte, 64<<10)
+	for i := range 16 * 60 { // Each keeps within its share.
+		name := fmt.Sprint("flood", i%16)
+		call := pb.CallOf(&pb.PutRequest{Node: name, Incarnation: 1, Shard: name, Token: 1, Key: fmt.Sprint(i), Value: value})
+		call.Certificate = &pb.Certificate{Role: "node", Name: name}
+		s.server("s1").Relay(call, func(a *pb.Answer) {
+			if a.GetRefusal().GetReason() == pb.Reason_OVERLOADED {
+				refused++
+			}
+		})
+		if i == 0 {
+			s.play(parse("drop kind=MsgApp for=200ms"))
+		}
+		s.Run(100 * time.Microsecond)
+	}
+	if refused == 0 {
+		t.Fatal("the flood has met no bound")
+	}
+	s.wantReason(s.askAs("s1", put), 0)
 }

@@ -85,6 +85,7 @@ func (t *Table) close(c *Call) {
 	}
 	delete(t.relay.calls, c.ticket)
 	t.overtime.leave(c)
+	t.crowd.leave(c)
 	c.Call = nil
 	c.Reshape = nil
 }

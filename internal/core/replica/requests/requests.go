@@ -52,6 +52,7 @@ type Call struct {
 	Seconded bool
 
 	forLeader bool // See reads.go.
+	inCrowd   bool // See crowd.go.
 
 	from Origin
 	id   uint64 // The relay's ticket, or the caller's own id.
@@ -119,6 +120,7 @@ type Table struct {
 	local Leader // Nil unless this server leads.
 
 	open   [pb.Classes]int
+	crowd  crowd
 	byAge  []*Call // Every open call that is not in overtime, among some that have ended.
 	parked []*Call // Waiting for a leader to be known, or to take office.
 
@@ -139,6 +141,7 @@ func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *lat
 		env: env, peers: others, life: life, disks: disks, state: state, name: name,
 		Policy:  backpressure.Policy{Bounds: bounds, Rand: env.Rand},
 		queries: map[uint64]*Call{},
+		crowd:   crowd{},
 		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]*servedTickets{}},
 
 		overtime: overtime{latest: map[subject]*Call{}, unattended: map[fingerprint]*Call{}, unclaimed: map[fingerprint]*pb.Answer{}},
@@ -195,7 +198,12 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 		t.took(c)
 		return t.Policy.Overdue()
 	}
-	return t.Policy.AtReplica(c.Kind.Class, t.open[c.Kind.Class])
+	class := c.Kind.Class
+	refusal := t.Policy.AtReplica(class, t.open[class])
+	if refusal == nil && !t.crowd.enter(c, t.open[class], t.Policy.Open[class]) {
+		return t.Policy.OverShare()
+	}
+	return refusal
 }
 
 // route sends a call on its way, at first and again whenever the leader changes under it.

@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -220,6 +219,14 @@ func (h *host) read(q replica.Query) (*pb.Answer, error) {
 		answer, err = pb.Refuse(pb.Reason_OVERLOADED, "%v", store.ErrBusy).After(retryHint()).Answer(), nil
 	}
 	size := replica.Reply{Answer: answer}.Size()
+	if size > largeAnswer && q.Via != 0 {
+		if refusal := h.noRoomAtRelay(q); refusal != nil { // The size of a list is known only now.
+			answer = refusal.Answer()
+			size = replica.Reply{Answer: answer}.Size()
+		} else {
+			h.unreported.serve(q)
+		}
+	}
 	h.unreported.add(q.Via, size)
 	if unary != nil && size > largeAnswer {
 		unary.tab.Fetched(size)
@@ -238,29 +245,7 @@ func (h *host) noRoomFor(q replica.Query, unary *session) *pb.Refusal {
 	case q.Via == 0:
 		return nil
 	}
-	ahead := h.unreported.of(q.Via) + h.links.UnsentTo(q.Via, wire.Bulk)
-	return policy.AtOutbox(q.Call.Kind(), nil, ahead).GetRefusal()
-}
-
-// A tally has the bytes of the answers that have been read for each relay, and that the loop has yet to hear of.
-type tally struct {
-	mu    sync.Mutex
-	bytes map[uint64]int
-}
-
-func (t *tally) add(via uint64, bytes int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.bytes == nil {
-		t.bytes = map[uint64]int{}
-	}
-	t.bytes[via] += bytes
-}
-
-func (t *tally) of(via uint64) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.bytes[via]
+	return h.noRoomAtRelay(q)
 }
 
 func (h *host) fetch(from uint64) {

@@ -239,7 +239,7 @@ func (h *host) carryOut(out replica.Effects) {
 	}
 	for _, send := range out.Sends {
 		if send.Lane == wire.Bulk && len(send.Envelope.Replies) > 0 {
-			spareLink(send.Envelope, h.links.Unsent(send.Envelope.To, send.Address, send.Lane))
+			spareLink(send.Envelope, h.links.Unsent(send.Envelope.To, send.Address, send.Lane)/relayRooms)
 		}
 		if send.Envelope.Gossip != nil {
 			h.bans.tell(send.Envelope)

@@ -203,6 +203,18 @@ func TestLargeValuesThatARelayHasNoRoomForAreNotRead(t *testing.T) {
 		if fetched != 8 || read("large", 3).GetGetMeta() == nil || read("large", 0).GetGetMeta() == nil {
 			t.Errorf("%s: it was read %d times for one relay, or not for another", where, fetched)
 		}
+		readAs := func(name string) bool {
+			call := pb.CallOf(&pb.GetMetaRequest{Shard: "a", Key: "large"})
+			call.Certificate = &pb.Certificate{Role: "node", Name: name}
+			answer, err := h.read(replica.Query{Call: call, Via: 4})
+			disktest.Must(t, err)
+			return answer.GetGetMeta() != nil
+		}
+		for readAs("flood") {
+		}
+		if !readAs("other") {
+			t.Errorf("%s: one certificate has had all of a relay's room", where)
+		}
 		if read("small", 2).GetGetMeta().GetRevision() != 2 || read("l", 2).GetRefusal().GetReason() != pb.Reason_NOT_FOUND {
 			t.Errorf("%s: the relay's other reads have not been answered", where)
 		}

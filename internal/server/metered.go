@@ -3,10 +3,12 @@ package server
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -81,14 +83,19 @@ func (grpcCodec) Name() string { return grpcproto.Name }
 func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {
 	p := into.(*parcel)
 	defer p.conn.Delivered(data.Len())
-	return p.conn.InTurn(func() error {
+	decode := func() error {
 		whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 		defer whole.Free()
 		if err := p.decode(whole.ReadOnlyData()); err != nil {
 			p.refusal = cmp.Or(pb.RefusalOf(err), pb.Refuse(pb.Reason_INVALID, "the message is malformed: %v", err))
 		}
 		return nil
-	})
+	}
+	// A hundred come in one read, which has paid for them. With a turn for each, they would outlast their leases.
+	if _, keepAlive := p.message.(*etcdserverpb.LeaseKeepAliveRequest); keepAlive && data.Len() <= 1+binary.MaxVarintLen64 {
+		return decode()
+	}
+	return p.conn.InTurn(decode)
 }
 
 func (p *parcel) decode(b []byte) error {

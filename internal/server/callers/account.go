@@ -41,7 +41,7 @@ type account struct {
 	forgetting *time.Timer
 
 	time   bucket
-	turn   turns        // See Conn.InTurn.
+	turn   rota         // See Conn.InTurn.
 	unsent atomic.Int64 // See Conn.Sending.
 
 	refusalLines rate.Sometimes
@@ -61,7 +61,7 @@ type share struct {
 var accountsOpened atomic.Uint64
 
 func newAccount(k key) *account {
-	a := &account{key: k, number: accountsOpened.Add(1), turn: make(turns, 1), refusalLines: rate.Sometimes{Interval: refusalLineEvery}}
+	a := &account{key: k, number: accountsOpened.Add(1), refusalLines: rate.Sometimes{Interval: refusalLineEvery}}
 	a.time.fill(backpressure.Burst)
 	for class := range a.shares {
 		a.shares[class].freed = mailbox.NewBell()

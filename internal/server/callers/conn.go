@@ -26,6 +26,7 @@ type Conn struct {
 	trusted     atomic.Bool
 	handshake   handshake
 	messages    messages
+	cost        atomic.Int64  // See rota.
 	prepaid     atomic.Int64  // See Prepay.
 	tally       *atomic.Int64 // See Tally.
 
@@ -139,6 +140,7 @@ func (c *Conn) Trust() {
 // Spend charges the caller, and does not wait. Whoever uses it must see to it that a caller InDebt is served only InTurn.
 func (c *Conn) Spend(cost time.Duration) {
 	c.account.Load().time.spend(cost)
+	c.cost.Add(int64(cost))
 	if c.tally != nil {
 		c.tally.Add(int64(cost))
 	}
@@ -169,7 +171,7 @@ func (c *Conn) InTurn(work func() error) error {
 		c.ledger.pauses.Add(1)
 		c.ledger.warn(c, "time")
 	}
-	if !a.turn.take(c.ctx.Done()) {
+	if !a.turn.take(&c.cost, c.ctx.Done()) {
 		return net.ErrClosed
 	}
 	defer a.turn.end()

@@ -289,3 +289,23 @@ func TestWhatGRPCKeepsOfAMessageIsHeldUntilItIsDeliveredOrItsStreamEnds(t *testi
 		}
 	})
 }
+
+func TestACallersQuietConnectionGoesBeforeItsBusyOnes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const large = 10 * time.Millisecond
+		l := NewLedger(Limits{Cores: 1, Connections: 1000, Bytes: 1 << 30})
+		for range 100 {
+			busy := as(l, "a")
+			defer busy.Close()
+			go func() {
+				for busy.Pay(large) == nil {
+				}
+			}()
+		}
+		time.Sleep(5 * time.Second)
+		quiet, began := as(l, "a"), time.Now()
+		if err := quiet.Pay(time.Microsecond); err != nil || time.Since(began) > 5*large {
+			t.Errorf("it has waited %v: %v", time.Since(began), err)
+		}
+	})
+}

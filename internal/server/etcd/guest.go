@@ -85,8 +85,12 @@ func (g *guest) pay() (err error) {
 	}
 	turns := 1 + max(int(owed/turnTime), sent/turnBytes)
 	each := budget.Cost{Time: owed / time.Duration(turns), Bytes: sent / turns}
+	var who any = g.account
+	if turns > 1 { // A caller's large debts line up as one, so that its quiet connections do not wait for a round of them.
+		who = g.account.Caller()
+	}
 	for ; turns > 0 && err == nil; turns-- {
-		err = g.door.budget.Wait(g.account.Context(), g.account, budget.Etcd, each)
+		err = g.door.budget.Wait(g.account.Context(), who, budget.Etcd, each)
 	}
 	return err
 }

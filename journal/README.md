@@ -172,6 +172,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
+| [census-excuses-a-voter](bug-census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | open |
+| [rot-in-the-tail](bug-rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | open |
+| [majority-moved-at-once](bug-majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | open |
+| [lost-history-goes-unseen](bug-lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | open |
+| [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | open |
 | [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
 | [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
@@ -309,11 +314,15 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [import-cannot-be-finished](bug-import-cannot-be-finished.md) | large values stopped every second run | fixed |
 | [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
+| [prune-deletes-the-newest-after-a-loss](bug-prune-deletes-the-newest-after-a-loss.md) | after a loss of history, `backup --keep` kept only one new backup | fixed |
+| [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 had no known positions | fixed |
+| [recover-in-an-install](bug-recover-in-an-install.md) | `recover` called a sound log damaged | fixed |
+| [loss-at-8-repeats-etcd-revisions](bug-loss-at-8-repeats-etcd-revisions.md) | a loss that was accepted at version 8 never raised etcd's revision | fixed |
+| [healing-hides-a-lost-history](bug-healing-hides-a-lost-history.md) | healing replaced the only server with the lost writes, and the status fell silent | fixed |
 | [rival-censuses-race](bug-rival-censuses-race.md) | two servers that cannot hear each other keep undoing each other's census | fixed |
 | [bench-is-kept-for-nobody](bug-bench-is-kept-for-nobody.md) | the only two voters waited 0.8 s for a third to come forward | fixed |
 | [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | fixed |
 | [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | fixed |
-| [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` let nodes in beside the leases of the lost history | fixed |
 | [download-is-never-deleted](bug-download-is-never-deleted.md) | part of a snapshot stayed on disk | fixed |
 | [recover-fills-memory](bug-recover-fills-memory.md) | `recover` took 4.5 GB for one key of 1 MB | fixed |
 | [learner-is-ready](bug-learner-is-ready.md) | `/readyz` said yes for a server that had no vote | fixed |

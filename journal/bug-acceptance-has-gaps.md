@@ -1,21 +1,19 @@
-# acceptance-has-gaps: `accept-loss` let nodes in beside the leases of the lost history
+# acceptance-has-gaps: `accept-loss` lets nodes in beside the leases of the lost history
 
-**Fixed.** Found by a model, by reading, while it built [epochs](epochs.md).
+**Open.** A cure was built, and taken out again. Found by a model, by reading, while it built [epochs](epochs.md).
 
-**How it showed.** A node that was cut off held a lease of 60 s from the lost history. Just after `accept-loss`, a readmitted node could win the same shard. A promotion whose intent had been lost could likewise land beside the next.
+**How it shows.** A node that is cut off holds a lease of 60 s from the lost history. Just after `accept-loss`, another node wins the same shard, under a higher token. A promotion whose intent was lost can likewise land beside the next.
+It needs an acceptance within a ttl of the lost history's last renewal.
 
-**Cause.** A restore waits out both, and an acceptance waited for neither.
+**Cause.** A restore waits out both, and an acceptance waits for neither. The shards of readmitted nodes wait 10 s, for another reason.
 
-**Fix.** The command waits for the longest ttl, and only then accepts. So when it returns, no lease of the lost history runs. The leader tells `hold` of an acceptance as it does of a restore, and `hold` asks again in each incarnation.
-
-| other ways | why not |
+| tried or weighed | outcome |
 |---|---|
-| A restore's embargo, from the acceptance | It stops every failover and etcd's keep-alives for a minute, even if only one node had lied. And leases that the kept history has granted would run beside the lost ones after the command had returned |
-| Keep only the bars for that minute | A node that was never barred could still win such a shard after the command had returned |
-| Count from the first bar, or from the servers' start | An old majority may have served beside the real cluster until the operator stopped that, a moment ago |
+| The command waits for the longest ttl, and only then accepts; `hold` then waits as after a restore | Built, and it closed the gap. Taken out, since a command that used to return at once then outlasted the timeouts of the scripts that call it |
+| A restore's embargo, from the acceptance | It stops every failover and etcd's keep-alives for a minute, even if only one node had lied. Programs that acquire just after the command, as they may, are refused. Leases that the kept history has granted already still run beside the lost ones |
+| An embargo only for the shards that the evidence names | The evidence names none. A heartbeat has tokens, which mean nothing in this history, and the node that matters is the one that is cut off |
+| Count from the first bar, or from the servers' start | It is as long when it matters. And an old majority may have served beside the real cluster until a moment ago |
 
-**Tests.** `TestNodesThatKnowOfLostHistoryWaitForTheOperator` in `verify/e2e`, and `TestAPromotionThatARestoreHasLostIsWaitedOut` in `internal/cli/sidecar`.
+No server can know which shards the lost history granted, or for how long. So either every grant waits a minute, or the gap stays. The runbook has the operator wait.
 
-**Cost.** Barred nodes wait a minute more. Only the operator knows when the lost history stopped, so `--stopped-for` can shorten that. A program that calls `AcceptLoss` itself must wait itself.
-
-**What is left** belongs to lost-history-goes-unseen. A `hold` that was never barred, and has promoted before, waits out no lost promotion. Nobody is barred if the lost history replaced every server.
+**Test.** `TestNoLeaseOfALostHistoryOutlastsTheAcceptance` in `verify/sim/world`, which is expected to fail.

@@ -11,5 +11,8 @@ Mount ids would serve for any file system, but differ in each container and sand
 The device's path in `mountinfo` need not exist in a container.
 
 **What remains.** ZFS, overlayfs and NFS have no such folder, so a remount that gets the same device number is still unseen there.
+Since servers have [runs](runs-in-the-log.md), that loses nothing by itself. A disk that is rolled back behind its witness has too few writes, whatever the mount. One that ran without the witness did so in another run, which counted only once it had the seat.
+If it is then put back exactly, it is the original of a snapshot, which the model and the story `witness_of_a_disk_that_was_left` play. What is left is [a majority of those](bug-majority-moved-at-once.md).
+A volume that is rolled back under a *running* server was not tried, for want of ZFS. It breaks the assumption of honest syncs.
 
 **The test.** `TestTheSettingChangesWhenTheVolumeIsMountedAgain/btrfs`.

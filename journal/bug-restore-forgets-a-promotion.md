@@ -10,4 +10,4 @@
 
 **Test.** `TestAPromotionThatARestoreHasLostIsWaitedOut` in `internal/cli/sidecar`. It checks the length of the wait; only a run by hand has real processes wait it out.
 
-**Cost.** One read before a process's first promotion. With the default times, promotions come about 8 s later after a restore. It goes by the leader's wall clock. It does not cover a peer with a longer `--promote-time`.
+**Cost.** One read before a process's first promotion. With the default times, promotions come about 8 s later after a restore. It goes by the leader's wall clock. It does not cover a peer with a longer `--promote-time`, or `accept-loss` within that time of the loss.

@@ -10,6 +10,8 @@ In that run they are an honest majority, and must serve.
 **What was tried.** To treat a long pause as a restart. But the guest's monotonic clock is in the image too, and its wall clock is put right only later, by which time the election is over. It would also stop a cluster at each pause beside a dead server.
 Some hypervisors change a generation id on such a resume, but Linux tells a process of that only by an event that comes after the process runs again.
 
+To read the host's clock before each vote, as KVM's `/dev/ptp0` allows, could not be tried for want of such a machine. It would not escape the argument: an honest pause shows the same jump, so that majority would have to wait too.
+
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.
 
 **The test.** `TestAForkIsReportedUntilItsLossIsAccepted` in `verify/sim/world` plays a follower, and a leader, that is resumed. It requires that the loss is detected.

@@ -39,6 +39,17 @@ Each envelope has 35 bytes more, and costs its receiver a checksum of 28. An acc
 ## What is left
 
 Before an acceptance, a server with no entry of the lost history has no stamp against it, and [can still pass on what it remembers](bug-lost-history-is-remembered.md). A server that has no leader heeds one that is ahead of it.
-If the lost history had replaced every server, Go nodes call the old ones strangers, so none is barred, and the way on is a recovery.
+A lease from the lost history runs until its ttl ends, even after the acceptance. If the lost history had replaced every server, Go nodes call the old ones strangers, so none is barred, and the way on is a recovery.
+
+These leads of the first tester are settled by reading.
+
+| lead | now |
+|---|---|
+| A server with a lost history stays behind, and nothing says why | The status names it |
+| A lease from before the snapshots comes back with its old token | So it does if its node knew nothing. That is [lost-history-goes-unseen](bug-lost-history-goes-unseen.md) |
+| A restore loses the intents of `hold` | [Fixed](bug-restore-forgets-a-promotion.md) |
+| `accept-loss` is refused behind a clock that was ahead | It is, with the reason, and the manual says so |
+| A `Conn` keeps the highest term | An epoch raises the term past it |
+| `lease pause` is refused after a restore, until a node stands for the prefix | Left as it is. Nodes stand during the embargo, before anything is granted |
 
 The simulator follows the history again from the epoch's first leader (`World.FollowAgain`). It then checks the log, the states, the configurations, the servers' ids, holders and tokens. Its model of the API does not follow a fork.

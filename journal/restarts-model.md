@@ -29,7 +29,7 @@ These cures were tried, in this order.
 | As the last, and a passing seat is not excused as vacant. | Chosen. |
 
 One thing was found and left. A commit hint carries no term. So a copy can learn that it is seated, stand in an old term, and win it on a delayed vote that its original has already won it with.
-A later term has committed by then, so by reasoning neither can commit or be confirmed. The model assumes that a vote is gone from the network once a later term has committed.
+A later term has committed by then, so by reasoning neither can commit or be confirmed. The model assumed that a vote was gone from the network by then, until [votes named their candidates' replicas](bug-commit-hint-has-no-term.md).
 
 ## The fault model
 
@@ -84,6 +84,9 @@ go test ./verify/models/restarts -v -run NoRandomWalk -walks 600000 -seed 101
 Those figures are from before `f963a1e8`. It lets a seated run that was asked count until it answers, and lets accepted risk fill a vacant seat. Since then only a part has been run again, and found no harm:
 the ordinary tests; the searches of three terms (4,329,649 worlds) and of two censuses (525,022); seven seeds of three servers; and one each of four, five, and one replaced.
 
+With [heirs](bug-census-crosses-a-seat.md), every long search was run again, and so was a new one of two censuses, an entry and any copy (8,955,897 worlds). That made 63 million worlds.
+Two seeds of 600,000 walks were taken in each large model. None found harm.
+
 ## Whether the model can be believed
 
 - Sixteen weakened rules each give a leader that lacks a confirmed write, in eighteen stories. The same steps do no harm under the whole rule.
@@ -103,7 +106,7 @@ the ordinary tests; the searches of three terms (4,329,649 worlds) and of two ce
 
 ## What it leaves out
 
-- Progress. Nothing here shows that a census ever closes.
+- Progress in time. It shows only that a majority with no faults, each of which has a seated run or its heir, could close a census among themselves.
 - Time, leases, pre-votes, transfers, snapshots, a reshape's barriers, a second reshape, a third machine of one server, and six or seven servers.
 - The witness, which is taken to be right, and images of memory. Every write to a disk is synced at once.
 - Evidence against a disk, the `Old` mark and the checks on accepted risk. They only refuse more. An answer from a server with no state is also left out.

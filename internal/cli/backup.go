@@ -78,7 +78,7 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 		return err
 	}
 	return errors.Join(p.reportBackup(ctx, o, path, summary),
-		kept.prune(*c.Keep, path, func(err error) { p.say("warning: a backup is left out of the pruning: %v", err) }))
+		kept.prune(*c.Keep, path, summary.Revision, func(err error) { p.say("warning: a backup is left out of the pruning: %v", err) }))
 }
 
 func (p *program) reportBackup(ctx context.Context, o *operator.Operator, path string, summary backup.Summary) error {

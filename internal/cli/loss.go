@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/core/mono"
 )
 
 const lossAdvice = `Acknowledged writes may be missing, and tokens may be issued twice. If servers were put back to an earlier disk or image, stop them
@@ -44,41 +42,15 @@ func describeOtherHistories(addresses []string) string {
 		"To give it up, accept the loss if nodes are barred. Otherwise stop each such server, and empty its directory.\n"
 }
 
-type clusterAcceptLoss struct {
-	StoppedFor time.Duration `placeholder:"DURATION" help:"For how long the lost history has certainly not been served. Its leases last a minute at most, and the command waits for the rest of that."`
-}
+type clusterAcceptLoss struct{}
 
-// waitOutLeases comes before the acceptance, which lets in nodes that may win the shards of those leases. No server knows which they
-// are, or when an old majority's rival was stopped, so it counts from now.
-func (c clusterAcceptLoss) waitOutLeases(ctx context.Context, p *program) error {
-	left := mono.AtLeast(pb.MaxTTL) - c.StoppedFor
-	if left <= 0 {
-		return nil
-	}
-	p.say("waiting %v for the leases of the lost history to run out; see --stopped-for", left.Round(time.Second))
-	if err := operator.Pause(ctx, left); err != nil {
-		return fmt.Errorf("the loss has not been accepted: %w", err)
-	}
-	return nil
-}
-
-func (c clusterAcceptLoss) Validate() error {
-	if c.StoppedFor < 0 {
-		return errors.New("--stopped-for cannot be negative")
-	}
-	return nil
-}
-
-func (c clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
+func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
 	}
 	if status.LostHistory == nil {
 		return errors.New("no node is barred, so there is no loss to accept; `tenure cluster status` says how the cluster is")
-	}
-	if err := c.waitOutLeases(ctx, p); err != nil {
-		return err
 	}
 	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision})
 	if err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,7 +39,8 @@ type datedBackup struct {
 
 // prune leaves so many, of which the one just written is always one. The clock may once have been wrong, so
 // the dates order only those of one revision. A file that cannot be read is left, and is not counted.
-func (s series) prune(keep int, written string, warn func(error)) error {
+// So is one that is beyond the revision just written, since its history has been lost.
+func (s series) prune(keep int, written string, revision uint64, warn func(error)) error {
 	entries, err := os.ReadDir(s.dir)
 	var others []datedBackup
 	for _, entry := range entries {
@@ -53,6 +55,10 @@ func (s series) prune(keep int, written string, warn func(error)) error {
 		}
 		if err := readFile(m.name, func(f *os.File) (err error) { m.revision, err = backup.RevisionOf(f); return err }); err != nil {
 			warn(err)
+			continue
+		}
+		if m.revision > revision {
+			warn(fmt.Errorf("%s reaches revision %d, and the cluster only %d, so it holds history that was lost", m.name, m.revision, revision))
 			continue
 		}
 		others = append(others, m)

@@ -43,6 +43,30 @@ func TestPruningKeepsTheHighestRevisionsWhateverTheirDates(t *testing.T) {
 	}
 }
 
+func TestPruningKeepsTheNewestBackupsAfterALossOfHistory(t *testing.T) {
+	c, dir := newCluster(t).steady().founded(), t.TempDir()
+	take := func(year int) string {
+		path := filepath.Join(dir, fmt.Sprintf("tenure-%s-%d0101T000000Z.backup", c.status().ClusterId, year))
+		c.tenure("backup", path).succeeds()
+		return path
+	}
+	var lost string
+	c.losing(func() {
+		node, lease := c.holder("n", time.Minute)
+		for range 20 {
+			must(lease.Put(t.Context(), "key", nil))
+		}
+		node.Drop()
+		lost = take(2020)
+	})
+	newer := take(2021)
+	c.tenure("backup", dir, "--keep=2").succeeds().prints("history that was lost")
+	for _, path := range []string{lost, newer} {
+		_, err := os.Stat(path)
+		check(t, err)
+	}
+}
+
 func TestAKilledBackupOfRootsDoesNotShutOutTheFoldersOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("it needs root")

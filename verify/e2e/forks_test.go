@@ -87,11 +87,7 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 		return strings.Contains(string(must(io.ReadAll(metrics.Body))), "\ntenure_barred_nodes 3\n")
 	})
 
-	patient := c.tenure("cluster", "accept-loss")
-	patient.prints("waiting 1m.s for the leases of the lost history")
-	patient.kill()
-	c.bars(3)
-	c.tenure("cluster", "accept-loss", "--stopped-for", "1m").succeeds("3 nodes may register again")
+	c.tenure("cluster", "accept-loss").succeeds("3 nodes may register again")
 	c.tenure("cluster", "accept-loss").fails("no node is barred")
 	c.registerWithStamp(stamp).ok()
 	node := await(t, "the restarted node to join", joined)

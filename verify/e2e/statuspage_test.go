@@ -116,7 +116,7 @@ func TestAcceptanceStatusPageShowsLostHistory(t *testing.T) {
 	c.losing(func() { c.holder("db<b>1</b>", time.Minute) })
 	b.do(chromedp.Navigate("http://" + c.servers[0].httpAddress() + "/"))
 	b.shows("#lost", `(?s)History is lost.*1 node is barred.*db<b>1</b>`)
-	c.tenure("cluster", "accept-loss", "--stopped-for", "2m").succeeds()
+	c.tenure("cluster", "accept-loss").succeeds()
 	b.shows("#lost", `^$`)
 }
 

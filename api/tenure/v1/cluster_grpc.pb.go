@@ -59,7 +59,6 @@ type ClusterServiceClient interface {
 	SetSpares(ctx context.Context, in *SetSparesRequest, opts ...grpc.CallOption) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
 	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
-	// Call it only when the lost history has not been served for 62 s, so that its leases have run out. The command line waits for that.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
@@ -292,7 +291,6 @@ type ClusterServiceServer interface {
 	SetSpares(context.Context, *SetSparesRequest) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
 	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
-	// Call it only when the lost history has not been served for 62 s, so that its leases have run out. The command line waits for that.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error

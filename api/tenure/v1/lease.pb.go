@@ -111,7 +111,6 @@ type Lease struct {
 	// It is paused and unled, and its last holder may be about to take it back. To resume now would be to fail over.
 	HolderExpected bool `protobuf:"varint,175,opt,name=holder_expected,json=holderExpected,proto3" json:"holder_expected,omitempty"`
 	// When asked to explain, in a cluster that was restored: how long ago that was, by the leader's wall clock. What had been written since the backup is lost.
-	// After an accepted loss, it is for how long the lost history has not been served.
 	RestoredAgo   *durationpb.Duration `protobuf:"bytes,176,opt,name=restored_ago,json=restoredAgo,proto3" json:"restored_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -19,12 +19,6 @@ func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
 	if left := wait(restored, time.Minute); left < 30*time.Second+db.undoTime() {
 		t.Errorf("when the embargo ends it waits for %v", left)
 	}
-	for _, takenAt := range []int64{0, 1} {
-		accepted := &wire.Head{BackupTakenAtUnix: takenAt, LossAcceptedAt: uint64(restoredAt.UnixMicro())}
-		if left := wait(accepted, 0); left != wait(restored, time.Minute) {
-			t.Errorf("when a loss has been accepted it waits for %v", left)
-		}
-	}
 	if later, never := wait(restored, 2*time.Minute), wait(&wire.Head{}, 0); later != 0 || never != 0 {
 		t.Errorf("it waits for %v long after a restore, and for %v with none", later, never)
 	}

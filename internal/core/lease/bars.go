@@ -71,6 +71,11 @@ func (t *Table) acceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 	return answer
 }
 
+// FinishAcceptance begins the history of a loss that was accepted at version 8, which raised only the table's own revision.
+func (t *Table) FinishAcceptance() {
+	t.restored.firstRevision = max(t.restored.firstRevision, t.bars.acceptedAt)
+}
+
 // LossAnswer is the answer to an AcceptLoss that finds the table as it is.
 func (t *Table) LossAnswer() *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_AcceptLoss{AcceptLoss: &pb.AcceptLossResponse{Nodes: uint32(len(t.bars.nodes)), Revision: t.Revision()}}}

@@ -45,18 +45,12 @@ func (t *Table) Reissuing() bool { return t.restored.reissuing() }
 // Embargoed reports whether leases of an earlier cluster may still be running.
 func (t *Table) Embargoed() bool { return t.restored.embargo }
 
-// RestoredAgo returns for how long no other history has been served, or nil if there was none. A restore and an accepted loss each leave
-// a reading of the wall clock as a revision. A loss is accepted only once its leases have been waited out.
+// RestoredAgo returns how long ago the cluster was restored, or nil if it never was. Its first revision is a reading of the wall clock.
 func (t *Table) RestoredAgo(wall time.Time) *durationpb.Duration {
-	began := max(t.restored.firstRevision, t.bars.acceptedAt)
-	since := max(0, time.Duration(wall.UnixMicro()-int64(began))*time.Microsecond)
-	switch {
-	case t.bars.acceptedAt != 0:
-		return durationpb.New(since + pb.MaxTTL)
-	case t.restored.takenAtUnix != 0:
-		return durationpb.New(since)
+	if t.restored.takenAtUnix == 0 {
+		return nil
 	}
-	return nil
+	return durationpb.New(max(0, time.Duration(wall.UnixMicro()-int64(t.restored.firstRevision))*time.Microsecond))
 }
 
 // RevisionAfter returns where a cluster that is restored from a backup starts to count: at the wall clock

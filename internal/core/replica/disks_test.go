@@ -84,6 +84,35 @@ func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.
 	}
 }
 
+// To the originals, their processes have restarted while s1 died.
+func TestOriginalsOfAMajorityThatWasMovedAtOnceLoseNothing(t *testing.T) {
+	s := played(t, "run 1s", "move s2 s3", "run 2s", "ask s1 put k acknowledged via=session", "off s1", "move-back s2 s3", "run 100ms")
+	s.losesNothing(known.Bug(t, "majority-moved-at-once"), func() { s.playAll("start s2 s3") })
+}
+
+// Damage to a log's last write, after a crash, is read as a write that never finished. Here both holders of the write have it.
+func TestRotInTheTailsOfAMajorityIsNoticed(t *testing.T) {
+	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 put k acknowledged", "restore-blocks s1 s2", "run 100ms")
+	s.losesNothing(known.Bug(t, "rot-in-the-tail"), func() { s.playAll("start s1 s2 s3") })
+}
+
+// Of the two holders of a write, s1 is put back, and s3 sets its data aside. That is two bad disks of three.
+func TestAnOldDiskBesideDataThatWasSetAsideLosesNothing(t *testing.T) {
+	s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged", "off s3", "restore-blocks s1", "run 100ms", "start s1 s2", "run 1s")
+	s.losesNothing(known.Bug(t, "census-excuses-a-voter"), func() { s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1}) })
+}
+
+// losesNothing expects a bug to break a promise, and only after the last step.
+func (s *script) losesNothing(bug *known.Mark, lastStep func()) {
+	if s.Err() != nil || !strings.Contains(s.out.String(), "acknowledged: ok") {
+		s.t.Fatal(&s.out, s.Err())
+	}
+	lastStep()
+	if s.Run(world.Promptly); s.Err() != nil {
+		bug.Errorf("%v", s.Err())
+	}
+}
+
 func TestAVoterWhoseIdentityHasRottedIsNotWaitedFor(t *testing.T) {
 	for config, serves := range map[uint64]bool{0: false, 1: true, 2: false} {
 		s := played(t, "off s1 s2 s3", "start s1 s2", "run 1s")

@@ -188,6 +188,9 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 			return nil, err
 		}
 		m.Members = m.Members.After(step, m.Applied)
+		if step.Kind == wire.Step_EPOCH {
+			m.Leases.FinishAcceptance()
+		}
 		return nil, nil
 	}
 	m.noteProposal(proposalOf(e, batch))

@@ -43,6 +43,27 @@ func TestAStateOfALaterVersionIsNotTakenForDamage(t *testing.T) {
 	}
 }
 
+func TestALossThatWasAcceptedAtVersion8RaisesEtcdsRevisionAtTheUpgrade(t *testing.T) {
+	const acceptedAt = 1_000_000
+	disk, m := foundedMemory(t)
+	apply := func(kind raftpb.EntryType, data []byte) {
+		_, err := m.Apply(0, &raftpb.Entry{Type: &kind, Index: new(m.Applied.Index + 1), Term: new(uint64(2)), Data: data}, false)
+		must(t, err)
+	}
+	accept := &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: acceptedAt}}}
+	apply(raftpb.EntryNormal, wire.Encode(&wire.Batch{Rules: wire.RulesAt(8), Commands: []*wire.Command{accept}}))
+	upgrade := m.Members.Step(wire.Step_UPGRADE)
+	upgrade.Version = 9
+	apply(raftpb.EntryConfChangeV2, wire.Encode(ConfChange(upgrade)))
+	apply(raftpb.EntryConfChangeV2, wire.Encode(ConfChange(m.Members.NextEpoch(acceptedAt))))
+	u := m.TakeUpdate()
+	_, err := NewStorer().Store(disk, u)
+	must(t, err)
+	if m.Keyspace.Stored(0, m.Applied.Index); m.Keyspace.Revision() < acceptedAt {
+		t.Errorf("etcd's revision is %d", m.Keyspace.Revision())
+	}
+}
+
 func foundedMemory(t *testing.T) (Writer, *Memory) {
 	disk := records{}
 	must(t, Found(disk, &pb.Configuration{ClusterId: "ours", Number: 1, Servers: voters(1, 2, 3)}))

@@ -79,9 +79,11 @@ func Recover(d disk.Disk, dir, from string, w io.Writer, now time.Time) (r Recov
 		if err := errors.Join(r.markHistory(remains.Store), replay(remains.Store, log.Entries[committed:])); err != nil {
 			return err
 		}
-		if log.Short != "" {
+		switch {
+		case remains.LogOvertaken:
+		case log.Short != "":
 			r.LogDamage = "the log is damaged: " + log.Short
-		} else if log.Writes < remains.LogWrites {
+		case log.Writes < remains.LogWrites:
 			r.LogDamage = fmt.Sprintf("the log is damaged: it has lost its last %d writes", remains.LogWrites-log.Writes)
 		}
 		r.SetAside = remains.SetAside()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk/disktest"
 )
@@ -39,5 +40,34 @@ func TestARestoreLeavesTheDirectoryAtTheBackupsVersion(t *testing.T) {
 	must(t, err)
 	if names, _ := d.FS.List("new"); !slices.Contains(names, "tenure-format-8") {
 		t.Errorf("a backup of version 8 has left %v", names)
+	}
+}
+
+func TestALogThatAnUnfinishedInstallHasOvertakenIsNotCalledDamaged(t *testing.T) {
+	mem := survivor(t, 10)
+	d := disktest.On(mem)
+	must(t, found(t, d, "behind", "old-cluster").Close())
+	must(t, d.Move("old/data/state", "behind/data/incoming"))
+	r, err := Recover(d, "behind", "", new(bytes.Buffer), takenAt)
+	if err != nil || r.LogDamage != "" || r.Index != 7 {
+		t.Errorf("recovered %+v (%v)", r, err)
+	}
+}
+
+func TestABackupAtVersion8KeepsTheKnownPositions(t *testing.T) {
+	d, key := disktest.On(vfs.NewMem()), []byte("sorders")
+	record := wire.Encode(&wire.Shard{Name: "orders", Known: &wire.Known{Position: 1000, MaxLag: 100}})
+	old := found(t, d, "old", "old-cluster")
+	defer old.Close()
+	must(t, old.Store().Update(func(w state.Writer) error { w.Set(key, record); return nil }))
+	var file bytes.Buffer
+	_, err := Write(&file, old.Store(), takenAt)
+	must(t, err)
+	_, err = Restore(d, bytes.NewReader(file.Bytes()), "new", takenAt)
+	must(t, err)
+	restored := found(t, d, "new", "new-cluster")
+	defer restored.Close()
+	if got, _, err := restored.Store().Get(key); !bytes.Equal(got, record) || !bytes.HasPrefix(file.Bytes(), []byte(firstLine(formatOf8))) {
+		t.Errorf("the shard's record is %q (%v), from a file that begins %.20q", got, err, file.Bytes())
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
+	"tenure/internal/storage/raftlog"
 	"tenure/internal/storage/store"
 )
 
@@ -21,6 +22,8 @@ type Remains struct {
 	// LogDir is the log itself, which may only be read, and LogWrites what it is known to have synced.
 	LogDir    string
 	LogWrites uint64
+	// LogOvertaken says that the log is sound, and was about to give way to the state, which is a snapshot.
+	LogOvertaken bool
 	// Home is the name of the directory that they are in, and Others those of the rest that have a state.
 	Home   string
 	Others []string
@@ -64,8 +67,24 @@ func Salvage(d disk.Disk, path, home string, use func(Remains) error) error {
 	// The identity is only evidence here, so a damaged one is no reason to stop.
 	identity := new(wire.IdentityFile)
 	_ = d.ReadMessage(dir.path(home, identityFile), identity)
+	overtaken := state == dir.path(home, incomingDir) && dir.logLacks(home, s)
 	others := slices.DeleteFunc(homes, func(other string) bool { return other == home })
-	return errors.Join(use(Remains{s, dir.path(home, logDir), identity.LogWrites, home, others}), s.Close())
+	return errors.Join(use(Remains{s, dir.path(home, logDir), identity.LogWrites, overtaken, home, others}), s.Close())
+}
+
+// logLacks reports false if it cannot tell.
+func (d *Dir) logLacks(home string, s *store.Store) bool {
+	log, err := raftlog.OpenReadOnly(d.disk, d.path(home, logDir))
+	if err != nil {
+		return false
+	}
+	defer log.Close()
+	head, err := s.Head()
+	if err != nil {
+		return false
+	}
+	held, err := log.Holds(head.Applied)
+	return err == nil && !held
 }
 
 // homes returns the names of the directories that have a state, oldest first.

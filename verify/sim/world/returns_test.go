@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/known"
 )
@@ -216,5 +218,48 @@ func TestAnAcceptanceThatIsItselfLostRepeatsNoToken(t *testing.T) {
 		}
 		last = token
 		n.Kill()
+	}
+}
+
+// It would then be no member, and the status would soon say nothing of the only copy of the lost writes.
+func TestHealingLeavesAServerWithALostHistoryAlone(t *testing.T) {
+	s := newForkStory(t, 1)
+	s.bringBack(s.lose(losses["elections"]), 0)
+	s.Server("s4")
+	s.setSpares(&pb.SetSparesRequest{Spares: []string{"s4"}, DeadAfter: durationpb.New(deadAfter)})
+	if s.nothingBeginsFor(3 * deadAfter); len(s.status().OtherHistories) != 1 {
+		t.Errorf("the status is {%v}", s.status())
+	}
+}
+
+func TestANodeThatKnewNothingOfALostHistoryGetsNoTokenOfIt(t *testing.T) {
+	bug, s := known.Bug(t, "lost-history-goes-unseen"), newForkStory(t, 1)
+	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}
+	s.fill(50)
+	s.makeHistory()
+	s.told.Kill()
+	s.putBack(disks)
+	if token := s.acquire(s.join("bystander", nil), "lost"); token <= s.lostToken {
+		bug.Errorf("token %d follows %d", token, s.lostToken)
+	}
+}
+
+func TestNoLeaseOfALostHistoryOutlastsTheAcceptance(t *testing.T) {
+	bug, s := known.Bug(t, "acceptance-has-gaps"), newForkStory(t, 1)
+	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}
+	acquire := func(node string) *pb.Answer {
+		incarnation := s.insist(pb.CallOf(&pb.RegisterRequest{Node: node})).GetRegister().GetIncarnation()
+		return s.ask(s.Leader(), pb.CallOf(&pb.AcquireRequest{Shard: "long", Node: node, Incarnation: incarnation, Ttl: durationpb.New(pb.MaxTTL)}))
+	}
+	runsUntil := s.Now() + pb.MaxTTL
+	if refusal := acquire("cut-off").GetRefusal(); refusal != nil {
+		t.Fatal(refusal)
+	}
+	s.makeHistory()
+	s.putBack(disks)
+	s.await("a bar", 10*time.Second, func() bool { return s.Leader() != nil && s.Leader().Status().Cluster.LostHistory != nil })
+	s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+	if s.Run(Promptly); acquire("next").GetAcquire() != nil && s.Now() < runsUntil {
+		bug.Errorf("the shard is granted again with %v of the lost lease left", runsUntil-s.Now())
 	}
 }

@@ -111,8 +111,9 @@ func (h *healer) idle(id uint64) time.Duration {
 }
 
 // anyoneHears spares a voter that is only cut off from us. The fault may as well be ours.
+// It also spares one that has another history, of which the status must go on telling until an operator has chosen.
 func (h *healer) anyoneHears(id uint64) bool {
-	return h.Peers.Live(id) || slices.ContainsFunc(h.State.Members.Config().Servers, func(s *pb.Server) bool {
+	return h.Peers.Live(id) || h.Peers.Parted(id) || slices.ContainsFunc(h.State.Members.Config().Servers, func(s *pb.Server) bool {
 		return h.Peers.Live(s.Id) && slices.Contains(h.Peers.Get(s.Id).Gossip.GetHears(), id)
 	})
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The configuration keeps the record with which a server joined, and nothing compared that with its flags.
 
-**Fix.** The [checkup](bug-expired-server-stays-leader.md) compares the name, the zone and the three addresses. Any difference is in the log, the status, `tenure health` and the alerts. If nothing listens at an address to which callers are sent, the server is also unready, and leads only if no other can.
+**Fix.** The [checkup](bug-expired-server-stays-leader.md) compares the name, the zone and the three addresses. Any difference is in the log, the status, `tenure health`, the alerts and a reshape's warnings. If nothing listens at an address to which callers are sent, the server is also unready, and leads only if no other can.
 
 **Other ways.** A refusal to start would have stopped, at an upgrade, servers whose flags had long differed harmlessly, perhaps a majority. To adopt the new flags needs a new step of the log, and would let a copy of a directory move its original's address. So the record still changes only by a replacement.
 

@@ -61,6 +61,8 @@ func (s *server) examine(ctx context.Context, view *pb.View) *wire.Checkup {
 		return nil
 	}
 	running := s.self.ReachedAt(recorded.Address)
+	running.RaftAddress = s.self.ReachedAt(recorded.RaftAddress).RaftAddress
+	running.HttpAddress = s.self.ReachedAt(recorded.HttpAddress).HttpAddress
 	c := &wire.Checkup{Mismatch: mismatch(running, recorded)}
 	switch {
 	case s.Certs != nil && time.Now().After(s.Certs.Expires()):

@@ -93,6 +93,9 @@ func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.
 		return nil, err
 	}
 	answer, err := s.ask(ctx, replica.Request{Call: call, Sightings: sightings})
+	if response := answer.GetReshape(); response != nil { // Its zones are the recorded ones, whatever the servers now run with.
+		response.Warnings = append(response.Warnings, cluster.Warnings...)
+	}
 	return answer.GetReshape(), err
 }
 

@@ -70,6 +70,8 @@ func TestAServerWhoseFlagsHaveChangedIsReportedAndNotHandedTheLead(t *testing.T)
 	c.tenure("cluster", "transfer", m.name).fails("new callers cannot reach " + m.name)
 	restart("--zone=elsewhere")
 	c.comesToSay(`^degraded\n  ` + m.name + ` runs with the zone "elsewhere", but joined with "zone-.*\n$`)
+	plan := c.tenure(append([]string{"cluster", "reshape", "--dry-run"}, addresses(c.servers)...)...).succeeds()
+	matches(t, plan.stderr.String(), "warning: "+m.name+" runs with the zone")
 	restart("--zone=zone-" + m.name)
 	c.comesToSay("^healthy")
 }

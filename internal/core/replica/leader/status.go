@@ -75,7 +75,7 @@ func (d *desk) status() *pb.StatusResponse {
 			p.Reason += ", but " + trouble
 		}
 		status.Progress = append(status.Progress, p)
-		if p.Live {
+		if p.Live || p.Deaf {
 			status.Warnings = append(status.Warnings, d.warnings(s)...)
 		}
 	}

@@ -58,12 +58,12 @@ const (
 	// One whose server leads, or is being removed, tries within this long. A new leader has a ttl until it needs all of its cores, and a newcomer
 	// is a learner for two seconds. Thousands of handshakes take that long, and would otherwise be made with no news coming.
 	leaveWithin = 1500 * time.Millisecond
+	// A list that falls silent is given twice as long for a page the next time, up to this.
+	maxPageTime = 16 * time.Second
 	// See Update.Current.
 	currentFor = time.Second
 	// While the caller is busy, this much is read for its next update.
 	aheadMessages, aheadBytes = 256, 1 << 20
-	// Two clocks that are each within 1% of true time part by no more than one in this many.
-	driftPart = 50
 )
 
 // Follow hands each the holders of the shards with the prefix, and then keeps it told of who holds them. It is what a [Router] runs on,
@@ -124,6 +124,8 @@ type following struct {
 	within  string // The prefix of the map so far, if a certificate has narrowed it.
 	highest uint64 // Of all that it has been given. It is given none lower, unless the cluster has lost that history.
 
+	pageTime time.Duration // How long the next list waits for a page. On a thin link, one that is on its way passes for silence.
+
 	lacks map[string]bool // The servers that have said that the changes after reached are gone.
 
 	// A round asks each server once. It ends when one has served for a while, or all have failed.
@@ -145,22 +147,11 @@ type tap struct {
 	since   time.Time // When it became the source.
 	within  string
 	held    []*pb.WatchResponse
-}
 
-// A postmark is when a stream's last message was sent, by the server's clock and by ours.
-type postmark struct {
-	after time.Duration
-	at    time.Time
-}
-
-// next dates a message that has just arrived. That may be long after it was sent, since buffers on the way hold minutes of news.
-func (p postmark) next(m *pb.WatchResponse) postmark {
-	next := postmark{time.Duration(m.SentAfterUs) * time.Microsecond, time.Now()}
-	gap := next.after - p.after
-	if latest := p.at.Add(gap + gap/driftPart); p.after != 0 && latest.Before(next.at) {
-		next.at = latest
-	}
-	return next
+	rival    bool          // It was opened to race a list: see rivals.go.
+	rivals   int           // How many have raced its own.
+	pageTime time.Duration // How long it waits for a page.
+	listed   int           // The bytes of its pages so far.
 }
 
 // A hearing is a tap's next message, or else why it has ended.
@@ -194,8 +185,15 @@ func (f *following) hear(h hearing) error {
 	case h.anew && f.reached != 0 && isEmpty(h.message): // The list waits for its turn, and another server may yet have the changes.
 		return nil
 	}
+	for _, page := range h.message.Pages {
+		h.listed += len(page)
+	}
+	if f.trails(h) {
+		h.held = append(h.held, h.message)
+		return nil
+	}
 	for _, other := range f.taps {
-		if other != h.tap && (h.tap != f.source || !other.better) {
+		if other != h.tap && (h.tap != f.source || !other.better || other.rival && h.message.Revision != 0) {
 			f.close(other)
 		}
 	}
@@ -206,10 +204,12 @@ func (f *following) hear(h hearing) error {
 		f.beginRound(0)
 	}
 	f.hedge.Reset(askAfter)
-	if h.message.Server != nil {
+	if h.message.Server != nil || f.listing() && h.message.Revision != 0 { // A list has had the move timer for its rivals.
 		h.exits = f.conn.outranking(h.address)
 		if len(h.exits) > 0 {
 			f.move.Reset(rand.N(leaveWithin))
+		} else if h.rival || h.rivals > 0 {
+			f.move.Reset(untilMove())
 		}
 	}
 	return f.handOn(h.tap, h.message, h.sent)
@@ -239,7 +239,9 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse, sent time.Time)
 		u.vouched = sent.Add(-time.Duration(message.AgeUs) * time.Microsecond)
 	}
 	listing := u.Anew || f.reached == 0
-	f.reached = u.Revision
+	if f.reached = u.Revision; f.reached != 0 {
+		f.pageTime = 0
+	}
 	f.within = from.within
 	f.highest = max(f.highest, u.Revision)
 	f.relist = false
@@ -286,6 +288,9 @@ func (f *following) lose(h hearing) error {
 	}
 	if !h.again && !gone {
 		return h.err
+	}
+	if h.err == errWatchSilent {
+		f.pageTime = max(f.pageTime, min(2*h.pageTime, maxPageTime))
 	}
 	f.tried[h.address] = true
 	f.gone = f.gone || gone
@@ -351,11 +356,15 @@ func untilMove() time.Duration { return moveEvery/2 + rand.N(moveEvery) }
 
 func (f *following) tryBetter() {
 	f.move.Reset(untilMove())
+	if f.listing() {
+		f.tryRival()
+		return
+	}
 	if f.source != nil && len(f.source.exits) > 0 {
 		f.tryExit()
 		return
 	}
-	if f.source == nil || f.listing() || f.relist || len(f.taps) > 1 {
+	if f.source == nil || f.relist || len(f.taps) > 1 {
 		return
 	}
 	sources := f.conn.sources()
@@ -368,7 +377,7 @@ func (f *following) tryBetter() {
 // is at least connected to, for when it is needed.
 func (f *following) tryExit() {
 	f.move.Reset(leaveWithin)
-	if f.listing() || f.relist {
+	if f.relist {
 		return
 	}
 	if exit := queue.Shift(&f.source.exits); f.taps[exit] == nil {
@@ -384,6 +393,11 @@ func (f *following) open(address string) *tap {
 	ctx, cancel := context.WithCancel(f.ctx)
 	t := &tap{address: address, cancel: cancel, anew: request.AfterRevision == 0}
 	f.taps[address] = t
+	patience := watchSilence
+	if t.anew {
+		patience = max(patience, f.pageTime)
+		t.pageTime = patience
+	}
 	tell := func(h hearing) error {
 		if err := f.ahead.Acquire(ctx, h.weight()); err != nil {
 			return err
@@ -397,10 +411,9 @@ func (f *following) open(address string) *tap {
 		}
 	}
 	go func() {
-		var sent postmark
-		again, err := f.conn.watchAt(ctx, address, request, func(m *pb.WatchResponse) error {
-			sent = sent.next(m)
-			return tell(hearing{tap: t, message: m, sent: sent.at})
+		postmarks := f.conn.newPostmarks(ctx, address)
+		again, err := f.conn.watchAt(ctx, address, request, patience, func(m *pb.WatchResponse) error {
+			return tell(hearing{tap: t, message: m, sent: postmarks.date(m)})
 		})
 		_ = tell(hearing{tap: t, again: again, err: err})
 	}()
@@ -408,12 +421,12 @@ func (f *following) open(address string) *tap {
 }
 
 // watchAt is readWatch at one server. What that says of the cluster keeps the Conn current, so that it need not ask the leader.
-func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
+func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, patience time.Duration, each func(*pb.WatchResponse) error) (again bool, err error) {
 	server, err := c.Server(address)
 	if err != nil {
 		return false, err
 	}
-	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, func(m *pb.WatchResponse) error {
+	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, patience, func(m *pb.WatchResponse) error {
 		if m.Server != nil {
 			c.weigh(address, m.Server)
 		}

@@ -11,6 +11,6 @@ and how many recovered depended on the process: 1,423 of 1,670 in one, and 3 and
 **The cure.** A new list is asked only of one server, which has said that it lacks the changes. Until its first page comes, the router goes on asking those that have not said so, and keeps whichever gives it something first.
 To list only when every server has said so would wait for ever beside a dead one.
 
-**What is left.** From its first page on, a router stays with a list however slowly the rest comes.
+**What it left.** From its first page on, [a router stayed with a list](bug-router-stays-with-a-slow-list.md) however slowly the rest came.
 
 **The test** is `TestARouterThatWaitsForANewListGoesOnAskingForItsChanges`.

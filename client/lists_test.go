@@ -1,0 +1,133 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/server/budget"
+	"tenure/internal/server/watch/watchtest"
+	"tenure/verify/bubble"
+)
+
+// A longWire has any width, and delays what comes back by a time that may change.
+type longWire struct {
+	net.Conn
+	arrived net.Conn
+}
+
+func (w longWire) Read(b []byte) (int, error) { return w.arrived.Read(b) }
+func (w longWire) Close() error               { w.arrived.Close(); return w.Conn.Close() }
+
+func lengthen(conn net.Conn, delay func() time.Duration) net.Conn {
+	arrived, end := net.Pipe()
+	underWay := make(chan func(), 1<<12)
+	go func() {
+		defer close(underWay)
+		for {
+			packet := make([]byte, 4096)
+			n, err := conn.Read(packet)
+			if err != nil {
+				return
+			}
+			due := time.Now().Add(delay())
+			underWay <- func() { time.Sleep(time.Until(due)); end.Write(packet[:n]) }
+		}
+	}()
+	go func() {
+		defer end.Close()
+		for deliver := range underWay {
+			deliver()
+		}
+	}()
+	return longWire{conn, arrived}
+}
+
+func TestARoutersAgeIncludesADelayThat(t *testing.T) {
+	for name, delay := range map[string]func(time.Duration) time.Duration{
+		"was there from the start": func(time.Duration) time.Duration { return 700 * time.Millisecond },
+		"grows as slowly as drift": func(passed time.Duration) time.Duration { return passed / 100 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Minute) })
+				c, began := watchtest.NewCluster(t), time.Now()
+				router, err := dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := c.Dial(ctx, address)
+					return lengthen(conn, func() time.Duration { return delay(time.Since(began)) }), err
+				}, "s1:1").Router(patient(t), "")
+				check(t, err)
+				defer router.Close()
+				for range 3000 {
+					time.Sleep(100 * time.Millisecond)
+					if least := delay(time.Since(began)) * 9 / 10; router.Age() < least {
+						t.Fatalf("news takes over %v, and the age is %v", least, router.Age())
+					}
+				}
+			})
+		})
+	}
+}
+
+// The crowded servers have no turn for a list for ten minutes, and only the first of them answers at the start.
+func TestARouterLeavesASlowListOnlyForAFasterOne(t *testing.T) {
+	for crowded, limit := range map[int]time.Duration{1: 20 * time.Second, 2: time.Minute, 3: time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			c, began := watchtest.NewCluster(t), time.Now()
+			c.Grant("a", watchtest.Shards("in/", 20)...)
+			busy, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			for _, s := range c.Servers[:crowded] {
+				go s.Hub().Budget.Work(busy, nil, budget.Bulk, func() { <-busy.Done() })
+			}
+			time.Sleep(time.Second)
+			router, err := dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+				if address != "s1:1" && time.Since(began) < 3*time.Second {
+					return nil, net.ErrClosed
+				}
+				return c.Dial(ctx, address)
+			}, "s1:1").Router(t.Context(), "in/")
+			check(t, err)
+			defer router.Close()
+			if took, lists := time.Since(began), total(c, (*watchtest.Server).Lists); took > limit || lists > 12 {
+				t.Errorf("with %d servers crowded it took %v, and asked for %d lists", crowded, took, lists)
+			}
+			wantNewsWithin(t, time.Second, c, []*client.Router{router})
+		})
+	}
+}
+
+// A thinWire carries 64 KiB a second.
+type thinWire struct{ net.Conn }
+
+func (w thinWire) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b[:min(len(b), 4096)])
+	time.Sleep(time.Duration(n) * time.Second >> 16)
+	return n, err
+}
+
+func TestARouterFillsThoughEachPageIsSecondsOnItsWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c, names := watchtest.NewCluster(t), rand.New(rand.NewPCG(1, 1))
+		shards := make([]string, 10_000)
+		for i := range shards {
+			shards[i] = fmt.Sprintf("in/%x%x%x", names.Uint64(), names.Uint64(), names.Uint64())
+		}
+		c.Grant("a", shards...)
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		router, err := dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := c.Dial(ctx, address)
+			return thinWire{conn}, err
+		}, "s1:1").Router(ctx, "in/")
+		check(t, err)
+		defer router.Close()
+		wantExact(t, c, router)
+	})
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+)
+
+const (
+	// Two clocks that are each within 1% of true time part by no more than one in this many.
+	driftPart = 50
+	// News that seems this much later than a round trip has the clocks compared, once a second at most.
+	seemsLate = 100 * time.Millisecond
+	// They are also compared this often, since a server's clock that runs fast would hide a backlog that grew at the same rate.
+	compareEvery = 5 * time.Minute
+)
+
+// postmarks date a stream's messages by when they were sent. That may be long before they arrive, since buffers on the way hold
+// minutes of news. One-way messages cannot tell a delay from a clock that is slow, so when in doubt it asks the server for its clock.
+// However late the answer, that was read after the question was sent.
+type postmarks struct {
+	askClock func() time.Duration // Zero if there is no answer.
+
+	mu     sync.Mutex
+	origin time.Time     // The earliest, by our clock, that the watch can have begun.
+	began  time.Duration // When it began by the server's.
+	tells  bool          // A server of format 8 does not tell its clock. Its messages are allowed all the drift that there can be.
+	after  time.Duration // How long after the watch began the last message was sent.
+
+	comparing bool
+	asked     time.Time
+	compared  time.Time
+	roundTrip time.Duration
+}
+
+// newPostmarks must be called before the stream is opened.
+func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
+	return &postmarks{origin: time.Now(), compared: time.Now(), askClock: func() time.Duration {
+		server, err := c.Server(address)
+		if err != nil {
+			return 0
+		}
+		d, _ := pb.NewClusterServiceClient(server).Describe(ctx, &pb.DescribeRequest{}) // Without an answer, news goes on seeming late.
+		return time.Duration(d.GetClockUs()) * time.Microsecond
+	}}
+}
+
+// date takes a message that has just arrived.
+func (p *postmarks) date(m *pb.WatchResponse) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now, after := time.Now(), time.Duration(m.SentAfterUs)*time.Microsecond
+	if clock := time.Duration(m.Server.GetClockUs()) * time.Microsecond; clock != 0 {
+		p.began, p.tells = clock-after, true
+	}
+	if !p.tells {
+		p.origin = p.origin.Add((after - p.after) / driftPart)
+	}
+	if latest := now.Add(-after); latest.Before(p.origin) || !p.tells && p.after == 0 {
+		p.origin = latest
+	}
+	p.after = after
+	sent := p.origin.Add(after)
+	inDoubt := now.Sub(sent) > seemsLate+min(p.roundTrip, currentFor/4) || now.Sub(p.compared) > compareEvery
+	if inDoubt && p.tells && !p.comparing && now.Sub(p.asked) >= time.Second {
+		p.comparing, p.asked = true, now
+		go p.compare()
+	}
+	return sent
+}
+
+func (p *postmarks) compare() {
+	clock := p.askClock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.comparing = false
+	if clock == 0 {
+		return
+	}
+	drift := p.asked.Sub(p.compared) / driftPart // No more of a change is believed, since the question itself may have waited.
+	p.origin = p.origin.Add(max(-drift, p.asked.Add(p.began-clock).Sub(p.origin)))
+	p.compared, p.roundTrip = p.asked, time.Since(p.asked)
+}

@@ -6,6 +6,14 @@
 
 **Why the answers cannot settle it.** The node sees one live cluster and some dead addresses. A node of that other cluster, whose other servers have been replaced, sees exactly the same, and is promised that one live address is enough.
 
-**What would.** Something that the node brings: an id, or a state file. Either prevents it today. To require one would stop every program that follows the README. `hold` could keep a state file unasked, if it had a folder that outlasts a reboot; that has not been built.
+So no rule that sees only the list and the answers can be right for both. Nor can the cluster tell it more:
+
+| what the lone cluster could be asked | the two nodes that it cannot tell apart |
+|---|---|
+| whether the dead addresses were once its own | a list of one address, or one name, has no others. And a rightful list may name spares, or aliases that no configuration had, so such nodes would never start |
+| whether it knows the node's name | a stranger's node and a new node of its own are both unknown. Two fleets that both have a `db-1` are both known |
+| whether it has signed the node's certificate | it has, or the bug would not show. An authority for each cluster prevents it |
+
+**What would.** Something that the node brings: an id, or a state file. Either prevents it today. To require one would stop every program that follows the README. `hold` could keep a state file unasked, but a container has no folder that outlasts it, and after a restore such a hidden file would keep every node from the new cluster.
 
 **Test.** `TestALoneStrangerDoesNotCaptureANode` in `client` is expected to fail.

@@ -10,7 +10,7 @@
 // same application. The time is from just before the fault to the first commit of a new or restarted
 // primary. The run fails if a committed row is missing at the end, or if the primary changes with no fault.
 //
-// Its commands patroni-swap, patroni-sick and patroni-move put Patroni on Tenure, through etcd's API (fleet.go and move.go).
+// Its commands patroni-swap, patroni-sick, patroni-move and patroni-restore put Patroni on Tenure, through etcd's API (fleet.go, move.go and restore.go).
 package main
 
 import (
@@ -54,6 +54,8 @@ type commands struct {
 	PatroniSwap patroniSwap `cmd:"" help:"Keep Patroni on Tenure while its leader loses power and all its servers are replaced."`
 	PatroniSick patroniSick `cmd:"" help:"Keep Patroni on Tenure, and have it fail over, while the server that it uses is sick."`
 	PatroniMove patroniMove `cmd:"" help:"Move a running Patroni cluster from etcd to Tenure, with each fault before each step."`
+
+	PatroniRestore patroniRestore `cmd:"" help:"Show the rows that Patroni loses if Tenure is restored without the manual's steps."`
 }
 
 func main() {

@@ -163,6 +163,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
+| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
+| [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby can show a row that is later lost | open |
+| [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
+| [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
 | [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
@@ -388,6 +392,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [queued-position-passes-for-hung](bug-queued-position-passes-for-hung.md) | a sound standby declined, and a laggard won | fixed |
 | [python-hung-standby-blocks-for-ever](bug-python-hung-standby-blocks-for-ever.md) | one hung Python standby left shards unled without end | fixed |
 | [close-omits-last-positions](bug-close-omits-last-positions.md) | an orderly restart gave shards to a laggard | fixed |
+| [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly took an old map for a current one | fixed |
+| [router-stays-with-a-slow-list](bug-router-stays-with-a-slow-list.md) | a router stayed with a list however slowly it came | fixed |
 | [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |
 | [hand-over-awaits-a-seat](bug-hand-over-awaits-a-seat.md) | a reshape stalled if the successor needed a voter that had rebooted | fixed |
 | [slow-look-up](bug-slow-look-up.md) | name servers that were slow or down cut nodes off, and kept a cluster from electing a leader | fixed |

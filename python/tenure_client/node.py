@@ -99,8 +99,8 @@ class Node:
         self.ended.set()
         post(self._loop, self._agent.close, planned, timeout)
         began, patience = now(), self._margin + self._calls_to_leave * timeout
-        while not self._finished.is_set() and (left := max(began, self._agent.leaving_since) + patience - now()) > 0:
-            self._finished.wait(left)
+        while not self._finished.wait(began + patience - now()) and self._agent.leaving_since > began:
+            began = self._agent.leaving_since
         self._log.written.wait(LOG_GRACE)
 
     def _run(self, work: Coroutine[Any, Any, None]) -> None:

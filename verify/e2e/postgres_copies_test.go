@@ -14,7 +14,7 @@ func TestAcceptancePostgresStreamsToNoCopyOfAStandby(t *testing.T) {
 	d, primary := idle(t)
 	original := d.others(primary)[0]
 	d.crash(original)
-	d.shell(original, fmt.Sprintf(`mkdir copy; cp -a data role.conf copy; chown postgres copy; cd copy; rm data/postmaster.opts data/postmaster.pid
+	d.shell(original, fmt.Sprintf(`mkdir copy; cp -a data role.conf copy; chown postgres copy; cd copy; rm -f data/postmaster.opts data/postmaster.pid
 		PGPASSFILE=%s/pgpass %s/pg_ctl -D data -l log -o '-h %s110 -p 15432' start`, d.dir, asPostgres, d.subnet))
 	logged := func(text string) bool {
 		return strings.Contains(string(must(os.ReadFile(d.path(original, "copy/log")))), text)

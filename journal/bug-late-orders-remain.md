@@ -11,11 +11,11 @@
 | a pause, a reshape or a transfer | A resume or a cancel that found nothing, or a transfer to the sitting leader | Those renew no date |
 
 **Fix.** A revocation outdates moves, and no longer turns one that was made earlier into the acceptance of a loss. A move outdates drains of its node, and rebalancing. A resume that finds nothing outdates pauses.
-A retirement that deletes is outdated by whatever outdates a move of the shard. `Conn` gives no new date to that, nor to a move that does not say whether it accepts a loss.
+A retirement that deletes is outdated by whatever outdates a move of the shard, and by a key that is newer than its date. `Conn` gives no new date to that, nor to a move that does not say whether it accepts a loss.
 
 **Cost.** A retirement fails if one of its shards loses a lease while the command runs, and must be run again.
 
 **Test.** `dates_test.go` in `internal/core/state`.
 
-**What is left.** A shard with no holder and no candidate is not in the table, so nothing dates its last lease. `TestALateRetirementSparesAShardThatHasSinceBeenUsedAndLeft` is expected to fail. One date for all such shards would refuse every retirement in a fleet that acquires and releases all the time.
-A cancel that finds nothing and a transfer to the sitting leader are not logged, so they still renew no date.
+**What is left.** A shard with no holder and no candidate is not in the table, so only its keys date it, and a call reads only 4,096 of them between its shards. One date for all such shards would refuse every retirement in a fleet that acquires and releases all the time.
+A cancel that finds nothing and a transfer to the sitting leader are not logged, so they still renew no date, and a transfer is dated only by its term. `TestALateTransferUndoesNoneToTheSittingLeader` in `verify/sim/world` is expected to fail.

@@ -445,7 +445,7 @@ type RetireRequest struct {
 	// Let the names be used again. Metadata that was deleted does not come back, so it is CONFLICT while only a part of a shard's has been.
 	Undo bool `protobuf:"varint,5,opt,name=undo,proto3" json:"undo,omitempty"`
 	// Optional, as in a MoveRequest: no retirement has been undone since, or for an undo, none of these shards has been retired since.
-	// Nor is metadata deleted if a shard that is not yet retired has since been moved or paused, or has lost a lease.
+	// Nor is metadata deleted if a shard that is not yet retired has since been moved, paused or written to, or has lost a lease.
 	IfNoneSince *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	// The keys to delete, of the first shards in order. LeaseService.Retire finds them, and discards whatever the caller has put here.
 	// In a session a Retire deletes only these, and is not checked for mistyped names.

@@ -9,7 +9,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 // dated gives a request the date that a client would now.
@@ -170,12 +169,11 @@ func TestAResumeThatFindsNothingOvertakesAPause(t *testing.T) {
 }
 
 func TestALateRetirementSparesAShardThatHasSinceBeenUsedAndLeft(t *testing.T) {
-	bug := known.Bug(t, "late-orders-remain")
 	s := newServer(t)
-	late := s.dated(&pb.RetireRequest{Shards: []string{"a"}})
+	late := &pb.RetireRequest{Shards: []string{"a"}, DryRun: true, IfNoneSince: new(s.Leases.Revision())}
 	s.do(s.put("k", "v", &pb.PutRequest{}))
 	s.release()
-	if s.do(pb.CallOf(late))[0].GetRefusal() == nil {
-		bug.Errorf("the shard is retired, and its new key will be deleted")
+	if a := s.query(pb.CallOf(late)); a.GetRefusal().GetReason() != pb.Reason_TOO_OLD {
+		t.Errorf("the trial with which it begins is answered {%v}", a)
 	}
 }

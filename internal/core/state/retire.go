@@ -157,15 +157,22 @@ func refuseRetire(from Reader, r *pb.RetireRequest, name string, retired bool) (
 		return lease.RefuseNotRetired(name), nil
 	case record.Token != 0 && !r.Undo && !r.KeepMetadata:
 		return lease.RefuseRetiringHeld(name, record.Holder), nil
-	case retired || record.Name != "":
+	case retired, record.Name != "" && (r.KeepMetadata || r.IfNoneSince == nil):
 		return nil, nil
 	}
-	found := false
-	err := scanKeys(from, string(appendMetaKey(nil, name, "")), "", func(_, _ []byte) bool {
-		found = true
-		return false
+	// The table cannot date the leases of a shard that has left it, but its keys can. A call reads a page of them, as one that deletes does.
+	keys, bytes, newer := 0, 0, false
+	err := scanKeys(from, string(appendMetaKey(nil, name, "")), "", func(key, record []byte) bool {
+		_, revision, _ := decodeMeta(key, record) // One that is damaged may go.
+		newer = !r.KeepMetadata && r.IfNoneSince != nil && revision > *r.IfNoneSince
+		keys += len(r.Shards)
+		bytes += len(r.Shards) * len(record)
+		return !newer && keys < pb.MaxErased && bytes < maxErasedBytes
 	})
-	if _, littered := errors.AsType[Unfinished](err); found || littered { // Keys that have been deleted show that the name is right too.
+	switch _, littered := errors.AsType[Unfinished](err); {
+	case newer:
+		return pb.Refuse(pb.Reason_TOO_OLD, "shard %s has been written to since the revision given; ask again with a later one", name), nil
+	case keys > 0, littered, err == nil && record.Name != "": // Keys that have been deleted show that the name is right too.
 		return nil, nil
 	}
 	return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder, no candidate and no metadata; check its name", name), err

@@ -250,6 +250,8 @@ func (s *state) triesRetire(r *pb.RetireRequest) pb.Reason {
 			return pb.Reason_NOT_FOUND
 		case !r.Undo && !r.KeepMetadata && s.leases[shard].token != 0:
 			return pb.Reason_HELD
+		case !retired && !r.KeepMetadata && s.writtenSince(shard, r.IfNoneSince):
+			return pb.Reason_TOO_OLD
 		case !retired && !s.inUse(shard) && len(s.listMeta(&pb.ListMetaRequest{Shard: shard}).Items) == 0:
 			return pb.Reason_NOT_FOUND
 		}
@@ -261,6 +263,15 @@ func (s *state) triesRetire(r *pb.RetireRequest) pb.Reason {
 		return pb.Reason_CONFLICT
 	}
 	return 0
+}
+
+func (s *state) writtenSince(shard string, date *uint64) bool {
+	for k, v := range s.values {
+		if k.shard == shard && since(date, v.revision) {
+			return true
+		}
+	}
+	return false
 }
 
 // finds takes a first page. The leader may count more shards as unled than are vacant.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 // The leader's answers to one follower are lost, and all else arrives.
@@ -36,5 +37,20 @@ func TestAHeartbeatThatIsRefusedRenewsNothing(t *testing.T) {
 	s.Run(Promptly)
 	if held && !inDoubt {
 		t.Errorf("every heartbeat was said to have had no effect, and the lease has outlived its ttl by %v", 10*ttl/4-ttl)
+	}
+}
+
+func TestALateTransferUndoesNoneToTheSittingLeader(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "late-orders-remain")
+	s := newStory(t)
+	leader := s.Leader()
+	late := pb.CallOf(&pb.TransferRequest{Name: s.followers()[0].Name, IfTerm: leader.Term()})
+	if refusal := s.ask(leader, pb.CallOf(&pb.TransferRequest{Name: leader.Name, IfTerm: leader.Term()})).GetRefusal(); refusal != nil {
+		t.Fatal(refusal)
+	}
+	s.ask(leader, late)
+	if s.Run(Promptly); s.Leader() != leader {
+		bug.Errorf("%v leads", s.Leader())
 	}
 }

@@ -279,10 +279,28 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 	n := s.office.Nodes()[0]
 	s.office.Propose(command(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name}}}))
 	s.office.Apply(s.now, s.office.TakeProposals()[0])
-	for _, id := range n.Held { // The others have been sounded out.
-		s.chooser.soundings[id] = sounding{token: s.office.Shard(id).Token, willing: true}
-	}
 	want := len(n.Held) - s.chooser.Drain(s.now, n)
+	for sounded := map[string]bool{}; len(sounded) < want; {
+		before, questions := len(s.chooser.soundings), 0
+		s.now = s.now.Add(time.Millisecond)
+		s.chooser.TakeNotices(s.now, func(id lease.NodeID, notice *pb.Notice) {
+			questions += len(notice.Canvass)
+			for _, shard := range notice.Canvass {
+				if id != n.ID {
+					sounded[shard] = true
+					s.chooser.Bid(s.now, s.office.Node(id), []*pb.BidRequest_Bid{{Shard: shard, CanvassedAt: notice.Revision}})
+				}
+			}
+		})
+		if begun := len(s.chooser.soundings) - before; begun > sliceSize || questions == 0 || questions > 2*sliceSize+maxNamed {
+			t.Fatalf("%d of %d shards had been sounded out, and one call began %d more and put %d questions", before, want, begun, questions)
+		}
+	}
+	for s.chooser.turns.len() > 0 {
+		s.now = s.now.Add(time.Millisecond)
+		s.chooser.TakeNotices(s.now, func(lease.NodeID, *pb.Notice) {})
+	}
+	s.chooser.Drain(s.now, n)
 	for asked := 0; asked < want; {
 		before := asked
 		s.chooser.TakeNotices(s.now, func(_ lease.NodeID, notice *pb.Notice) { asked += len(notice.Yield) })

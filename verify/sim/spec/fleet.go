@@ -281,10 +281,11 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 	}
 	page, found := a.GetFindLeases(), 0
 	leases := s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases
-	stranded := map[string]bool{}
+	stranded, kept := map[string]bool{}, map[string]bool{}
 	for _, got := range page.GetLeases() { // No list has a vacant shard that nobody stands for, but a pause may keep one for its last holder, or its candidates have died.
 		stranded[got.Shard] = strings.Contains(got.WhyUnled, "has died") && s.retired[got.Shard] == 0
-		awaited := got.HolderExpected || stranded[got.Shard]
+		kept[got.Shard] = got.HolderExpected && s.mayBeKeptFor(got.Shard, got.LastHolder)
+		awaited := kept[got.Shard] || stranded[got.Shard]
 		if strings.HasPrefix(got.Shard, r.Prefix) && !slices.ContainsFunc(leases, func(l *pb.Lease) bool { return l.Shard == got.Shard }) && awaited {
 			leases = append(leases, &pb.Lease{Shard: got.Shard})
 		}
@@ -292,13 +293,19 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 	for _, l := range leases {
 		wanted := l.Holder == r.Node && (!r.Unled || s.hasCandidates(l.Shard))
 		listed := slices.ContainsFunc(page.GetLeases(), func(got *pb.Lease) bool { return proto.Equal(withoutExplanation(got), l) })
-		if listed && (wanted || r.Unled && (l.Token != 0 || s.paused(l.Shard) || stranded[l.Shard])) {
+		if listed && (wanted || r.Unled && (l.Token != 0 || kept[l.Shard] || stranded[l.Shard])) {
 			found++
 		} else if wanted && page.GetNext() == "" {
 			return false
 		}
 	}
 	return page != nil && found == len(page.Leases)
+}
+
+// mayBeKeptFor takes a vacant shard. If that fell vacant before its pause, only the leader may know who held it.
+func (s *state) mayBeKeptFor(shard, node string) bool {
+	_, known := s.nodes[node]
+	return known && s.paused(shard) && s.retired[shard] == 0 && (s.pinned[shard] == "" || s.pinned[shard] == node)
 }
 
 // remembers reports whether each of a shard's failovers has happened, as often as it is told. A leader may have missed any.

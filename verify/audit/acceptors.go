@@ -19,6 +19,8 @@ const (
 	bidders  = 3
 	intruder = "intruder-" // How the name of a node begins that must never win.
 	sleeper  = "sleeper"
+
+	drainedIntruder = intruder + "drained"
 )
 
 var (
@@ -26,13 +28,13 @@ var (
 	offeredShards  = numbered("offered/", 16) // Their candidates stand once, at the start.
 	wideShards     = numbered("wide/", 4096)  // The most that one Accept may name.
 	dormantShards  = numbered("dormant/", 300)
+
+	bidderNames = numbered("bidder", bidders)
 )
 
 // An acceptor is a node on gRPC sessions, which takes its shards by Accept. Each copy of a request may go
 // through another server.
 type acceptor struct {
-	// A level node always bids position zero, so it is ahead of nobody.
-	level bool
 	caller
 	incarnation, lastID atomic.Uint64
 	wonBy               sync.Map // From a shard to the Accept that last won it.
@@ -74,16 +76,16 @@ func (a *acceptor) beat(ctx context.Context) {
 	}
 }
 
-// bid answers a canvass at random positions, and after a random pause, so that bids arrive in any order.
+// bid answers a canvass after a random pause, so that bids arrive in any order. Positions are random where there are no true ones.
 func (a *acceptor) bid(n *pb.Notice, shards []string, decline bool) {
 	if len(shards) == 0 {
 		return
 	}
 	time.Sleep(rand.N(20 * time.Millisecond))
 	a.once(&pb.BidRequest{Node: a.name, Incarnation: a.incarnation.Load(), Bids: each(shards, func(shard string) *pb.BidRequest_Bid {
-		b := &pb.BidRequest_Bid{Shard: shard, Decline: decline, CanvassedAt: n.Revision}
-		if !a.level {
-			b.Position = rand.Uint64N(1000)
+		b := &pb.BidRequest_Bid{Shard: shard, Position: rand.Uint64N(1000), Decline: decline, CanvassedAt: n.Revision}
+		if shard == handedShard || slices.Contains(offeredShards, shard) || slices.Contains(postedShards, shard) {
+			b.Position = truePosition(shard, a.name)
 		}
 		return b
 	})})
@@ -109,7 +111,7 @@ func (a *acceptor) release(leases []claim) {
 
 // take accepts shards and uses them. Copies of the request go beside it, just after the leases end, and much later.
 func (a *acceptor) take(ctx context.Context, shards []string) {
-	request := a.accept(shards)
+	request, asked := a.accept(shards), now()
 	if rand.IntN(3) == 0 {
 		go a.once(request)
 	}
@@ -118,6 +120,9 @@ func (a *acceptor) take(ctx context.Context, shards []string) {
 		return
 	}
 	for _, c := range leases {
+		a.writeOffered(c, asked)
+	}
+	for _, c := range leases { // From here on a copy may release them.
 		a.wonBy.Store(c.shard, request)
 	}
 	a.hold(ctx, request, leases)
@@ -222,7 +227,6 @@ func intruders(operator caller) []func(context.Context) {
 	unfit.standFor(offeredShards, true)
 	declining.heard = func(n *pb.Notice) { go declining.bid(n, slices.Concat(n.Canvass, n.Invite), true) }
 	declining.standFor(declinedShards, false)
-	drained.level = true // Otherwise it would rightly win whenever it was the furthest.
 	operator.persist(&pb.DrainRequest{Node: drained.name})
 	drained.standFor(offeredShards, false)
 	ahead.seenRevision = 1 << 60

@@ -42,19 +42,25 @@ type vacancy struct {
 	next    *grant   // Nil for the last.
 	failing []string // The nodes that may have had their tries: none is known to have released any of its last three leases of the shard.
 	since   uint64   // The revision at which the last lease ended, or zero.
+	ledAt   instant  // When that lease was last known to be live.
 }
 
-func (e *evidence) vacancies(shards []string) (all []vacancy) {
+func (e *evidence) vacancies(shards []string) []vacancy {
+	return where(e.successions(shards), func(v vacancy) bool { return v.start < v.end })
+}
+
+// successions adds the vacancies that were over before they were known of.
+func (e *evidence) successions(shards []string) (all []vacancy) {
 	released := map[uint64]bool{}
 	for _, c := range where(e.calls, func(c call) bool { return is[*pb.ReleaseRequest](c) && c.reply != nil }) {
 		released[claimOf(c.request).token] = true
 	}
 	for _, shard := range shards {
-		v := vacancy{span{start: e.loaded.start}, shard, nil, nil, 0}
+		v := vacancy{span{start: e.loaded.start}, shard, nil, nil, 0, 0}
 		unreleased := map[string]int{}
 		for _, g := range e.shards[shard] {
-			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.failing, v.since})
-			v.start, v.since = g.dead.at, g.to
+			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.failing, v.since, v.ledAt})
+			v.start, v.since, v.ledAt = g.dead.at, g.to, g.lastLive
 			unreleased[g.node]++
 			if released[g.token] {
 				unreleased[g.node] = 0
@@ -64,7 +70,7 @@ func (e *evidence) vacancies(shards []string) (all []vacancy) {
 		v.end = e.loaded.end
 		all = append(all, v)
 	}
-	return where(all, func(v vacancy) bool { return v.start < v.end })
+	return all
 }
 
 // vacanciesFilled: candidates that stood once, at the start, are given each vacancy. No document gives a bound,
@@ -74,11 +80,17 @@ func vacanciesFilled(e *evidence, t *tally) { e.expectFilled(offeredShards, t) }
 // declinerWait is how long docs/operate/choosing.md has a shard wait for a candidate that declines it.
 const declinerWait = 5 * time.Second
 
+// mayAwaitDecliner reports whether the leader may not have known that the best offer had every write. It does if the last holder made one, and has not had its tries.
+// But there is none at first, and a server that has restarted or joined does not know who that was.
+func (e *evidence) mayAwaitDecliner(v vacancy) bool {
+	return slices.Contains(declinedShards, v.shard) && (v.ledAt == 0 || len(v.failing) > 0 || !e.undisturbed(span{v.ledAt, v.end}))
+}
+
 func (e *evidence) expectFilled(shards []string, t *tally) {
 	var longest time.Duration
 	for _, v := range e.vacancies(shards) {
 		limit := shortTTL + timeLimit
-		if slices.Contains(declinedShards, v.shard) {
+		if e.charged(v.span) > limit && e.mayAwaitDecliner(v) {
 			limit += declinerWait
 		}
 		t.expect(e.charged(v.span) <= limit, v.shard, "was vacant", v.span)

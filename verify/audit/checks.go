@@ -55,6 +55,8 @@ var checks = []check{
 	newCheck("accept-renews-nothing", acceptRenewsNothing, forgeRenewingRepeat),
 	newCheck("only-invited-win", onlyInvitedWin, forgeIntrusion, forgeUninvitedAccept),
 	newCheck("furthest-chosen", furthestChosen, forgeBetterBids, forgeNoBids),
+	newCheck("no-laggard-chosen", noLaggardChosen, forgeLaggards),
+	newCheck("plans-lose-nothing", plannedWorkLosesNothing, forgeLaggards),
 	newCheck("vacancies-filled", vacanciesFilled, forgeLongVacancy),
 	newCheck("pollers-served", pollersServed, forgeLongVacancy, forgeOthersYield),
 	newCheck("candidacies-survive", candidaciesSurvive, forgeLostCandidacy, forgeNoInvitations),

@@ -120,7 +120,7 @@ func workers(ctx context.Context, operator caller, s scribe) []func(context.Cont
 	sweeper := newOnlooker(c, "sweeper")
 	all := []func(context.Context){s.pester, c.readStateFiles, sweeper.beat, sweeper.sweep, newSteward(operator).work,
 		func(ctx context.Context) { meddle(ctx, operator) }, func(ctx context.Context) { revoke(ctx, operator) },
-		func(ctx context.Context) { trespass(ctx, s) }}
+		func(ctx context.Context) { trespass(ctx, s) }, func(ctx context.Context) { plan(ctx, operator) }}
 	for i := range plainNodes {
 		all = append(all, newPlainNode(c, i).work)
 	}
@@ -136,6 +136,9 @@ func workers(ctx context.Context, operator caller, s scribe) []func(context.Cont
 	for i := range bidders {
 		lasting, restless := newBidder(ctx, c, fmt.Sprint("bidder", i), offeredShards), newBidder(ctx, c, fmt.Sprint("restless", i), restlessShards)
 		all = append(all, lasting.beat, lasting.presume(offeredShards), restless.beat, restless.presume(restlessShards), restless.restart)
+	}
+	for _, name := range replicaNames {
+		all = append(all, newReplica(c, name)...)
 	}
 	return append(all, intruders(operator)...)
 }

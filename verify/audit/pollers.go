@@ -27,7 +27,6 @@ type poller struct {
 
 func newPoller(c *cluster, number int) *poller {
 	a := &acceptor{caller: newCaller(c, "node", fmt.Sprint("poller", number), []way{byJSON, byGRPC}[number%2])}
-	a.level = true // Its shards are moved, and a move waits for a target that is behind.
 	a.register()
 	a.standFor(postedShards, false)
 	return &poller{acceptor: a, deadlines: map[claim]instant{}}
@@ -48,6 +47,7 @@ func (p *poller) poll(ctx context.Context) {
 	p.count(k, reply)
 	if n := reply.Notice; n != nil && ctx.Err() == nil {
 		p.hear(n)
+		p.writeLast(n.Yield)
 		go p.release(p.forget(n.Yield))
 		go p.bid(n, n.Canvass, false)
 		p.take(n.Invite)
@@ -82,6 +82,17 @@ func (p *poller) count(k call, reply *pb.HeartbeatResponse) {
 		if slices.Contains(k.request.(*pb.HeartbeatRequest).Tokens, c.token) || reply.Kept && now() < deadline {
 			p.deadlines[c] = max(deadline, until)
 			note(p.recorder, &p.holds, hold{span{now(), until}, c.node, c.shard, c.token})
+		}
+	}
+}
+
+// writeLast leaves the target of about every other move behind for a moment.
+func (p *poller) writeLast(tokens []uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for c, deadline := range p.deadlines {
+		if slices.Contains(tokens, c.token) {
+			newReign(c, numbered("poller", pollers), within(300*time.Millisecond)).write(deadline)
 		}
 	}
 }

@@ -135,12 +135,13 @@ type record struct {
 	notices    []notice
 	listings   []listing
 	faults     []fault
+	reigns     []reign
 	troubles   []string // Things that should have happened and did not, and the reverse.
 }
 
 func (r *record) clone() *record {
 	return &record{r.loaded, slices.Clone(r.calls), slices.Clone(r.holds), slices.Clone(r.trespasses), slices.Clone(r.sightings),
-		slices.Clone(r.relists), slices.Clone(r.notices), slices.Clone(r.listings), slices.Clone(r.faults), slices.Clone(r.troubles)}
+		slices.Clone(r.relists), slices.Clone(r.notices), slices.Clone(r.listings), slices.Clone(r.faults), slices.Clone(r.reigns), slices.Clone(r.troubles)}
 }
 
 func (r *record) faultNamed(name string) fault {

@@ -637,3 +637,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [waking-server-delays-expiry](bug-waking-server-delays-expiry.md) | a follower that woke from a pause kept every lease of etcd's API from ending | fixed |
 | [backups-delete-each-other](bug-backups-delete-each-other.md) | two runs of `backup --keep 1` at once left no backup | fixed |
 | [bubbles-crash-the-race-detector](bug-bubbles-crash-the-race-detector.md) | the client's tests died now and then under `-race` | fixed |
+| [repair-hides-an-aside](bug-repair-hides-an-aside.md) | a power cut during a repair left the cluster waiting for the voter that was being replaced | fixed |

@@ -254,12 +254,12 @@ func (s *Server) setAside() {
 
 // Old reports whether the server has an earlier disk of that id, and has not yet made up for it or been repaired.
 func (s *Server) Old(id uint64) bool {
-	return s.ID() == id && (s.Forgetful() || s.disk.copied) || s.HasSetAside(id)
+	return s.ID() == id && (s.Forgetful() || s.disk.copied) || s.disk.Identity.Configuration == nil && s.HasSetAside(id)
 }
 
-// HasSetAside reports whether the server is a spare that keeps the data of that id.
+// HasSetAside reports whether the server keeps the data of that id.
 func (s *Server) HasSetAside(id uint64) bool {
-	return s.disk.Identity.Configuration == nil && slices.ContainsFunc(s.disk.asides, func(a *pb.Aside) bool { return a.ServerId == id })
+	return slices.ContainsFunc(s.disk.asides, func(a *pb.Aside) bool { return a.ServerId == id })
 }
 
 // HasSetAsideACopy reports whether that data is a copy of the directory, which says nothing of what became of the original.

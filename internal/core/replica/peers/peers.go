@@ -79,6 +79,9 @@ type Peer struct {
 
 	stranger   *pb.Description
 	strangerAt mono.Instant
+	// What answers in its place, as a spare or as the member that this has become, and may keep its data.
+	keeper   *pb.Description
+	keeperAt mono.Instant
 
 	envelopes [wire.Lanes]*wire.Envelope
 	filled    [wire.Lanes]int
@@ -217,25 +220,33 @@ func (t *Table) Removed(p *Peer) bool {
 
 // Stranger notes that another server than the one wanted answers at its address.
 func (t *Table) Stranger(now mono.Instant, wanted uint64, found *pb.Description) {
-	if found.GetStage() != pb.Description_SPARE || pb.ValidName("server", found.Server.GetName()) != nil || found.Backup != "" {
+	if pb.ValidName("server", found.GetServer().GetName()) != nil || found.Backup != "" {
 		return
 	}
 	if membership.KeepsAnothersData(found, t.known.GetClusterId()) {
 		return
 	}
-	p := t.Get(wanted)
-	p.stranger = found
-	p.strangerAt = now
+	p, spare := t.Get(wanted), found.Stage == pb.Description_SPARE
+	if spare {
+		p.stranger, p.strangerAt = found, now
+	}
+	if spare || t.known.Server(found.Server.Id) != nil && found.Configuration.GetNumber() <= t.known.Number {
+		p.keeper, p.keeperAt = found, now
+	}
 }
 
 // SpareInPlaceOf returns the spare that answers at a silent server's address and under its name, or nil. An address alone
 // proves nothing: it may have been given to another machine, while its owner restarts elsewhere with its data.
 func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
 	p := t.Get(id)
-	if t.Live(id) || t.env.Since(p.strangerAt) >= strangerMemory || p.stranger.GetServer().GetName() != t.Name(id) {
+	return t.inPlaceOf(id, p.stranger, p.strangerAt).GetServer()
+}
+
+func (t *Table) inPlaceOf(id uint64, found *pb.Description, at mono.Instant) *pb.Description {
+	if t.Live(id) || t.env.Since(at) >= strangerMemory || found.GetServer().GetName() != t.Name(id) {
 		return nil
 	}
-	return p.stranger.GetServer()
+	return found
 }
 
 // SpareBuild is what that spare runs.
@@ -243,7 +254,7 @@ func (t *Table) SpareBuild(id uint64) *pb.Build { return t.Get(id).stranger.GetB
 
 // SetAside reports whether that spare has set aside the server's data, and knew of no voters that we do not. Data that has lost
 // its id is taken for the server's if it is of this very configuration, in which that address had no other.
-// A copy of the directory shows nothing: its original may be whole, and seated.
+// A copy of the directory shows nothing: its original may be whole, and seated. The spare may since have joined in a repair.
 func (t *Table) SetAside(id uint64) bool {
 	last := t.known.Number
 	if !slices.ContainsFunc(t.known.Servers, func(s *pb.Server) bool { return s.Joining || s.Leaving }) {
@@ -253,7 +264,8 @@ func (t *Table) SetAside(id uint64) bool {
 		nameless := a.ServerId == 0 && a.ClusterId == t.known.ClusterId && a.Config == t.known.Number
 		return !a.Copied && (nameless || a.ServerId == id && a.Config <= last)
 	}
-	return t.SpareInPlaceOf(id) != nil && slices.ContainsFunc(t.Get(id).stranger.Asides, theirs)
+	p := t.Get(id)
+	return slices.ContainsFunc(t.inPlaceOf(id, p.keeper, p.keeperAt).GetAsides(), theirs)
 }
 
 // Needed returns the last entry that no server is waiting for, given our own. Every server keeps the log after

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 func TestWhoeverIsServedCanBeBanned(t *testing.T) {
@@ -27,5 +28,12 @@ func TestEveryCallCarriesItsCertificateToTheLeader(t *testing.T) {
 	caller, put := member(), pb.CallOf(&pb.PutRequest{Node: "kv/1", Shard: "kv/1"})
 	if refusal := caller.Authorize(put); refusal != nil || put.Certificate != caller.Certificate {
 		t.Errorf("a put is refused with %v, and carries %v", refusal, put.Certificate)
+	}
+}
+
+func TestAServersOlderCertificatesCanBeBanned(t *testing.T) {
+	bug := known.Bug(t, "ban-limits")
+	if refusal := pb.CallOf(&pb.BanRequest{Role: "server", Name: "s1", BeforeUnix: 1}).Validate(); refusal != nil {
+		bug.Errorf("%v", refusal)
 	}
 }

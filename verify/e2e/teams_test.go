@@ -23,6 +23,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
+	"tenure/verify/known"
 )
 
 func (c *cluster) issueFor(role certs.Role, name string, prefixes ...string) string {
@@ -182,6 +183,15 @@ func TestIssuingCertificatesForTeams(t *testing.T) {
 		issue(strings.Fields(args)...).fails(cause)
 	}
 	equal(t, must(os.ReadFile(filepath.Join(dir, "node-a", certs.CertFile))), before)
+}
+
+func TestInitGivesNoNodeAllShardsUnasked(t *testing.T) {
+	t.Parallel()
+	bug, dir := known.Bug(t, "certificate-for-all-shards"), t.TempDir()
+	launch(t, nil, "certs", "init", "--dir", dir, "--nodes", "a").succeeds()
+	if must(certs.Inspect(filepath.Join(dir, "node-a"))).Prefixes().All() {
+		bug.Errorf("its certificate is for all shards")
+	}
 }
 
 func TestAPrefixIsWhatWasTyped(t *testing.T) {

@@ -167,13 +167,17 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby can show a row that is later lost | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
+| [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
+| [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
+| [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
+| [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | open |
+| [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
 | [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
 | [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
-| [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
 | [census-excuses-a-voter](bug-census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | open |
@@ -182,7 +186,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lost-history-goes-unseen](bug-lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | open |
 | [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | open |
 | [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
-| [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
 | [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
@@ -234,6 +237,17 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [first-to-restart-wins](bug-first-to-restart-wins.md) | a node that is slow to restart counts as dead | fixed |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | fixed |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | fixed |
+| [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | fixed |
+| [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | fixed |
+| [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | fixed |
+| [receipts-fill-the-disks](bug-receipts-fill-the-disks.md) | deletes that also read stopped every server on full disks | fixed |
+| [one-team-fills-the-keyspace](bug-one-team-fills-the-keyspace.md) | one certificate took all the room for etcd's keys | fixed |
+| [resumed-watches-stall-all-routers](bug-resumed-watches-stall-all-routers.md) | one connection stopped another team's routers for 45 s | fixed |
+| [resumed-watches-fill-memory](bug-resumed-watches-fill-memory.md) | one reader's resumed watches took gigabytes | fixed |
+| [prefix-is-split-at-a-comma](bug-prefix-is-split-at-a-comma.md) | a prefix with a comma became two wider ones | fixed |
+| [certificate-cannot-be-banned](bug-certificate-cannot-be-banned.md) | a certificate whose name had a space was served, and could not be banned | fixed |
+| [banned-node-writes-through-a-deaf-follower](bug-banned-node-writes-through-a-deaf-follower.md) | a follower that had not heard of a ban relayed the banned node's writes | fixed |
+| [narrowed-again-keeps-a-lease](bug-narrowed-again-keeps-a-lease.md) | a node that was fenced again kept another team's shard | fixed |
 | [move-meets-a-vacancy](bug-move-meets-a-vacancy.md) | a planned move accepted a loss because it came a moment late | fixed |
 | [drained-furthest-is-passed-over](bug-drained-furthest-is-passed-over.md) | a drained standby with every write lost to a laggard | fixed |
 | [unfit-node-acquires](bug-unfit-node-acquires.md) | a Go node won a new lease after it had stood as unfit | fixed |

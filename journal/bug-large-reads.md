@@ -52,7 +52,10 @@ To refuse *after* the read, as a session does, was far worse. The reads in vain 
 
 A caller that heeds no hint could keep 256 large reads open through each follower. The leader read them all, turned nine in ten away at its links, and nobody was charged for those. With seven servers on two cores its store fell so far behind
 that it was [taken to be sick](bug-leader-reads-slowly.md): five elections in 10 s, and another caller's read waited 4 s. Now, when a relay has 8 MB on their way, the store looks at a value's size and does not fetch a large one
-(`host.read`). There was then no election in two runs, twice as many reads were served, and the other caller waited under 1 s. Those who share a follower with such a caller still have their own values of over 16 KiB turned away at times.
+(`host.read`). There was then no election in two runs, twice as many reads were served, and the other caller waited under 1 s.
+
+Those who shared a follower with such a caller still had their own large values turned away. Relayed calls now carry their certificates, so a relay has a second 8 MB for those that have had at most an eighth of the last 64 large answers
+(`relayroom.go`). An exact count for each caller would need the link to say whose bytes have left. This is shown by the first test below, and was not measured under a flood. In plain text there is no certificate, and nothing has changed.
 
 ## One caller's flood, on every way in
 

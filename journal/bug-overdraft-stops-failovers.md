@@ -8,4 +8,6 @@
 
 **The fix.** An overdrawn leader still takes 4 MiB of intents, which is some ten thousand failovers. The story `full_disks_stop_only_puts` shows it, and the story `intents_cannot_use_up_the_reserve` the bound, with two planted bugs.
 
-**The cost.** Each new leader may take that much more of the reserve. A node that writes intents on purpose can use the allowance up, and failovers then wait for room or for another leader.
+**One node could use the allowance up,** and no other shard then failed over. So it is now 8 MiB, of which a node may take as much as it leaves: 4 MiB for the first, as before. `TestOneNodesIntentsLeaveRoomForAnothers` shows it.
+
+**The cost.** Each new leader may take 8 MiB more of the reserve. Each node that writes intents on purpose halves what is left, so about fifteen could still use it up.

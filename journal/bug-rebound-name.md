@@ -9,4 +9,7 @@ would, and the call was answered. We did not try a real browser.
 
 **The test.** `TestAPageFromAnotherSiteCannotCallAServerInPlainText`.
 
-**The cost.** The status page of such a server must be opened by one of those names. Scripts send no `Origin`, and are not affected. Nor is a GET, so such a page can still read the metrics and a profile.
+**Reads were left open at first,** since the check looked only at requests with an `Origin`, and a browser sends none with such a GET. Now every request is checked, except a POST with no `Origin`, which no browser sends, and the probes.
+`TestAPageFromAnotherSiteCannotReadAServerInPlainText` shows it. To go by `User-Agent` would not do, since a page can set that.
+
+**The cost.** The status page, the metrics and the profiles of such a server must be asked for by one of those names.

@@ -7,6 +7,16 @@ A backup named p1 as the leader. p1 died, and p2 took over. Tenure was restored 
 **The cause,** read and not traced. The restored `/leader` and `/sync` name p1, and Patroni goes by those names. The wait after a restore only puts that off.
 
 **What was done.** [The steps](../docs/operate/patroni.md#restoring-tenure-under-patroni) stop Patroni everywhere, delete those keys, and start the last primary first.
-Tenure cannot do that itself, since only the databases know who led last. To drop the keys on leases would leave `/sync`, which has none, and was not tried.
 
-**The test.** There is none in the project yet. It needs a story in `verify/failover`.
+**What Tenure could do by itself** is to drop keys at the restore. That was tried by deleting them with `etcdctl` during the wait, once in each case:
+
+| dropped | p2 and p3 | rows lost |
+|---|---|---|
+| `/leader`, the members and `/sync` | are running | 0 of 1,075 |
+| `/leader` and the members, which are all that have leases | are down when p1 boots | 213 of 883 |
+| those and `/sync` | are down when p1 boots | 213 of 962 |
+
+**Why no fix is possible.** In the last two runs Tenure has the backup, and hears only p1. It would have and hear just the same had there been no failover, and then p1 is the right primary. So it must either promote p1 in both cases, or wait for an operator in both, which is what the steps do.
+To enforce that wait would close etcd's port after every restore, for all its users. To drop the keys anyway would help only when the others are up, and a backup would no longer open whole.
+
+**The test.** `TestPatroniLosesNoRowInARestore` in `verify/failover` is expected to fail, and is run by `make known`.

@@ -119,9 +119,11 @@ func (a *application) firstCommit(ctx context.Context, after time.Time, counts f
 	return acked, err
 }
 
-func (a *application) noRowIsLost(ctx context.Context) error {
+func (a *application) noRowIsLost(ctx context.Context) error { return a.isWholeAt(ctx, a.primary()) }
+
+func (a *application) isWholeAt(ctx context.Context, n *node) error {
 	commits := a.committed()
-	rows, err := a.primary().column(ctx, "select id from writes order by id")
+	rows, err := n.column(ctx, "select id from writes order by id")
 	if err != nil {
 		return err
 	}

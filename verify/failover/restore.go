@@ -30,8 +30,13 @@ func (o *patroniRestore) Run(ctx context.Context) error {
 			func() error { return f.loseAllAndRestore(ctx) },
 			f.publish,
 			func() error { return f.patroni.start(former) },
-			nextCommit,
-			func() error { return f.app.noRowIsLost(ctx) },
+			func() error {
+				return eventually(ctx, "a primary", func() bool {
+					rows, _ := former.column(ctx, "select 1 where not pg_is_in_recovery()") // It may be starting.
+					return len(rows) > 0
+				})
+			},
+			func() error { return f.app.isWholeAt(ctx, former) },
 		)
 	})
 }

@@ -332,6 +332,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [import-cannot-be-finished](bug-import-cannot-be-finished.md) | large values stopped every second run | fixed |
 | [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
+| [acceptance-passes-for-a-restore](bug-acceptance-passes-for-a-restore.md) | `accept-loss` made `hold` wait as if an old restore were new | fixed |
 | [prune-deletes-the-newest-after-a-loss](bug-prune-deletes-the-newest-after-a-loss.md) | after a loss of history, `backup --keep` kept only one new backup | fixed |
 | [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 had no known positions | fixed |
 | [recover-in-an-install](bug-recover-in-an-install.md) | `recover` called a sound log damaged | fixed |

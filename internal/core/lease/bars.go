@@ -73,7 +73,7 @@ func (t *Table) acceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 
 // FinishAcceptance begins the history of a loss that was accepted at version 8, which raised only the table's own revision.
 func (t *Table) FinishAcceptance() {
-	t.restored.firstRevision = max(t.restored.firstRevision, t.bars.acceptedAt)
+	t.restored.beginAt(t.bars.acceptedAt)
 }
 
 // LossAnswer is the answer to an AcceptLoss that finds the table as it is.

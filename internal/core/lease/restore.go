@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -22,10 +23,11 @@ type restoration struct {
 	embargo       bool
 	takenAtUnix   int64
 	firstRevision uint64 // Zero until the revision is raised.
+	restoredAt    uint64 // What that was, once an accepted loss has moved it on.
 }
 
 func restorationOf(head *wire.Head) restoration {
-	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision()}
+	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision(), head.GetRestoredAt()}
 }
 
 // reissuing reports whether the next revision may be one that an earlier cluster has issued.
@@ -50,7 +52,8 @@ func (t *Table) RestoredAgo(wall time.Time) *durationpb.Duration {
 	if t.restored.takenAtUnix == 0 {
 		return nil
 	}
-	return durationpb.New(max(0, time.Duration(wall.UnixMicro()-int64(t.restored.firstRevision))*time.Microsecond))
+	at := cmp.Or(t.restored.restoredAt, t.restored.firstRevision)
+	return durationpb.New(max(0, time.Duration(wall.UnixMicro()-int64(at))*time.Microsecond))
 }
 
 // RevisionAfter returns where a cluster that is restored from a backup starts to count: at the wall clock
@@ -71,7 +74,14 @@ func RevisionAfter(revision uint64, takenAtUnix int64, wall time.Time) (uint64, 
 // and so does the keyspace. Whoever watches from before it must begin again.
 func (t *Table) beginHistory(revision uint64) {
 	t.revision = max(t.revision, Revision(revision))
-	t.restored.firstRevision = t.Revision()
+	t.restored.beginAt(t.Revision())
+}
+
+func (r *restoration) beginAt(revision uint64) {
+	if r.takenAtUnix != 0 && r.restoredAt == 0 {
+		r.restoredAt = r.firstRevision
+	}
+	r.firstRevision = max(r.firstRevision, revision)
 }
 
 // FirstRevision is where the history last began, or zero.

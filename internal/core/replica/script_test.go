@@ -124,6 +124,10 @@ func (s *script) play(c command) {
 		for _, name := range c.words {
 			s.say("%s awaits %v", name, s.Server(name).Status().Description.Awaits)
 		}
+	case "censuses": // SERVER...: how many each has answered. One that was not needed costs an election.
+		for _, name := range c.words {
+			s.say("%s has answered %d", name, len(answerNote(name).FindAllString(s.trace.String(), -1)))
+		}
 	case "ready": // What /readyz says.
 		ready := slices.DeleteFunc(slices.Clone(s.Servers), func(server *world.Server) bool { return !server.Up() || !server.Status().Ready })
 		s.say("ready: %v", ready)
@@ -281,7 +285,7 @@ func (s *script) condition(c command) func() bool {
 	case "unseated": // SERVER, as when it has answered a census.
 		return func() bool { return !s.Server(rest[0]).Seated() }
 	case "answers": // SERVER answers a census.
-		from, note := s.trace.Len(), regexp.MustCompile(" "+rest[0]+" +answered a census")
+		from, note := s.trace.Len(), answerNote(rest[0])
 		return func() bool { return note.MatchString(s.trace.String()[from:]) }
 	case "ready": // Every server is.
 		return func() bool {
@@ -294,6 +298,10 @@ func (s *script) condition(c command) func() bool {
 	}
 	s.t.Fatalf("there is no condition %q", c.words[0])
 	return nil
+}
+
+func answerNote(name string) *regexp.Regexp {
+	return regexp.MustCompile(" " + name + " +answered a census")
 }
 
 // status shows what each server believes. Indexes are left out, since no story turns on them.

@@ -1658,9 +1658,11 @@ type Head struct {
 	// Where the last AcceptLoss put the revision.
 	LossAcceptedAt uint64 `protobuf:"varint,40,opt,name=loss_accepted_at,json=lossAcceptedAt,proto3" json:"loss_accepted_at,omitempty"`
 	// The revision at which a shard's retirement was last undone.
-	UnretiredAt   uint64       `protobuf:"varint,170,opt,name=unretired_at,json=unretiredAt,proto3" json:"unretired_at,omitempty"`
-	Rebalancing   *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
-	Orders        *Orders      `protobuf:"bytes,171,opt,name=orders,proto3" json:"orders,omitempty"`
+	UnretiredAt uint64       `protobuf:"varint,170,opt,name=unretired_at,json=unretiredAt,proto3" json:"unretired_at,omitempty"`
+	Rebalancing *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	Orders      *Orders      `protobuf:"bytes,171,opt,name=orders,proto3" json:"orders,omitempty"`
+	// The first revision after a restore, once an accepted loss has moved first_revision on.
+	RestoredAt    uint64 `protobuf:"varint,320,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1763,6 +1765,13 @@ func (x *Head) GetOrders() *Orders {
 		return x.Orders
 	}
 	return nil
+}
+
+func (x *Head) GetRestoredAt() uint64 {
+	if x != nil {
+		return x.RestoredAt
+	}
+	return 0
 }
 
 // Orders is what it takes to tell a late copy of an operator's call, where nothing else has its date.
@@ -3772,7 +3781,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9b\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xbd\x03\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -3783,7 +3792,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\x12\"\n" +
 	"\funretired_at\x18\xaa\x01 \x01(\x04R\vunretiredAt\x12;\n" +
 	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\x12,\n" +
-	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\"\xd3\x01\n" +
+	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\x12 \n" +
+	"\vrestored_at\x18\xc0\x02 \x01(\x04R\n" +
+	"restoredAt\"\xd3\x01\n" +
 	"\x06Orders\x12\"\n" +
 	"\rspares_set_at\x18\x01 \x01(\x04R\vsparesSetAt\x12$\n" +
 	"\x0evoters_kept_at\x18\x02 \x01(\x04R\fvotersKeptAt\x12,\n" +

@@ -1932,6 +1932,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredAt))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Orders != nil {
 		size, err := m.Orders.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4380,6 +4387,9 @@ func (m *Head) SizeVT() (n int) {
 	if m.Orders != nil {
 		l = m.Orders.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoredAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9093,6 +9103,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredAt", wireType)
+			}
+			m.RestoredAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -180,6 +180,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
+| [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | open |
 | [census-excuses-a-voter](bug-census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | open |
 | [rot-in-the-tail](bug-rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | open |
 | [majority-moved-at-once](bug-majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | open |
@@ -334,7 +335,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
 | [acceptance-passes-for-a-restore](bug-acceptance-passes-for-a-restore.md) | `accept-loss` made `hold` wait as if an old restore were new | fixed |
 | [prune-deletes-the-newest-after-a-loss](bug-prune-deletes-the-newest-after-a-loss.md) | after a loss of history, `backup --keep` kept only one new backup | fixed |
-| [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 had no known positions | fixed |
 | [recover-in-an-install](bug-recover-in-an-install.md) | `recover` called a sound log damaged | fixed |
 | [loss-at-8-repeats-etcd-revisions](bug-loss-at-8-repeats-etcd-revisions.md) | a loss that was accepted at version 8 never raised etcd's revision | fixed |
 | [healing-hides-a-lost-history](bug-healing-hides-a-lost-history.md) | healing replaced the only server with the lost writes, and the status fell silent | fixed |

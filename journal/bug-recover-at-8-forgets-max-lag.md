@@ -1,13 +1,13 @@
-# recover-at-8-forgets-max-lag: a backup at version 8 had no known positions
+# recover-at-8-forgets-max-lag: a backup at version 8 has no known positions
 
-**Fixed.** Found by a model that tested the fixes to e5991674.
+**Open.** A cure was built, and taken out again. Found by a model that tested the fixes to e5991674.
 
-**How it showed.** Before `cluster upgrade`, a backup was taken and restored. A replica at 5 was then promoted against 1,000,000, with a `max_lag` of 100.
+**How it shows.** Before `cluster upgrade`, a backup is taken and restored. A replica at 5 is then promoted against 1,000,000, with a `max_lag` of 100. e5991674 does the same.
 
-**Cause.** The positions were left out, since the earlier build refuses a backup with such records.
+**Cause.** The positions are left out, since the earlier build refuses a backup with such records.
 
-**Fix.** At that version they go in a field of the header, which that build ignores.
+**What was tried.** They went in a field of the header, which that build ignores. That cured this case, but a further test on real servers showed two worse ones.
+If the two builds each restored the file, the founders began with different states. And if this build restored it for the earlier one to serve, every server set its data aside.
+A seed with positions could have its own name and the later format, but then a restore would be no way back to the earlier build.
 
-**Test.** `TestABackupAtVersion8KeepsTheKnownPositions` in `internal/storage/backup`.
-
-**Cost.** The header holds 12 MiB of them, which is about 200,000 shards with a `max_lag`. Any more are left out until the upgrade.
+**Test.** `TestABackupAtVersion8KeepsTheKnownPositions` in `internal/storage/backup`, which is expected to fail.

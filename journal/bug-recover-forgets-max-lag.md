@@ -10,4 +10,4 @@
 
 **Test.** `TestWhatEachKindOfRecordSurvives` in `internal/core/state`.
 
-**Cost.** A backup reads the shards' records too. One of a cluster at version 8 has them [in its header](bug-recover-at-8-forgets-max-lag.md), so that the earlier build can restore it. The position is as old as the backup.
+**Cost.** A backup reads the shards' records too. One of a cluster at version 8 has no positions, so that the earlier build can restore it. The position is as old as the backup.

@@ -45,11 +45,6 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 	if err != nil || wire.RulesAt(config.VersionInForce()) < wire.RulesOf9 { // An earlier build would refuse the backup.
 		return err
 	}
-	return ScanPositions(r, visit)
-}
-
-// ScanPositions visits the last part of that, at any version.
-func ScanPositions(r Reader, visit func(key, record []byte) bool) error {
 	return scan(r, shardPrefix, "", func(s *wire.Shard) bool {
 		if s.Known == nil {
 			return true

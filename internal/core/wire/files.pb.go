@@ -362,9 +362,7 @@ type BackupHeader struct {
 	TakenAtUnix int64     `protobuf:"varint,3,opt,name=taken_at_unix,json=takenAtUnix,proto3" json:"taken_at_unix,omitempty"`
 	Bans        []*v1.Ban `protobuf:"bytes,4,rep,name=bans,proto3" json:"bans,omitempty"`
 	// That of the cluster's configuration.
-	Version uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
-	// At version 8, a frame of the shards' records. A build of that version refuses those in the body, and ignores them here.
-	Positions     []byte `protobuf:"bytes,251,opt,name=positions,proto3" json:"positions,omitempty"`
+	Version       uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,13 +430,6 @@ func (x *BackupHeader) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
-}
-
-func (x *BackupHeader) GetPositions() []byte {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
 }
 
 type Checkpoint_File struct {
@@ -530,15 +521,14 @@ const file_wire_files_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\tR\x06source\x1a.\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xcb\x01\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xac\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\"\n" +
 	"\rtaken_at_unix\x18\x03 \x01(\x03R\vtakenAtUnix\x12\"\n" +
 	"\x04bans\x18\x04 \x03(\v2\x0e.tenure.v1.BanR\x04bans\x12\x19\n" +
-	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12\x1d\n" +
-	"\tpositions\x18\xfb\x01 \x01(\fR\tpositionsB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
+	"\aversion\x18\xfa\x01 \x01(\rR\aversionB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
 
 var (
 	file_wire_files_proto_rawDescOnce sync.Once

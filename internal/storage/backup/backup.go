@@ -73,7 +73,7 @@ func summarize(h *wire.BackupHeader) Summary {
 	return Summary{ClusterID: h.ClusterId, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC(), version: h.Version}
 }
 
-// Write writes a backup of a state, which must not change meanwhile. No write to w but the header is much over 256 KB
+// Write writes a backup of a state, which must not change meanwhile. No write to w is much over 256 KB
 // and one record.
 func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	head, err := state.Head(from)
@@ -95,11 +95,6 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 		return Summary{}, err
 	}
 	header.Bans = banned.GetBans()
-	if formatAt(config.Version) == formatOf8 {
-		if header.Positions, err = positionsIn(from); err != nil {
-			return Summary{}, err
-		}
-	}
 	summary, digest := summarize(header), sha256.New()
 	hashed := io.MultiWriter(digest, w)
 	if _, err := io.WriteString(hashed, firstLine(formatAt(config.Version))); err != nil {
@@ -114,15 +109,6 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	summary.Digest = hex.EncodeToString(digest.Sum(nil))
 	_, err = w.Write(digest.Sum(nil))
 	return summary, err
-}
-
-// positionsIn returns as many as fit in a header, which is those of about 200,000 shards.
-func positionsIn(from state.Reader) (records []byte, err error) {
-	err = state.ScanPositions(from, func(key, value []byte) bool {
-		records = appendField(appendField(records, key), value)
-		return len(records) < frame.MaxPayload*3/4
-	})
-	return records, err
 }
 
 // writeRecords writes the frames of records, and the empty one after them.
@@ -204,9 +190,6 @@ func read(file io.Reader, useBans func([]*pb.Ban), use func(records []byte) erro
 		return Summary{}, err
 	}
 	useBans(header.Bans)
-	if err := use(header.Positions); err != nil {
-		return Summary{}, err
-	}
 	summary := summarize(header)
 	var err error
 	if summary.Keys, err = readRecords(hashed, use); err != nil {

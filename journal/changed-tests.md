@@ -128,3 +128,21 @@ Several are changes to a fault test's limit or workload. Most of those follow [t
 | the tests of hung spares, images, lost histories, witnesses, repairs, balancing and PostgreSQL's moves, `patroni-swap`, and Python's others | Outdated or mechanical, and as strict or stricter † |
 
 No second reader has judged the deleted model of a count's inheritance, the 15 deleted planted bugs, most of those that were edited, or the last changes to Patroni's set-up in `verify/failover`.
+
+## Changes with floors and doubts
+
+These are their author's own account of the changes that came with [floors and doubts](floors-and-doubts.md). They mend five rows of the table above. No second reader has judged them.
+
+| test | change |
+|---|---|
+| the audit's judgement of a choice | Two new checks go by true positions, at every grant and under every fault. With the floor taken out, `plans-lose-nothing` failed 1 case of 118. With the wait for a silent candidate taken out, `no-laggard-chosen` found nothing in 24,387: no fault of the audit silences one bidder alone |
+| the audit's limit on a vacancy | It is 4 s again. The 5 s more are left for the first vacancy, and one that met a fault, an election or a node that may have had its tries, on the 8 shards with a decliner |
+| the audit's pollers and drained intruder | They bid true positions. About every other move's target is behind for up to 300 ms. The intruder is never the furthest, but the replicas that the operator drains often are |
+| the simulator's `drawPosition` | It is random all through the turmoil, as at e5991674. Replicas catch up only afterwards, when progress is required |
+| the model of `FindLeases` | A paused shard that nobody stands for may be listed only as kept for a node that is known, and to which it is pinned if it is pinned to any |
+| `TestNoCallWorksThroughTheWholeTable` | It sounds the shards out, and bounds that work too |
+| the trials | Three are new, and each fails with its cure taken out. `handover-to-a-laggard` may now have a demotion of 8 s, which is added to its limit. `paused-primary-returns-empty` may have the standbys down, and its best standby now has every write, or the shard would rightly stay unled |
+| `TestAMoveEndsWithAHolderThatDidNotYield` | A revocation no longer makes an earlier move accept a loss. A new row has the old outcome, for a move that says so |
+| `TestPlannedWorkDoesNotEndAtAHistoryThatWasGivenUp` | It now plays the failover that gives the writes up. Without one, its two cases were those in which [the furthest replica was passed over](bug-drained-furthest-is-passed-over.md) |
+| four uses of `lease move` in `verify/e2e` | They accept a loss, and now say so |
+| four planted bugs about choosing | One no longer compiled, two had become harmless, and one escaped its trial. They are planted anew, or have a test of their own |

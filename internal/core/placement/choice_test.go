@@ -373,3 +373,9 @@ func TestAShardWhosePromotionHangsCountsAsUnled(t *testing.T) {
 	says(3*time.Second, true, 1)
 	says(2*time.Second, false, 0)
 }
+
+func TestANewLeaderProbesTheHolder(t *testing.T) {
+	f := bounded(t)
+	f.elect()
+	f.expect("n1 canvass a")
+}

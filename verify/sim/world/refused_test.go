@@ -54,3 +54,15 @@ func TestALateTransferUndoesNoneToTheSittingLeader(t *testing.T) {
 		bug.Errorf("%v leads", s.Leader())
 	}
 }
+
+// Its holder releases once it has the answer, and the next leader must not know of that alone.
+func TestALastPositionIsAnsweredOnlyOnceItIsCommitted(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	incarnation := s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n"})).GetRegister().GetIncarnation()
+	token := s.ask(s.Leader(), pb.CallOf(&pb.AcquireRequest{Node: "n", Incarnation: incarnation, Shard: "a", Ttl: durationpb.New(pb.MaxTTL)})).GetAcquire().GetToken()
+	last := &pb.BidRequest_Bid{Shard: "a", Position: 9, CanvassedAt: token, Last: true}
+	if a := s.ask(s.Leader(), pb.CallOf(&pb.BidRequest{Node: "n", Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{last}})); a.GetRefusal() != nil || a.Revision <= token {
+		t.Errorf("the answer is {%v}, and the token %d", a, token)
+	}
+}

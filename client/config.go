@@ -53,7 +53,7 @@ type Config struct {
 	// the last success of a call that it may be queued behind, it is made again, and the replica counts as down until one returns. Nil is like returning [ErrNoPosition], which ranks as zero.
 	// If a shard has a [Candidacy.MaxLag], it is also called about once a second while this node holds that shard.
 	// Rebalancing calls it for a shard that is led, on every candidate, before it moves that. It is called once more before
-	// [Node.Close] releases a shard, or the program does so as [Planned] without having been asked to yield.
+	// [Node.Close] releases a shard, or the program does so as [Planned] or when asked to yield. The release waits for that call.
 	//
 	// It gains the choice of the furthest replica, which was not measured. It is off because only the program knows a position. Turn it on if
 	// replicas can lag. See journal/placement.md.

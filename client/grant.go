@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"tenure/internal/core/holder"
@@ -26,8 +25,8 @@ type grant struct {
 	// retired is nil until the token is to be released, after which no more Leases are made of it.
 	// It is closed when the core lets the token go.
 	retired chan struct{}
-	// lastPosition is read once, however many are waiting to release the token.
-	lastPosition sync.Once
+	// lastRead is closed when the last position has been read, or has hung. It is read once, however many are waiting to release the token.
+	lastRead <-chan struct{}
 }
 
 // retire ends the grant's Lease, leaving its holder the margin, and returns the Leases that the

@@ -187,7 +187,7 @@ func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 	if closed {
 		why = cmp.Or(why, Planned)
 	}
-	tellsLast := why == Planned && n.cfg.Position != nil && (closed || !l.askedToYield()) // Otherwise it is canvassed in a moment.
+	tellsLast := n.cfg.Position != nil && (why == Planned || why == pb.ReleaseRequest_WHY_UNSPECIFIED && l.askedToYield())
 	l.released.Store(true)
 	n.mu.Lock()
 	l.void(ErrReleased)
@@ -203,7 +203,7 @@ func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 	go func() {
 		_ = n.awaitStopped(context.Background(), stopping) // Only its context can make it fail.
 		if tellsLast {
-			n.tellLastPositions(ctx, l.token)
+			n.tellLastPositions(context.WithoutCancel(ctx), l.token) // The release outlives ctx too.
 		}
 		released <- n.release(context.Background(), l.token, why)
 	}()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -17,8 +18,9 @@ const (
 
 // handOver is the first part of Close, for a node with many leases. Released together they would wait, unled, behind one another
 // and behind those of other nodes that are stopping. So it goes on leading each shard until the leader asks for that one.
-// It leaves what remains to Close, and a third of the time that there is.
-func (n *Node) handOver(ctx context.Context) {
+// It leaves what remains to Close, and a third of the time that there is. It returns how long it has waited for the cluster in vain,
+// which Close must not wait again.
+func (n *Node) handOver(ctx context.Context) (unanswered time.Duration) {
 	n.step(func(now Instant) {
 		if n.leaving == nil && !n.closing && len(n.grants) > fewLeases {
 			n.leaving = ctx
@@ -30,12 +32,16 @@ func (n *Node) handOver(ctx context.Context) {
 		ctx, cancel = context.WithTimeout(ctx, (time.Until(deadline)-n.cfg.margin())*2/3)
 		defer cancel()
 	}
-	for n.handingOver() && n.awaitsRequests(ctx) {
-		select {
-		case <-time.After(leaveEvery):
-		case <-ctx.Done():
+	for n.handingOver() {
+		asked := Now()
+		if more, err := n.awaitsRequests(ctx); err != nil {
+			return Now().Sub(asked)
+		} else if !more {
+			break
 		}
+		pause(ctx, leaveEvery)
 	}
+	return 0
 }
 
 func (n *Node) handingOver() bool {
@@ -45,11 +51,11 @@ func (n *Node) handingOver() bool {
 }
 
 // awaitsRequests reports whether the leader says that it will ask for more.
-func (n *Node) awaitsRequests(ctx context.Context) bool {
+func (n *Node) awaitsRequests(ctx context.Context) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, leavePatience)
 	defer cancel()
 	answer, err := n.do(ctx, pb.CallOf(&pb.LeaveRequest{Node: n.Name(), Incarnation: n.Incarnation()}))
-	return err == nil && !answer.GetLeave().GetDone()
+	return !answer.GetLeave().GetDone(), err
 }
 
 // closeYielded does for each lease that a leaving node is asked for what Close does for all.
@@ -77,6 +83,8 @@ func (n *Node) closeYielded(events []LeaseEvent) {
 
 // releaseTogether takes leases whose holders have stopped.
 func (n *Node) releaseTogether(ctx context.Context, tokens []holder.Token) {
+	singly := time.AfterFunc(closeTogether, func() { n.releaseSingly(ctx, slices.Values(tokens)) })
+	defer singly.Stop()
 	n.tellLastPositions(ctx, tokens...)
 	n.step(func(now Instant) {
 		for _, token := range tokens {

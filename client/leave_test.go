@@ -84,3 +84,34 @@ func TestADenseNodeThatIsCutOffEndsItsLeasesBeforeCloseReturns(t *testing.T) {
 		t.Errorf("a lease ended after %v, though nobody had asked for it", led)
 	}
 }
+
+// The wait to be asked and the wait for the releases would come to nearly 3 s. A stall can make one Close as slow, so the quickest is judged.
+func TestADenseNodeThatIsCutOffWaitsForTheClusterOnlyOnce(t *testing.T) {
+	const leases = 300
+	c := loneCluster(t)
+	var nodes []*client.Node
+	for i := range 5 {
+		granted := make(chan struct{}, 2*leases)
+		n := c.join(t, client.Config{Name: fmt.Sprint("n", i), TTL: time.Minute, Margin: client.NoMargin, OnLease: func(*client.Lease) { granted <- struct{}{} }})
+		var candidacies []client.Candidacy
+		for shard := range leases {
+			candidacies = append(candidacies, client.Candidacy{Shard: fmt.Sprint(n.Name(), "/", shard)})
+		}
+		check(t, n.Stand(patient(t), candidacies...))
+		for range leases {
+			receive(t, granted)
+		}
+		nodes = append(nodes, n)
+	}
+	c.silence(c.founders...)
+	for _, n := range nodes {
+		began := time.Now()
+		if err := n.Close(t.Context()); !errors.Is(err, client.ErrNoAnswer) {
+			t.Fatal(err)
+		}
+		if time.Since(began) < 2800*time.Millisecond {
+			return
+		}
+	}
+	t.Error("each Close took over 2.8 s")
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -173,13 +174,16 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // It returns nil only if every lease has been released, and any error matches [ErrOutcomeUnknown]. After [ErrNoAnswer]
 // the closing goes on until ctx ends: call Close again to wait for it.
 //
+// Each release waits for the shard's last [Config.Position], so give ctx time to read them all. Shortly before its deadline the
+// rest are released with none, and may go to a replica that is behind.
+//
 // A node with more than 256 leases does not end them all at once. It goes on leading each shard until the cluster can give that to a successor, for
 // at most two thirds of the time that ctx leaves. So keep serving until each lease has ended.
 //
 // An OnLease that does not return keeps its own shard held. It may be waiting for this very call, so after the margin and a ttl
 // Close fails, and the closing goes on without it until ctx ends. To leave from within OnLease at no such cost, use `go n.Close(ctx)`.
 func (n *Node) Close(ctx context.Context) error {
-	n.handOver(ctx)
+	unanswered := n.handOver(ctx)
 	var stopping []*Lease
 	var handlers []chan struct{}
 	n.step(func(now Instant) {
@@ -206,7 +210,7 @@ func (n *Node) Close(ctx context.Context) error {
 			return nil
 		case <-stopped: // Not before, since the caller may end the process as soon as we return.
 			stopped = nil
-			if why := n.awaitAnswer(context.Background(), Now(), n.Done()); why != nil {
+			if why := n.awaitAnswer(context.Background(), Now().Add(-unanswered), n.Done()); why != nil {
 				return failure(fmt.Errorf("release the leases: %w", why), true)
 			}
 		case <-patience:
@@ -226,8 +230,7 @@ func (n *Node) handling() bool {
 // finishClosing closes stopped once only the cluster is left to wait for.
 func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []chan struct{}, stopped chan<- struct{}) error {
 	defer n.Drop()
-	singlyAt := time.Now().Add(n.cfg.margin() + closeTogether)
-	singly := time.AfterFunc(time.Until(singlyAt), func() { n.releaseSingly(ctx) })
+	singly := time.AfterFunc(n.cfg.margin()+closeTogether, func() { n.releaseSingly(ctx, maps.Keys(n.grants)) })
 	defer singly.Stop()
 	for _, returned := range handlers {
 		if err := await(ctx, returned); err != nil {
@@ -239,11 +242,7 @@ func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []
 	}
 	var tokens []holder.Token
 	n.step(func(Instant) { tokens = slices.Collect(maps.Keys(n.grants)) })
-	pending := singly.Stop() // A shard that went early would use up the time that the node has to start again.
 	n.tellLastPositions(ctx, tokens...)
-	if pending {
-		singly.Reset(max(time.Until(singlyAt), closeTogether))
-	}
 	n.step(n.core.Close)
 	close(stopped)
 	if err := await(ctx, n.Done()); err != nil {
@@ -264,12 +263,14 @@ func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []
 const closeTogether = time.Second
 
 // releaseSingly releases each of a closing node's leases as soon as its own holder has stopped. Heartbeats would
-// otherwise keep all of them, unled, behind one OnLease that is stuck.
-func (n *Node) releaseSingly(ctx context.Context) {
+// otherwise keep all of them, unled, behind one OnLease or Position that is stuck. It ranges over tokens with the lock.
+func (n *Node) releaseSingly(ctx context.Context, tokens iter.Seq[holder.Token]) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for token, g := range n.grants {
-		n.releaseOnceStopped(ctx, token, g)
+	for token := range tokens {
+		if g := n.grants[token]; g != nil {
+			n.releaseOnceStopped(ctx, token, g)
+		}
 	}
 }
 

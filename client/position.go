@@ -3,18 +3,14 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"tenure/internal/core/holder"
+	"tenure/internal/core/timing"
 )
 
-const (
-	// A call of Position that has stood still for this long is given up (see readings.go), and the replica counts as down until another has returned.
-	positionTimeout = 15 * time.Second
-	// A planned release waits this long for the next of the last positions. The shard is unled meanwhile.
-	lastPositionTimeout = time.Second
-)
+// A call of Position that has stood still for this long is given up (see readings.go), and the replica counts as down until another has returned.
+const positionTimeout = 15 * time.Second
 
 // read asks the application about a replica.
 func (n *Node) read(ctx context.Context, shard string) holder.Reading {
@@ -23,12 +19,15 @@ func (n *Node) read(ctx context.Context, shard string) holder.Reading {
 	return holder.Reading{Position: position, None: none, Failed: err != nil && !none, Following: n.cfg.Leading != nil && !n.cfg.Leading(shard)}
 }
 
-func (n *Node) readIn(ctx context.Context, r *round, shard string) holder.Reading {
+// readUnlessHung calls exactly one of answer and hung, even if Position ignores its context. A replica that is only slow may be the furthest.
+func (n *Node) readUnlessHung(ctx context.Context, shard string, answer func(holder.Reading), hung func()) {
+	ctx, end := n.readings.begin(ctx, shard)
+	inTime := context.AfterFunc(ctx, hung)
 	reading := n.read(ctx, shard)
-	if !reading.Failed {
-		r.succeed()
+	if ctx.Err() == nil && inTime() {
+		answer(reading)
 	}
-	return reading
+	end(!reading.Failed)
 }
 
 func (n *Node) answerCanvass(now Instant, shards []string) {
@@ -44,37 +43,29 @@ func (n *Node) answerCanvass(now Instant, shards []string) {
 	n.flush(now)
 }
 
-// bid ends a canvass exactly once, even if Position ignores its context. A replica that is only slow may be the furthest, so that is no decline.
+// bid ends a canvass exactly once.
 func (n *Node) bid(shard string) {
-	round := n.readings.begin()
-	ctx, cancel := round.whileMoving(n.life, positionTimeout)
-	defer cancel()
-	inTime := context.AfterFunc(ctx, func() {
+	answer := func(r holder.Reading) { n.step(func(Instant) { n.core.Answer(shard, r) }) }
+	n.readUnlessHung(n.life, shard, answer, func() {
 		if n.Err() == nil {
 			n.step(func(Instant) { n.core.Hung(shard) })
 			n.bid(shard)
 		}
 	})
-	if reading := n.readIn(ctx, round, shard); ctx.Err() == nil && inTime() {
-		n.step(func(Instant) { n.core.Answer(shard, reading) })
-	}
 }
 
 // tellLastPositions takes leases whose holders have stopped, and that are about to be released by plan. The node may be gone before
-// it could be canvassed. This leaves at least half of ctx's time for the releases.
+// it could be canvassed. If ctx has a deadline, this leaves some of the time for the releases.
 func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 	if n.cfg.Position == nil {
 		return
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/2, timing.LastMoment)))
 		defer cancel()
 	}
-	round := n.readings.begin()
-	ctx, cancel := round.whileMoving(ctx, lastPositionTimeout)
-	defer cancel()
-	var reading sync.WaitGroup
+	var reading []<-chan struct{}
 	n.step(func(Instant) {
 		for _, token := range tokens {
 			switch g := n.grants[token]; {
@@ -82,18 +73,28 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 			case n.cfg.Tuning.Inline:
 				n.core.TellLast(token, n.read(ctx, g.shard))
 			default:
-				reading.Go(func() {
-					g.lastPosition.Do(func() {
-						last := n.readIn(ctx, round, g.shard)
-						n.step(func(Instant) { n.core.TellLast(token, last) })
-					})
-				})
+				if g.lastRead == nil {
+					g.lastRead = n.readLast(ctx, token, g.shard)
+				}
+				reading = append(reading, g.lastRead)
 			}
 		}
 	})
+	for _, read := range reading {
+		if await(ctx, read) != nil {
+			go n.cfg.Cluster.log().Warn("Close has too little time to read the last positions, so replicas that are behind may be chosen", "node", n.cfg.Name)
+			return
+		}
+	}
+}
+
+// readLast takes only the values of ctx, since others may wait for the same reading.
+func (n *Node) readLast(ctx context.Context, token holder.Token, shard string) (over <-chan struct{}) {
+	ctx, end := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
-		reading.Wait()
-		cancel()
+		defer end()
+		defer context.AfterFunc(n.life, end)()
+		n.readUnlessHung(ctx, shard, func(last holder.Reading) { n.step(func(Instant) { n.core.TellLast(token, last) }) }, end)
 	}()
-	<-ctx.Done()
+	return ctx.Done()
 }

@@ -80,6 +80,43 @@ func TestCloseTellsTheLastPosition(t *testing.T) {
 	standby.awaitKnown(t, 200)
 }
 
+// The primary's process ends as soon as it has released, and its last reading is slow.
+func TestEachPlannedReleaseWaitsForTheLastPosition(t *testing.T) {
+	for _, name := range []string{"Close", "a drain", "an ended context"} {
+		t.Run(name, func(t *testing.T) {
+			c := loneCluster(t)
+			var stopped atomic.Bool
+			primary := c.join(t, client.Config{Name: "primary", TTL: time.Minute, Margin: time.Millisecond, Position: func(ctx context.Context, _ string) (uint64, error) {
+				if !stopped.Load() {
+					return 100, nil
+				}
+				time.Sleep(1300 * time.Millisecond)
+				return 200, ctx.Err()
+			}})
+			lease := acquire(t, primary, "orders")
+			standby := c.replica(t, "standby", 100, new(uint64(10)), make(chan string, 9))
+			if name == "a drain" {
+				_, err := c.Nodes.Drain(patient(t), &pb.DrainRequest{Node: "primary"})
+				check(t, err)
+				receive(t, lease.Yield())
+			}
+			stopped.Store(true)
+			switch name {
+			case "Close":
+				check(t, primary.Close(patient(t)))
+			case "a drain":
+				check(t, lease.Release(patient(t)))
+			default:
+				_ = lease.ReleaseAs(lease.Context(), client.Planned) // Which ends that context.
+				time.Sleep(100 * time.Millisecond)
+				check(t, lease.ReleaseAs(patient(t), client.Planned))
+			}
+			primary.Drop()
+			standby.awaitKnown(t, 200)
+		})
+	}
+}
+
 func TestAReleaseForADrainIsRecordedAsAHandoverThoughItGivesNoReason(t *testing.T) {
 	c, leaders := loneCluster(t), make(chan string, 9)
 	lease := acquire(t, c.join(t, client.Config{Name: "primary", TTL: time.Minute}), "orders")

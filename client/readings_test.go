@@ -69,6 +69,30 @@ func TestAHungPositionIsGivenUpThoughLaterOnesAreRead(t *testing.T) {
 	})
 }
 
+// database/sql gives a free connection to any of those that wait for it.
+func TestAPositionThatLaterOnesOvertakeIsNotTakenToHaveHung(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, read, givenUp := lonelyNode(t)
+		go n.bid("hung")
+		time.Sleep(2 * roundTime)
+		for i := range 1000 {
+			go func() {
+				for n.Err() == nil {
+					n.bid(fmt.Sprint(i))
+				}
+			}()
+		}
+		for givenUp.Load() == 0 && read.Load() < 2000 {
+			time.Sleep(time.Second)
+		}
+		if read.Load() < 1000 || givenUp.Load() != 1 {
+			t.Errorf("%d were given up after %d readings; each other shard should be let past once", givenUp.Load(), read.Load())
+		}
+		n.end(ErrClosed)
+		time.Sleep(time.Second)
+	})
+}
+
 func TestLastPositionsAreWaitedForWhileTheyCome(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, read, _ := lonelyNode(t)
@@ -80,7 +104,7 @@ func TestLastPositionsAreWaitedForWhileTheyCome(t *testing.T) {
 		}
 		began := time.Now()
 		n.tellLastPositions(t.Context(), tokens...)
-		if took := time.Since(began); read.Load() != 200 || took != 8*time.Second+lastPositionTimeout {
+		if took := time.Since(began); read.Load() != 200 || took != 8*time.Second+positionTimeout {
 			t.Errorf("%d were read in %v", read.Load(), took)
 		}
 		time.Sleep(time.Second)

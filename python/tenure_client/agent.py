@@ -2,6 +2,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import secrets
 from typing import Any, Coroutine, TypeVar
 
@@ -31,12 +32,12 @@ class Agent:
         self.started = Flag()  # It stands for all of its shards, or has ended.
         self.ended = Flag()
         self.error: Exception | None = None
-        self.leaving_since = 0.0  # The time limits of leaving count from here. It moves on while last positions come.
+        self.leaving_since = 0.0  # The time limits of leaving count from here. It moves on while last positions are waited for.
         self._me = {"node": name}
         self._ttl, self._interval = ttl, interval
         self._cluster, self._leases, self._positions, self._log = cluster, leases, positions, log
         self._invitations: dict[str, None] = {}
-        self._bidding = False
+        self._bid_sent = math.inf  # When the bid that is under way was.
         self._ids = itertools.count(1)
         self._tasks: set[asyncio.Task[None]] = set()
         self._beat_now, self._invited, self._ending = asyncio.Event(), asyncio.Event(), asyncio.Event()
@@ -142,12 +143,13 @@ class Agent:
 
     async def _bid(self) -> None:
         while bids := await self._positions.bids(MAX_BATCH):
-            self._bidding = True
+            self._bid_sent = now()
             try:
                 await self._call("node/bid", bids=bids)
             except Refused as refusal:  # We shall be asked again.
                 self._log.warning(f"a bid was refused: {refusal}")
-            self._bidding = False
+            self._bid_sent = math.inf
+            self._positions.answered(bids)
             self._beat_now.set()
 
     async def _accept(self) -> None:
@@ -176,11 +178,26 @@ class Agent:
             self._log.info(f"giving up {lease.shard}, as an operator has asked")
         await sleep_until(idle_at)  # Rule 3.
         try:
-            for batch in batches(leases):
-                await self._release(batch)
+            await self._part_with(leases, None)
         except Refused as refusal:
             self._leases.forget(leases)
             self._log.warning(f"a release was refused, so its leases will run out: {refusal}")
+
+    async def _part_with(self, leases: list[Lease], timeout: float | None) -> None:
+        """Releases each once the cluster has its last position, or there is none to give. A release that came first could promote a laggard."""
+        began = now()
+        for lease in leases:
+            self._positions.ask_last(lease.shard, lease.token)
+        while leases:
+            await asyncio.sleep(POLL)
+            if timeout is not None and now() > max(began, self._bid_sent) + timeout:
+                raise TimeoutError("no answer came in time")
+            told = [lease for lease in leases if not self._positions.owes(lease.shard)]
+            tokens = {lease.token for lease in told}
+            leases = [lease for lease in leases if lease.token not in tokens]
+            self.leaving_since = now()
+            for batch in batches(told):
+                await within(timeout, self._release(batch))
 
     async def _release(self, leases: list[Lease]) -> None:
         self._leases.forget(leases)  # So that they run out if the release never gets through.
@@ -194,13 +211,5 @@ class Agent:
 
     async def _hand_over(self) -> None:
         """To deregister alone would count as a death, and leave the cluster not knowing how far a successor must have got."""
-        leases = self._leases.held()
-        for lease in leases:
-            self._positions.ask_last(lease.shard, lease.token)
-        readings, self.leaving_since = self._positions.round(), now()
         await within(self._leave_within, self._call("node/stand", withdraw_all=True, request_id=next(self._ids)))
-        while (self._bidding or self._positions.owed) and now() < self.leaving_since + self._leave_within:
-            await asyncio.sleep(POLL)
-            self.leaving_since = max(self.leaving_since, readings.moved)
-        for batch in batches(leases):
-            await within(self._leave_within, self._release(batch))
+        await self._part_with(self._leases.held(), self._leave_within)

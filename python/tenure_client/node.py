@@ -83,7 +83,7 @@ class Node:
     def close(self, timeout: float = 2) -> None:
         """Stops giving out tokens, waits out the margin, and hands every shard on.
 
-        If the cluster leaves a call of that unanswered for `timeout` seconds, the leases run out instead. It waits as long for the next of the last positions.
+        If the cluster leaves a call of that unanswered for `timeout` seconds, the leases run out instead. A last position is waited for until it has hung for 15 s.
         """
         self._close(planned=True, timeout=timeout)
 

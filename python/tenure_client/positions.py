@@ -2,6 +2,7 @@
 import asyncio
 import collections
 import contextlib
+import math
 import operator
 import queue
 from typing import Any, Callable
@@ -19,56 +20,70 @@ MAX_DEBT = 0.25  # ...or have within so many seconds.
 
 
 class Round:
-    """Readings that were asked for together. They may queue for a thread or a connection, so none is late while these or earlier ones succeed.
-
-    Later ones do not count, or a shard that is asked about every second would keep a hung one from ever being declined.
-    """
+    """Readings that were asked for together. They may queue for a thread or a connection, so none is late while those that it may be behind succeed."""
 
     def __init__(self) -> None:
         self.began = self.moved = now()
-        self.next: Round | None = None
-
-    def succeed(self) -> None:
-        behind: Round | None = self
-        while behind:
-            behind.moved, behind = now(), behind.next
+        self.open = 0
 
 
 class Positions:
     def __init__(self, read: Callable[[str], int | None], log: Log) -> None:
         self._read, self._log = read, log
         self._open: dict[str, Round] = {}  # The shards that have a bid to come.
-        self._round = Round()
-        self.owed: set[str] = set()  # The shards whose last position has yet to be read.
+        self._rounds: list[Round] = []  # Theirs, oldest first. Readers range over it, so it is replaced and not changed.
+        self._unread: set[str] = set()  # Those whose reading has yet to return.
+        self._read_at: dict[str, float] = {}  # Each shard's last success.
         self._asked: dict[str, int] = {}  # The revision of each one's latest canvass, until a reading begins.
-        self._stopped: dict[str, int] = {}  # The token of each shard on which the node has stopped acting for good.
+        self._owed: dict[str, int] = {}  # The token of each shard whose last position the cluster has yet to hear of.
         self._hung: dict[str, int] = {}  # The canvasses to decline for those that have hung.
         self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
-        self._done: collections.deque[tuple[str, int, bool, int | None]] = collections.deque()  # ...and add to this.
+        self._done: collections.deque[tuple[str, int, int, int | None]] = collections.deque()  # ...and add to this.
         self._readers: set[ThreadClock] = set()  # Each adds and removes its own.
         self._paid_at = 0.0  # When they will be back within their share.
         self._wanted, self._ready = asyncio.Event(), asyncio.Event()
 
-    def round(self) -> Round:
-        if now() - self._round.began > ROUND:
-            self._round.next = Round()
-            self._round = self._round.next
-        return self._round
-
     def ask(self, shard: str, revision: int) -> None:
         self._asked[shard] = max(revision, self._asked.get(shard, 0))
         if shard not in self._open:
-            self._open[shard] = self.round()
+            if not self._rounds or now() - self._rounds[-1].began > ROUND:
+                self._rounds = [each for each in self._rounds if each.open] + [Round()]
+            self._open[shard] = self._rounds[-1]
+            self._open[shard].open += 1
+            self._unread.add(shard)
             self._waiting.append(shard)
             self._wanted.set()
-        elif now() - self._open[shard].moved >= HUNG_AFTER:
+        elif self._has_hung(shard):
             self._hung[shard] = revision
             self._ready.set()
 
     def ask_last(self, shard: str, token: int) -> None:
-        self._stopped[shard] = token
-        self.owed.add(shard)
+        """For a token under which the program has ceased to act."""
+        self._owed[shard] = max(token, self._owed.get(shard, 0))
         self.ask(shard, token)
+
+    def owes(self, shard: str) -> bool:
+        """Reports whether the shard's release has to wait for its last position."""
+        return shard in self._owed and not self._has_hung(shard)
+
+    def answered(self, bids: list[dict[str, Any]]) -> None:
+        for bid in bids:
+            if "last" in bid and self._owed.get(bid["shard"]) == bid["canvassed_at"]:
+                del self._owed[bid["shard"]]
+
+    def _has_hung(self, shard: str) -> bool:
+        return shard in self._unread and now() - self._open[shard].moved >= HUNG_AFTER
+
+    def _succeed(self, shard: str) -> None:
+        """A pool may serve in any order, so earlier rounds may be behind a reading that has had to wait too.
+
+        Each shard counts once in that way, or one that is asked about every second would keep a hung one from ever being declined.
+        """
+        began, before = self._open[shard].began, self._read_at.get(shard, -math.inf)
+        for other in self._rounds:
+            if began <= other.began or now() - began > ROUND and before < other.began + ROUND:
+                other.moved = now()
+        self._read_at[shard] = now()
 
     async def bids(self, limit: int) -> list[dict[str, Any]]:
         """Waits until there are some."""
@@ -85,9 +100,8 @@ class Positions:
             shard, revision, last, position = self._done.popleft()
             bids.append({"shard": shard, "canvassed_at": revision, "position": position or 0, "decline": position is None})
             if last:
-                bids[-1] |= {"canvassed_at": self._stopped[shard], "last": True}
-                self.owed.discard(shard)
-            del self._open[shard]
+                bids[-1] |= {"canvassed_at": last, "last": True}
+            self._open.pop(shard).open -= 1
             self._hung.pop(shard, None)
             if shard in self._asked:  # That may be for a later vacancy, for which this reading began too soon.
                 self.ask(shard, self._asked[shard])
@@ -127,9 +141,10 @@ class Positions:
             while True:
                 shard = self._waiting.popleft()
                 revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
-                last = shard in self._stopped
+                last = self._owed.get(shard, 0)
                 if (position := self._position(shard)) is not None:
-                    self._open[shard].succeed()
+                    self._succeed(shard)
+                self._unread.remove(shard)
                 self._done.append((shard, revision, last, position))
                 post(loop, self._ready.set)
         self._readers.remove(clock)

@@ -141,7 +141,7 @@ func Run(ctx context.Context, o Options) error {
 	o.Node.Tuning.CallTimeout = max(o.Node.TTL, longestCommit)
 	o.Node.OnLease = func(lease *client.Lease) { keepers[lease.Shard()].lead(ctx, lease) }
 	o.Node.Position = func(canvass context.Context, shard string) (uint64, error) {
-		if ctx.Err() != nil && !keepers[shard].parting.Swap(false) {
+		if led, last := canvass.Value(hasLed{}).(bool); !led && (last || ctx.Err() != nil) {
 			return 0, errLeaving
 		}
 		return keepers[shard].position(canvass)

@@ -21,8 +21,6 @@ type keeper struct {
 	certs *certs.Store // as is this, unless calls are in plain text.
 	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
 	busy, serving atomic.Bool
-	// parting means that the database has led and been demoted because we are ending, and that its last position has yet to be read.
-	parting atomic.Bool
 	// bounded means that we ask for a max_lag. Another candidate may do so too.
 	bounded bool
 	// ledUnder is the last token under which the database has led.
@@ -232,7 +230,6 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 		if !k.inDoubt() {
 			k.withdraw(lease.Context(), lease)
 		}
-		k.parting.Store(errors.Is(why, errLeaving) && k.ledUnder.Load() == lease.Token())
 		k.endTurn()
 	}
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
@@ -240,9 +237,13 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	db.log().Info("not leading", "because", why)
 	k.busy.Store(false)
 	if release {
-		_ = lease.ReleaseAs(context.Background(), releaseReason(why)) // It goes on by itself.
+		releasing := context.WithValue(context.Background(), hasLed{}, k.ledUnder.Load() == lease.Token())
+		_ = lease.ReleaseAs(releasing, releaseReason(why)) // It goes on by itself.
 	}
 }
+
+// hasLed is true in the context of a release, and so of its last position, if the database has led under that lease.
+type hasLed struct{}
 
 // releaseReason leaves most failures unexplained, since they may pass in a moment. The cluster paces the next tries.
 func releaseReason(why error) (reason client.ReleaseReason) {

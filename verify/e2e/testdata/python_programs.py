@@ -8,6 +8,7 @@ from typing import Any, Callable
 from unittest import mock
 
 from tenure_client import Node, positions
+from tenure_client.cluster import Cluster
 
 servers, story = sys.argv[1:]
 
@@ -74,6 +75,72 @@ def positions_that_queue() -> None:
         return 1
 
     assert not any(bid["decline"] for bid in canvassed(position, 10, lambda: 7 * len(set(read))))
+
+
+def positions_that_overtake() -> None:
+    """The first is passed by all that are asked for later, each of which has the connection for 7 s."""
+    clock, read = [0.0], list[str]()
+    mock.patch.multiple(positions, MAX_READERS=2, now=lambda: clock[0]).start()
+    mock.patch("tenure_client.clock.ThreadClock.read", lambda _: 0).start()
+
+    def position(shard: str) -> int:
+        if shard == "first":
+            threading.Event().wait()
+        clock[0] += 7
+        read.append(shard)
+        return 1
+
+    async def canvass() -> None:
+        replica = positions.Positions(position, mock.Mock())
+        readers = asyncio.create_task(replica.run_readers())
+        replica.ask("first", 1)
+        clock[0] += 2
+        for i in range(20):
+            replica.ask("first", 1)
+            replica.ask(str(i % 10), 1)
+            if any(bid["decline"] for bid in await replica.bids(9)):
+                break
+        readers.cancel()
+
+    asyncio.run(canvass())
+    assert 10 <= len(read) < 20, f"{len(read)} were let past, and not each shard once"
+
+
+def slow_last_position() -> None:
+    """It outlasts close's timeout, and the other shard is released meanwhile."""
+    closing, read = False, list[str]()
+
+    def position(shard: str) -> int:
+        if closing and shard == "slow":
+            time.sleep(6)
+            leads(b, "quick")
+            read.append(shard)
+        return 1
+
+    leads(a := join("a", ["slow", "quick"], position), "slow", "quick")
+    b, closing = join("b", ["slow", "quick"]), True
+    a.close(timeout=5)
+    assert read, "it closed without the position"
+    leads(b, "slow")
+
+
+def last_position_in_a_drain() -> None:
+    """The process may end as soon as it has released, so the cluster must have the position by then. The test drains node a."""
+    call, told, at_release = Cluster.call, list[int](), list[list[int]]()
+
+    async def record(self: Cluster, path: str, request: dict[str, Any], *rest: Any) -> dict[str, Any]:
+        if path == "lease/releasemany":
+            at_release.append(told.copy())
+        answer = await call(self, path, request, *rest)
+        told.extend(bid["position"] for bid in request.get("bids", []) if bid.get("last"))
+        return answer
+
+    mock.patch.object(Cluster, "call", record).start()
+    leads(join("a", ["s"]), "s")
+    b = join("b", ["s"])
+    print("ready", flush=True)
+    leads(b, "s")
+    assert at_release[0], "the release came first"
 
 
 def last_positions_that_queue() -> None:

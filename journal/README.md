@@ -407,6 +407,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [queued-position-passes-for-hung](bug-queued-position-passes-for-hung.md) | a sound standby declined, and a laggard won | fixed |
 | [python-hung-standby-blocks-for-ever](bug-python-hung-standby-blocks-for-ever.md) | one hung Python standby left shards unled without end | fixed |
 | [close-omits-last-positions](bug-close-omits-last-positions.md) | an orderly restart gave shards to a laggard | fixed |
+| [close-without-a-majority](bug-close-without-a-majority.md) | `Close` of many leases was refused a second late | fixed |
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly took an old map for a current one | fixed |
 | [router-stays-with-a-slow-list](bug-router-stays-with-a-slow-list.md) | a router stayed with a list however slowly it came | fixed |
 | [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |

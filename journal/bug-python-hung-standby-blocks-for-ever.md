@@ -1,6 +1,6 @@
 # python-hung-standby-blocks-for-ever: one hung Python standby left shards unled without end
 
-**Fixed.** A model that tested the fixes since e5991674 found it. It came with the wait for slow replicas.
+**Fixed.** A model that tested the clients found it. It came with the wait for slow replicas.
 
 **How it showed.** With 3,000 shards, one standby's database hung, and the primary was killed. The sound standby got 1,024, and the rest were unled after 75 s.
 

@@ -4,8 +4,11 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 )
 
 func TestPlannedWorkFailsIfTheNextNodeNeverLeads(t *testing.T) {
@@ -60,4 +63,21 @@ func TestRebalancingDeposesNoPrimaryThatGivesNoPosition(t *testing.T) {
 	if strings.Contains(a.stderr.String(), "cannot be kept") {
 		t.Error("the primary stepped down for a bound that nobody had asked for")
 	}
+}
+
+func TestAHoldThatIsStoppedWhileItYieldsGivesItsLastPosition(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 0, "--ttl=60s", "--demote-time=20s", "--position", "test -e told && echo 9 || echo 5",
+		"--promote", "touch promoted", "--demote", "while test -e promoted && ! test -e told; do sleep 0.05; done")
+	a.prints("msg=leading")
+	c.holding("b", 5, "--ttl=60s")
+	c.tenure("node", "drain", "a", "--no-wait").succeeds()
+	a.prints("stepping down")
+	a.signal(syscall.SIGTERM)
+	time.Sleep(200 * time.Millisecond) // For the signal to arrive. If it is later, this only tests less.
+	check(t, os.WriteFile(filepath.Join(c.dir, "told"), nil, 0o600))
+	a.succeeds()
+	eventually(t, "the shard to wait for the last writes", func() bool {
+		return strings.Contains(c.tenure("lease", "get", "orders").succeeds().stdout.String(), "position 9")
+	})
 }

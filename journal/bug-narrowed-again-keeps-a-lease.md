@@ -12,6 +12,6 @@ walks the node's shards and leaves a new set. One function, `refuseCertificate`,
 
 To clear the leader's verdict at each grant would have been less to change, but it leaves the interim a second copy. To walk at each heartbeat costs about 0.1 µs for each shard.
 
-**The tests.** `TestANodeThatIsNarrowedAgainRenewsNothing` and `TestALeaderInItsInterimGoesByTheCertificate` in `internal/core/replica`. They replace one that required the unchecked heartbeat.
+**The tests.** `TestANodeThatIsNarrowedAgainRenewsNothing` and `TestALeaderInItsInterimGoesByTheCertificate` in `internal/core/replica`. With `TestANodesShardsAreWalkedOnlyOnceForANarrowerCertificate` in `internal/core/lease`, they replace one that required the unchecked heartbeat.
 
 **The cost.** A comparison for each grant and stand of a node that has prefixes. If a whole fleet has been narrowed without a restart, each server walks its shards once, when it first leads, and that is no longer spread over ticks. It was not measured.

@@ -32,9 +32,10 @@ type Store struct {
 	// Log, if it is set before the first handshake, is told of replacements.
 	Log *slog.Logger
 
-	dir      string
-	current  atomic.Pointer[credentials]
-	hasPeers atomic.Bool
+	dir       string
+	current   atomic.Pointer[credentials]
+	hasPeers  atomic.Bool
+	holdsBack atomic.Bool
 
 	rereading sync.Mutex
 	readAt    time.Time
@@ -85,9 +86,14 @@ func (s *Store) Owner() Caller { return s.credentials().owner }
 // Expires returns when the store's own certificate will cease to be believed, which is sooner if its authority expires first.
 func (s *Store) Expires() time.Time { return s.credentials().expires }
 
-// SetHasPeers has the store pass over files from another authority. Its owner must then use it every few seconds: one that slept
-// through a whole rotation would take the last step for such files.
+// SetHasPeers has the store pass over files from another authority, for as long as its owner has peers that stay with the present one.
 func (s *Store) SetHasPeers(has bool) { s.hasPeers.Store(has) }
+
+// HoldsBack reports whether the files are being passed over for that alone. They may be the last step of a rotation whose others were not seen.
+func (s *Store) HoldsBack() bool {
+	s.credentials()
+	return s.holdsBack.Load()
+}
 
 // ServerConfig returns a new configuration that accepts callers of every role; see CallerOf.
 func (s *Store) ServerConfig() *tls.Config {
@@ -163,9 +169,11 @@ func (s *Store) reread() {
 	if err == nil {
 		err = c.owner.mayReplace(s.current.Load().owner)
 	}
-	if err == nil && s.hasPeers.Load() {
+	usable := err == nil
+	if usable && s.hasPeers.Load() {
 		err = c.mayFollow(s.current.Load())
 	}
+	s.holdsBack.Store(usable && err != nil)
 	if err != nil {
 		if err.Error() != s.complaint {
 			s.complaint = err.Error()
@@ -191,7 +199,7 @@ func (c Caller) mayReplace(old Caller) error {
 // mayFollow refuses files that are no step of a rotation, each of which leaves one side trusting the other.
 func (c *credentials) mayFollow(old *credentials) error {
 	if time.Now().Before(old.expires) && !old.trusts(c) && !c.trusts(old) {
-		return fmt.Errorf("%s is from another authority, and %s lacks the one in use; list both there until every certificate has been replaced", CertFile, AuthorityFile)
+		return fmt.Errorf("%s is from another authority, and %s lacks the one in use; they will be taken up once most servers have such files", CertFile, AuthorityFile)
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (h *host) checkUp() {
 	var last *wire.Checkup
 	for again := true; again; again = h.rest(checkupEvery) {
 		view := h.status.Load().View
-		h.setHasPeers(view.Configuration.Server(view.Server) != nil)
+		h.setHasPeers(view.Configuration.Server(view.Server) != nil && !h.authorityHasChanged(h.ctx, view))
 		found := h.examine(h.ctx, view)
 		if h.ctx.Err() != nil || proto.Equal(found, last) {
 			continue
@@ -99,22 +99,40 @@ func mismatch(running, recorded *pb.Server) string {
 // distrusted reports whether certificates now keep this server from more of those that it hears than are on its side, itself included.
 // That is how one fares which was missed when the authority was replaced.
 func (s *server) distrusted(ctx context.Context, view *pb.View) bool {
-	var refused, accepted atomic.Int32
+	heard := slices.DeleteFunc(othersIn(view), func(other *pb.Server) bool { return slices.Contains(view.Silent, other.Id) })
+	return 2*s.countProbes(ctx, heard, blamesACertificate) > len(heard)+1
+}
+
+// authorityHasChanged reports whether this server holds back another authority's files, and most servers do too or have left the old one.
+func (s *server) authorityHasChanged(ctx context.Context, view *pb.View) bool {
+	changed := func(err error) bool { return errors.Is(err, errHoldsBack) || blamesACertificate(err) }
+	return s.holdsBack() && 2*(s.countProbes(ctx, othersIn(view), changed)+1) > len(view.Configuration.Servers)
+}
+
+func (s *server) holdsBack() bool { return s.Certs != nil && s.Certs.HoldsBack() }
+
+// holdsBackHeader is how a server says so to a probe.
+const holdsBackHeader = "Tenure-Holds-Back-Certificates"
+
+var errHoldsBack = errors.New("the server holds back another authority's files")
+
+func othersIn(view *pb.View) []*pb.Server {
+	return slices.DeleteFunc(slices.Clone(view.Configuration.Servers), func(other *pb.Server) bool { return other.Id == view.Server })
+}
+
+// countProbes says how many of the servers' probes end in a certain way.
+func (s *server) countProbes(ctx context.Context, servers []*pb.Server, counts func(error) bool) int {
+	var count atomic.Int32
 	var trying sync.WaitGroup
-	for _, other := range view.Configuration.Servers {
-		if other.Id == view.Server || slices.Contains(view.Silent, other.Id) {
-			continue
-		}
+	for _, other := range servers {
 		trying.Go(func() {
-			if err := s.probe(ctx, other.HttpAddress); blamesACertificate(err) {
-				refused.Add(1)
-			} else {
-				accepted.Add(1)
+			if counts(s.probe(ctx, other.HttpAddress)) {
+				count.Add(1)
 			}
 		})
 	}
 	trying.Wait()
-	return refused.Load() > accepted.Load()+1
+	return int(count.Load())
 }
 
 // probe makes a new connection. It sends a request, since in TLS 1.3 a caller's handshake ends before its certificate has been judged.
@@ -134,7 +152,11 @@ func (s *server) probe(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	return response.Body.Close()
+	defer response.Body.Close()
+	if response.Header.Get(holdsBackHeader) != "" {
+		return errHoldsBack
+	}
+	return nil
 }
 
 // blamesACertificate is true if either end refused the other's authority. A server that is slow or far away proves nothing.

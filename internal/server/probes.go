@@ -13,7 +13,12 @@ import (
 func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }
 
 func (s *server) handleProbes(mux *http.ServeMux) {
-	mux.HandleFunc("GET /livez", alive)
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, r *http.Request) {
+		if s.holdsBack() {
+			w.Header().Set(holdsBackHeader, "yes")
+		}
+		alive(w, r)
+	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !s.ready() {
 			http.Error(w, fmt.Sprintf("not ready until it keeps up with a leader: stage %v", s.status.Load().Description.Stage), http.StatusServiceUnavailable)

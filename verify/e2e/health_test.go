@@ -49,10 +49,24 @@ func TestALeaderThatIsMissedWhenTheAuthorityIsReplacedGivesWay(t *testing.T) {
 	trustedBy := func(dir string) []byte { return must(os.ReadFile(filepath.Join(dir, certs.AuthorityFile))) }
 	for _, m := range others {
 		check(t, c.authority.Issue(m.certs, certs.Request{Role: certs.Server, Name: m.name}))
-		m.prints("keeping the certificates in use.*another authority")
+		others[0].prints("keeping the certificates in use.*another authority")
 		check(t, os.WriteFile(filepath.Join(m.certs, certs.AuthorityFile), slices.Concat(trustedBy(m.certs), trustedBy(leader.certs)), 0o600))
 	}
 	c.comesToSay(leader.name + " cannot be counted on: .*no longer accept each other's certificates")
+}
+
+// So it seems to servers that do not look at their files during the middle steps of a rotation.
+func TestAnotherAuthorityIsTakenUpOnceMostServersHaveItsFiles(t *testing.T) {
+	c := newCluster(t).secured().steady().founded()
+	c.comesToSay("^healthy")
+	c.authority = must(certs.NewAuthority(t.TempDir()))
+	for _, some := range [][]*member{c.servers[:2], c.servers[2:]} {
+		for _, m := range some {
+			check(t, c.authority.Issue(m.certs, certs.Request{Role: certs.Server, Name: m.name}))
+		}
+		some[0].prints("reloaded the certificates")
+	}
+	c.comesToSay("^healthy")
 }
 
 func TestAServerWhoseFlagsHaveChangedIsReportedAndNotHandedTheLead(t *testing.T) {

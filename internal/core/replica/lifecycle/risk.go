@@ -125,13 +125,13 @@ func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 }
 
 // abandoned reports whether a census has shown that a server's log has nothing beyond an end that was ever committed.
-// Its own census will do, if its log has not grown since. It may have been left out of ours, and be unable to win with it.
-// So will its word alone, which it gives while it holds back its next census for a rival.
+// Its own word will do, in gossip or in a census since which its log has not grown. It may have been left out of ours.
 func (l *Life) abandoned(p *peers.Peer, end *wire.EntryID) bool {
 	shownBy := func(c membership.Census) bool { return c.GetAnswers()[p.ID] != nil && !c.Exceeds(p.ID, end) }
-	theirs := membership.Census{Census: p.Gossip.GetCensus()}
 	said := &wire.Census{Answers: map[uint64]*wire.CensusAnswer{p.ID: {End: p.Gossip.LogEnd, Abandoned: p.Gossip.Abandoned}}}
-	return shownBy(membership.Census{Census: said}) || shownBy(l.standing.census) || shownBy(theirs) && !theirs.Answers[p.ID].End.Before(p.Gossip.LogEnd)
+	theirs := membership.Census{Census: p.Gossip.GetCensus()}
+	byItsWord := shownBy(membership.Census{Census: said}) || shownBy(theirs) && !theirs.Answers[p.ID].End.Before(p.Gossip.LogEnd)
+	return shownBy(l.standing.census) || byItsWord
 }
 
 // MayStand reports whether we may vote for ourselves.

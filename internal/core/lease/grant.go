@@ -159,9 +159,9 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 		t.editNode(n).SpentAcquire = s.request
 	}
 	failover := t.noteEnd(n, s, how)
+	t.bequeathFloor(id, s.Token, how)
 	t.drop(id)
 	s.failover = failover
-	t.bequeathFloor(id, how)
 	t.pinVacated(id, n, how)
 	s.LastHolder = n.ID
 	s.Ending = how

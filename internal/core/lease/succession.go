@@ -53,12 +53,16 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 	held := s.Token != 0 && s.Token == Token(news.Token)
 	if news.Floor > 0 && (held || s.Token == 0) && news.Token >= next.FloorToken {
 		if news.Token > next.FloorToken { // With no max_lag, positions may start again at a promotion.
-			next.Floor = 0
+			next.Floor, next.Final = 0, false
 		}
 		next.Floor = max(next.Floor, news.Floor)
 		next.FloorToken = news.Token
 		next.Final = held && (next.Final || news.Final)
 	}
+	if held && news.Promoting != nil && next.Floor > 0 && next.FloorToken != news.Token {
+		next.Final = *news.Promoting
+	}
+	next.Mute = next.Mute || held && news.Mute
 	if held && news.Unmeasured != nil {
 		next.Unmeasured = ""
 		if *news.Unmeasured {
@@ -97,16 +101,16 @@ func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
 
 // bequeathFloor takes a lease that has ended. What a failure may lose is for a max_lag to bound, so that leaves no floor, unless the
 // holder had already stopped, or had never begun.
-func (t *Table) bequeathFloor(id ShardID, how Ending) {
+func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 	if !t.Shard(id).succession {
 		return
 	}
 	t.editSuccession(id, func(next *wire.Succession) {
-		if !next.Final && how != HandedOver && how != NeverLed {
+		if planned := how == HandedOver && next.FloorToken == uint64(token); !planned && !next.Final && how != NeverLed {
 			next.Floor, next.FloorToken = 0, 0
 		}
-		next.Final = false
-		if how == NeverLed {
+		next.Final, next.Mute = false, false
+		if released := how != Lost && how != TooLate && how != Ousted; released { // An earlier `tenure hold` declines all through a demotion.
 			next.Unmeasured = ""
 		}
 	})

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
@@ -13,22 +14,25 @@ import (
 // one than any that has the writes made since. So each replica that may have been ahead of a new holder is doubted, in the log.
 // While the shard is led and that replica is live, the two are compared:
 //
-//   - one that is not ahead of the holder is doubted no more;
+//   - one that is level with the holder, or has moved and is behind it, is doubted no more;
 //   - one that stands still ahead of a holder which has got further since the grant is abandoned, for as long as it stays there.
 //
-// A holder's position may stay where it was promoted, or be missing. That shows nothing, and the doubt ends if the replica moves on.
+// A holder's position may stay where its promotion left it, or be missing. That shows nothing, and the doubt ends if the replica moves on.
+// So it is believed only once it has been seen to rise, or another replica has just the same.
 
 // An inquiry is what has been heard under one lease of a shard that has doubts.
 type inquiry struct {
-	token    lease.Token
-	sighted  map[string]sighting // By node.
-	hopeless bool                // The holder gives no position. An earlier `tenure hold` steps down if it is asked too often.
+	token   lease.Token
+	sighted map[string]sighting // By node.
+	// The holder's first position, and the furthest of a replica that is not doubted.
+	first, witness uint64
 }
 
-// A sighting is a doubted replica's latest position, and how often the holder has since given a lower one.
+// A sighting is a doubted replica's latest position, and how often the holder has given its own since.
 type sighting struct {
 	position uint64
 	outran   int
+	moved    bool
 }
 
 // The holder's first answer after a sighting may have been read before it.
@@ -107,10 +111,15 @@ func (c *Chooser) takeEvidence(now mono.Instant, id lease.ShardID, n lease.NodeI
 	case !c.fromHolder(s, n, answer):
 		if d := c.doubt(id, n); d != nil && !answer.Decline && !predates(answer, s.Token) {
 			c.sight(now, id, d, answer.Position)
+		} else if d == nil && n != s.Holder {
+			q.witness = max(q.witness, answer.Position)
 		}
 	case answer.Decline:
-		q.hopeless = !answer.Following && !c.node(n).tells && c.reports[id].position == 0
+		if !answer.Following && !c.node(n).tells && q.first == 0 && !c.office.Succession(id).GetMute() {
+			c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Mute: true}) // An earlier `tenure hold` steps down at the third question.
+		}
 	default:
+		q.first = cmp.Or(q.first, answer.Position)
 		for _, d := range c.office.Succession(id).GetDoubts() {
 			c.compare(now, id, d, answer.Position)
 		}
@@ -121,16 +130,24 @@ func (c *Chooser) takeEvidence(now mono.Instant, id lease.ShardID, n lease.NodeI
 func (c *Chooser) sight(now mono.Instant, id lease.ShardID, d *wire.Doubt, position uint64) {
 	q := c.inquiries.of[id]
 	last, seen := q.sighted[d.Node]
-	follows := seen && position > last.position && d.AbandonedAt == 0 && (q.hopeless || c.reports[id].position <= d.Beyond && last.outran > 0)
+	mute := c.office.Succession(id).GetMute()
+	follows := seen && position > last.position && d.AbandonedAt == 0 && (mute || c.reports[id].position == q.first && last.outran > 0)
 	if position <= d.Beyond || follows {
 		c.clear(id, d)
 		return
 	}
 	if position != last.position {
-		q.sighted[d.Node] = sighting{position: position}
+		q.sighted[d.Node] = sighting{position: position, moved: seen || d.AbandonedAt != 0 && position != d.AbandonedAt}
 	}
-	if !q.hopeless {
-		c.askHolder(now, c.office.Shard(id))
+	if mute || position == d.AbandonedAt {
+		return
+	}
+	s := c.office.Shard(id)
+	c.askHolder(now, s)
+	for i, other := range s.Candidates {
+		if other.Node != s.Holder && c.doubt(id, other.Node) == nil && c.hasSay(now, s, &s.Candidates[i]) {
+			c.AskPosition(now, other.Node, s.Name)
+		}
 	}
 }
 
@@ -144,12 +161,13 @@ func (c *Chooser) compare(now mono.Instant, id lease.ShardID, d *wire.Doubt, pos
 	seen.outran++
 	q.sighted[d.Node] = seen
 	switch {
-	case seen.position == d.AbandonedAt && position != seen.position: // It lacks the later writes no less for having been overtaken.
-	case position >= seen.position:
+	case seen.position == d.AbandonedAt: // It lacks the later writes no less for having been overtaken.
+	case position == seen.position, position >= seen.position && seen.moved:
 		c.clear(id, d)
-	case position <= d.Beyond:
+	case position >= seen.position, position <= d.Beyond:
 	case seen.outran < outranToBeSure:
 		c.askHolder(now, c.office.Shard(id))
+	case position == q.first && position != q.witness:
 	default:
 		c.learn(id, &wire.Learned_Shard{Doubts: []*wire.Doubt{{Node: d.Node, Beyond: d.Beyond, AbandonedAt: seen.position}}})
 	}
@@ -163,13 +181,15 @@ func (c *Chooser) clear(id lease.ShardID, d *wire.Doubt) {
 func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
 	end, ended := c.endOfWrites(now, v)
-	sound := end // How far the shard's own history is known to have got.
+	borneOut := false
+	sound := max(end, c.floor(now, v)) // How far the shard's own history is known to have got.
 	for i := range v.bids {
 		b := &v.bids[i]
 		b.hasEveryWrite = ended && b.position >= end
 		b.doubted = c.doubt(v.shard, b.node) != nil
 		if b.stage == offered && !b.doubted {
 			sound = max(sound, b.position)
+			borneOut = borneOut || ended && b.position == end && b.node != s.LastHolder
 		}
 	}
 	for i := range v.bids {
@@ -181,8 +201,8 @@ func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 			b.abandoned = true
 		case d.Beyond < sound && sound < b.position:
 			n := c.office.Node(b.node)
-			b.abandoned = n.Drained || ended && end == sound
-			b.undecided = !b.abandoned && c.missedTheReign(s, n)
+			b.abandoned = n.Drained || borneOut && end == sound
+			b.undecided = !b.abandoned && (sound == c.floor(now, v) || c.missedTheReign(s, n))
 		}
 	}
 }

@@ -43,6 +43,8 @@ func TestOnlyAnOperatorGoesBackToAHistoryThatWasGivenUp(t *testing.T) {
 	f := failedOver(t)
 	f.restart("n1")
 	f.answer(time.Second, 1000, 50)
+	f.answer(2*time.Second, 1000, 60)
+	f.answer(2*time.Second, 1000, 1000)
 	f.answer(2*time.Second, 1000, 5000)
 	f.proveDead("n2")
 	f.waits("gave its writes up", 20*time.Second, 1000, mute, declines)
@@ -72,7 +74,8 @@ func TestAFormerHolderThatFollowsIsBelieved(t *testing.T) {
 	for name, sightings := range map[string][][]int{
 		"it is level with the holder":        {{50, 50}},
 		"it is rebuilt":                      {{1000, 50}, {40, 50}},
-		"the holder's reading was old":       {{1000, 50}, {1000, 1000}},
+		"its promotion replayed one more":    {{1000, 6}},
+		"a standby is ahead of the holder":   {{1000, 6, 7}},
 		"the holder gives what it replayed":  {{1000, 5}},
 		"the holder gives no position":       {{900, declines}, {1000, declines}},
 		"nothing has been written meanwhile": {},
@@ -95,6 +98,7 @@ func TestAHolderThatGivesNoPositionIsAskedOnlyOnce(t *testing.T) {
 	f.restart("n1")
 	f.answer(tick, 1000, declines)
 	f.told = nil
+	f.elect()
 	if f.answer(10*time.Second, 1000); slices.Contains(f.told, "n2 canvass a") {
 		t.Error(f.told)
 	}
@@ -109,4 +113,21 @@ func TestAFormerHolderThatHasJustReturnedIsNotBelieved(t *testing.T) {
 	if f.answer(10*time.Second, 1000, mute, 50) == "n1" {
 		bug.Errorf("n1 is chosen, and only n3 has what n2 wrote")
 	}
+}
+
+func TestADrainKeepsOutAFormerHolderThatHasBeenOvertaken(t *testing.T) {
+	f := failedOver(t)
+	f.restart("n1")
+	f.drain("n1")
+	f.answer(3*time.Second, 1000, 1100, 900)
+	f.proveDead("n2")
+	f.goesTo("n3", time.Second, 1000, mute, 900)
+}
+
+func TestAFormerHolderDoesNotPassAFloorByItsOldPosition(t *testing.T) {
+	f := failedOver(t)
+	f.stop(50)
+	f.elect()
+	f.restart("n1")
+	f.waits("drain it if so", 20*time.Second, 1000, mute, 4)
 }

@@ -67,12 +67,12 @@ func TestAFloorOutlastsAPromotionThatFails(t *testing.T) {
 }
 
 func TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion(t *testing.T) {
-	for _, end := range []func(*fleet){func(f *fleet) { f.proveDead("n2") }, func(f *fleet) { f.stop(2) }} {
+	for _, end := range []func(*fleet){func(f *fleet) { f.proveDead("n2") }, func(f *fleet) { f.stop(2) }, func(f *fleet) { f.stop() }} {
 		f := held(t)
 		f.stop(9)
 		f.goesTo("n2", tick, mute, 9, 1)
 		end(f)
-		f.goesTo("n3", tick, mute, mute, 2)
+		f.goesTo("n3", 6*time.Second, mute, mute, 2)
 	}
 }
 
@@ -98,14 +98,41 @@ func TestOnlyAMoveThatSaysSoAcceptsALoss(t *testing.T) {
 }
 
 func TestAMaxLagHoldsThoughTheHolderHasStoppedGivingItsPosition(t *testing.T) {
-	for _, says := range []int{declines, mute} {
-		f := bounded(t)
-		f.answer(20*time.Second, says) // It goes on writing.
-		f.proveDead("n1")
+	f := bounded(t)
+	f.answer(20*time.Second, declines) // It goes on writing.
+	f.proveDead("n1")
+	f.elect()
+	f.waits("without giving a position", 10*time.Second, mute, 100, 100)
+	f.restart("n1")
+	f.goesTo("n1", time.Second, 500, 100, 100)
+}
+
+func TestAMaxLagHoldsThoughTheHolderIgnoresItsProbes(t *testing.T) {
+	bug := known.Bug(t, "max-lag-is-exceeded")
+	f := bounded(t)
+	f.run(time.Minute) // It goes on writing.
+	f.proveDead("n1")
+	if holder := f.answer(time.Second, mute, 100, 100); holder != "" {
+		bug.Errorf("%s is chosen by a position that is a minute old", holder)
+	}
+}
+
+func TestAFloorOutlastsADeathUntilTheNextHolderHasLed(t *testing.T) {
+	for _, led := range []bool{false, true} {
+		f := held(t)
+		f.stop(9)
+		f.send("n2", &pb.BidRequest_Bid{Position: 9, Following: true})
+		f.acquire("n2", "a")
+		f.commit()
 		f.elect()
-		f.waits("without giving a position", 10*time.Second, mute, 100, 100)
-		f.restart("n1")
-		f.goesTo("n1", time.Second, 500, 100, 100)
+		f.told = nil
+		f.run(probeEvery + tick)
+		f.expect("n2 canvass a", "n3 canvass a")
+		f.send("n2", &pb.BidRequest_Bid{Decline: true, Following: !led})
+		f.proveDead("n2")
+		if holder := f.answer(10*time.Second, mute, mute, 1); (holder != "") != led {
+			t.Errorf("n2 has led: %v, and then %v", led, f.explain())
+		}
 	}
 }
 

@@ -133,6 +133,9 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	c.noteReign(now, id)
 	c.noteBound(now, id, c.vacancies.at(id) != nil)
 	c.inquire(now, id)
+	if c.floorAwaitsPromotion(id) {
+		c.awaitPromotion(now, id)
+	}
 	if v := c.vacancies.at(id); v != nil && (!vacant(s) || vacated) {
 		c.raiseDoubts(v)
 		c.dismiss(v)

@@ -16,14 +16,15 @@ const (
 	probeEvery = time.Second
 	// That is 25,000 a second. With more such shards than that, each is probed less often.
 	probesPerTick = 128
-	// A live holder that gives no position for so many probes may have got anywhere. Our clients wait as long for a slow replica.
+	// A holder that has given positions, and then declines so many probes, may have got anywhere. Silence does not count, since
+	// a dead holder's lease may be kept for it.
 	maxMissed = 15
 )
 
 // probes has the shards that are led and have a max_lag, and no other.
 type probes struct {
 	unanswered map[lease.ShardID]bool // It has each of those. A holder cannot fill the log with answers that nobody asked for.
-	missed     map[lease.ShardID]int  // How many probes in a row a live holder has left so.
+	missed     map[lease.ShardID]int  // How many probes in a row the holder has declined.
 	rounds     queue[wait]            // Each of them, once.
 }
 
@@ -49,7 +50,6 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 			delete(c.probes.missed, id)
 			continue
 		}
-		c.countMissed(now, id)
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 		c.probe(now, id)
 	}
@@ -74,10 +74,8 @@ func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.B
 	if !c.probes.unanswered[id] || !c.fromHolder(s, n, answer) {
 		return false
 	}
-	if answer.Following { // It takes no writes.
-		delete(c.probes.missed, id)
-	}
 	if answer.Decline {
+		c.countDecline(id, answer.Following)
 		return false
 	}
 	c.probes.unanswered[id] = false
@@ -88,12 +86,13 @@ func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.B
 	return true
 }
 
-// countMissed takes a shard that is about to be probed again.
-func (c *Chooser) countMissed(now mono.Instant, id lease.ShardID) {
+// countDecline takes the holder's answer to a probe.
+func (c *Chooser) countDecline(id lease.ShardID, following bool) {
 	s := c.office.Shard(id)
-	if !c.probes.unanswered[id] || !c.office.InUse(s) || !c.office.Glance(now, s.Holder).Live || c.reports[id].stopped {
+	if r := c.reports[id]; following || r.position == 0 || r.stopped {
 		return
 	}
+	c.probes.unanswered[id] = false
 	c.probes.missed[id]++
 	if c.probes.missed[id] >= maxMissed && c.office.Succession(id).GetUnmeasured() == "" {
 		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(true)})

@@ -5,6 +5,7 @@ import (
 
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
 // A shard takes no writes while its holder is being promoted, and a promotion may hang for minutes. So a holder that tells of its
@@ -20,9 +21,23 @@ type promotions struct {
 
 // notePromotion takes a shard that has just been granted.
 func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID) {
-	if !c.node(c.office.Shard(id).Holder).tells {
+	s := c.office.Shard(id)
+	if !c.node(s.Holder).tells {
 		return
 	}
+	if c.office.Succession(id).GetFloor() > 0 { // It must outlast a death in the promotion.
+		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Promoting: new(true)})
+	}
+	c.awaitPromotion(now, id)
+}
+
+// floorAwaitsPromotion reports whether an earlier holder's floor binds until the present one is known to lead.
+func (c *Chooser) floorAwaitsPromotion(id lease.ShardID) bool {
+	logged := c.office.Succession(id)
+	return logged.GetFinal() && logged.FloorToken != uint64(c.office.Shard(id).Token)
+}
+
+func (c *Chooser) awaitPromotion(now mono.Instant, id lease.ShardID) {
 	if _, listed := c.promotions.dueAt[id]; !listed {
 		c.promotions.rounds.push(wait{id, now.Add(probeEvery)})
 	}
@@ -33,17 +48,26 @@ func (c *Chooser) followPromotions(now mono.Instant) {
 	p := &c.promotions
 	for id := range due(&p.rounds, now, probesPerTick) {
 		state := inDoubt
-		if now >= p.dueAt[id] {
+		if now >= p.dueAt[id] || c.floorAwaitsPromotion(id) {
 			state = c.askReign(now, id, 0)
+		}
+		if state == led {
+			c.noteLed(id)
 		}
 		delete(p.overdue, id)
 		if state == led || c.office.Shard(id).Token == 0 {
 			delete(p.dueAt, id)
 			continue
 		}
-		if state == promoting && !c.troubles.restless[id] {
+		if state == promoting && now >= p.dueAt[id] && !c.troubles.restless[id] {
 			p.overdue[id] = true
 		}
 		p.rounds.push(wait{id, now.Add(probeEvery)})
+	}
+}
+
+func (c *Chooser) noteLed(id lease.ShardID) {
+	if c.floorAwaitsPromotion(id) {
+		c.learn(id, &wire.Learned_Shard{Token: uint64(c.office.Shard(id).Token), Promoting: new(false)})
 	}
 }

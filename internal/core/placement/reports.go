@@ -46,8 +46,9 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, v *vacancy, n l
 			r = report{token: s.Token}
 		}
 		r.reign = max(r.reign, promoting)
-		if !answer.Following {
+		if !answer.Following && r.reign != led {
 			r.reign = led
+			c.noteLed(id)
 		}
 		if !answer.Decline {
 			r.position = answer.Position

@@ -2639,11 +2639,13 @@ type Succession struct {
 	// The position that a holder had reached when it gave the shard up by plan, and that holder's token.
 	Floor      uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	FloorToken uint64 `protobuf:"varint,2,opt,name=floor_token,json=floorToken,proto3" json:"floor_token,omitempty"`
-	// The present holder has stopped at the floor, which therefore stays however its lease ends.
+	// The present holder has stopped at the floor, or has yet to lead. So the floor stays however its lease ends.
 	Final bool `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
 	// The holder, or the last, if it has long led under a max_lag without giving a position.
-	Unmeasured    string   `protobuf:"bytes,4,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
-	Doubts        []*Doubt `protobuf:"bytes,5,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	Unmeasured string   `protobuf:"bytes,4,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	Doubts     []*Doubt `protobuf:"bytes,5,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// The present holder gives no position while it leads.
+	Mute          bool `protobuf:"varint,6,opt,name=mute,proto3" json:"mute,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2711,6 +2713,13 @@ func (x *Succession) GetDoubts() []*Doubt {
 		return x.Doubts
 	}
 	return nil
+}
+
+func (x *Succession) GetMute() bool {
+	if x != nil {
+		return x.Mute
+	}
+	return false
 }
 
 // A Doubt is a replica that may have writes which were given up when another was granted the shard.
@@ -3320,7 +3329,10 @@ type Learned_Shard struct {
 	// Each replaces any doubt of its node.
 	Doubts []*Doubt `protobuf:"bytes,6,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// The nodes that are doubted no more.
-	Cleared       []string `protobuf:"bytes,7,rep,name=cleared,proto3" json:"cleared,omitempty"`
+	Cleared []string `protobuf:"bytes,7,rep,name=cleared,proto3" json:"cleared,omitempty"`
+	// That lease's holder has yet to lead, so an earlier one's floor is final.
+	Promoting     *bool `protobuf:"varint,8,opt,name=promoting,proto3,oneof" json:"promoting,omitempty"`
+	Mute          bool  `protobuf:"varint,9,opt,name=mute,proto3" json:"mute,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3402,6 +3414,20 @@ func (x *Learned_Shard) GetCleared() []string {
 		return x.Cleared
 	}
 	return nil
+}
+
+func (x *Learned_Shard) GetPromoting() bool {
+	if x != nil && x.Promoting != nil {
+		return *x.Promoting
+	}
+	return false
+}
+
+func (x *Learned_Shard) GetMute() bool {
+	if x != nil {
+		return x.Mute
+	}
+	return false
 }
 
 type Pauses_Pause struct {
@@ -3707,12 +3733,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\xb7\x02\n" +
+	"\b_max_lag\"\xfc\x02\n" +
 	"\aLearned\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.tenure.wire.Learned.ShardR\x06shards\x12\x1e\n" +
 	"\n" +
 	"positioned\x18\x02 \x03(\tR\n" +
-	"positioned\x1a\xd7\x01\n" +
+	"positioned\x1a\x9c\x02\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
@@ -3722,8 +3748,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"unmeasured\x18\x05 \x01(\bH\x00R\n" +
 	"unmeasured\x88\x01\x01\x12*\n" +
 	"\x06doubts\x18\x06 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\x12\x18\n" +
-	"\acleared\x18\a \x03(\tR\aclearedB\r\n" +
-	"\v_unmeasured\"\xb7\x01\n" +
+	"\acleared\x18\a \x03(\tR\acleared\x12!\n" +
+	"\tpromoting\x18\b \x01(\bH\x01R\tpromoting\x88\x01\x01\x12\x12\n" +
+	"\x04mute\x18\t \x01(\bR\x04muteB\r\n" +
+	"\v_unmeasuredB\f\n" +
+	"\n" +
+	"_promoting\"\xb7\x01\n" +
 	"\x06Pauses\x121\n" +
 	"\x06pauses\x18\x01 \x03(\v2\x19.tenure.wire.Pauses.PauseR\x06pauses\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x1a^\n" +
@@ -3888,7 +3918,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xa5\x01\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xb9\x01\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x1f\n" +
@@ -3898,7 +3928,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"unmeasured\x18\x04 \x01(\tR\n" +
 	"unmeasured\x12*\n" +
-	"\x06doubts\x18\x05 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\"V\n" +
+	"\x06doubts\x18\x05 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\x12\x12\n" +
+	"\x04mute\x18\x06 \x01(\bR\x04mute\"V\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +

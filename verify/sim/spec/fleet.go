@@ -283,7 +283,7 @@ func (s *state) finds(r *pb.FindLeasesRequest, a *pb.Answer) bool {
 	leases := s.listLeases(&pb.ListLeasesRequest{Prefix: r.Prefix}).Leases
 	stranded, kept := map[string]bool{}, map[string]bool{}
 	for _, got := range page.GetLeases() { // No list has a vacant shard that nobody stands for, but a pause may keep one for its last holder, or its candidates have died.
-		stranded[got.Shard] = strings.Contains(got.WhyUnled, "has died") && s.retired[got.Shard] == 0
+		stranded[got.Shard] = s.stranded(got)
 		kept[got.Shard] = got.HolderExpected && s.mayBeKeptFor(got.Shard, got.LastHolder)
 		awaited := kept[got.Shard] || stranded[got.Shard]
 		if strings.HasPrefix(got.Shard, r.Prefix) && !slices.ContainsFunc(leases, func(l *pb.Lease) bool { return l.Shard == got.Shard }) && awaited {

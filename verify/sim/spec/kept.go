@@ -2,6 +2,8 @@ package spec
 
 import (
 	"maps"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -105,4 +107,12 @@ func (s *Spec) endUnconfirmed(cmd *wire.Command) {
 			st.withdrawAll(name)
 		}
 	}
+}
+
+// stranded reports whether a shard is rightly said to have been left with nobody by a node that died.
+func (s *state) stranded(l *pb.Lease) bool {
+	return s.retired[l.Shard] == 0 && !s.hasCandidates(l.Shard) && slices.ContainsFunc(s.cutShort, func(c candidacy) bool {
+		_, known := s.nodes[c.node]
+		return known && c.shard == l.Shard && strings.Contains(l.WhyUnled, "since "+c.node+" has died")
+	})
 }

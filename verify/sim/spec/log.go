@@ -241,6 +241,7 @@ func (s *state) withdrawAll(node string) {
 	for c := range s.unfit {
 		if c.node == node {
 			s.withdraw(c)
+			s.cutShort = append(slices.Clip(s.cutShort), c)
 		}
 	}
 }
@@ -293,6 +294,7 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 			delete(st.leftBy, c.Shard)
 		}
 	}
+	st.cutShort = slices.DeleteFunc(slices.Clone(st.cutShort), func(c candidacy) bool { return c.node == p.name })
 	return outcome{true, succeeded}
 }
 

@@ -29,6 +29,9 @@ type state struct {
 	rebalancing rebalancing
 	upkeep
 	keyspace *keyspace // Replaced, and never changed.
+
+	// The candidacies that ended with an incarnation, of the nodes that have not stood or withdrawn since. States share it, so it is never modified.
+	cutShort []candidacy
 }
 
 // A process is one incarnation of a node.
@@ -69,11 +72,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}, upkeep{}, emptyKeyspace()}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}, upkeep{}, emptyKeyspace(), nil}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing, s.upkeep.clone(), s.keyspace}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing, s.upkeep.clone(), s.keyspace, s.cutShort}
 }
 
 func actor(call *pb.Call) process {

@@ -161,9 +161,17 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | open |
 | [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
+| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
-| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
+| [sound-standby-is-abandoned](bug-sound-standby-is-abandoned.md) | a rebuilt replica with every write was passed over | fixed |
+| [overtaken-primary-is-believed](bug-overtaken-primary-is-believed.md) | a drained former primary won once its successor had overtaken it | fixed |
+| [abandoned-is-cleared-in-passing](bug-abandoned-is-cleared-in-passing.md) | an abandoned replica was believed again when the holder passed it | fixed |
+| [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | fixed |
+| [death-in-a-promotion-drops-the-floor](bug-death-in-a-promotion-drops-the-floor.md) | a laggard won after an orderly stop and a death in the next promotion | fixed |
+| [stale-floor-outlives-a-reign](bug-stale-floor-outlives-a-reign.md) | a shard waited for the position of the holder before last | fixed |
+| [elections-depose-an-old-hold](bug-elections-depose-an-old-hold.md) | each new leader asked a healthy primary once more, until it stepped down | fixed |
+| [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
 | [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby can show a row that is later lost | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |

@@ -15,7 +15,7 @@ In each case what would have prevented it was in one leader's memory, or nowhere
 | how it reaches the log | the last bid is answered only once it is committed, and the Go client releases only then | A field of the release, which would have needed a new client in each language |
 | whether it keeps the shard in the table | no; a kept candidacy does that | Yes. Each short-lived shard would have left a record for good |
 
-It costs an orderly stop one more commit, and a planned handover one to three small entries. A primary that is stopped beside standbys that can never catch up leaves its shard unled until an operator acts.
+It costs an orderly stop one more commit, and a planned handover up to five small entries. A primary that is stopped beside standbys that can never catch up leaves its shard unled until an operator acts.
 The PostgreSQL example's primary now gives the furthest WAL that a standby has flushed, since the rest holds no confirmed commit, and must not hold up a failover.
 
 ## Doubts
@@ -34,3 +34,4 @@ It costs an entry for each failover and each verdict, and a reading a second fro
 
 - We first let the last bid be answered as any other, after a ReadIndex round. Writing down what the audit could demand under every fault showed that the release could then be logged, by the next leader, without the floor.
 - We first left a lagging node out of rebalancing for a minute. Plans then differed from one minute to the next, and `TestItComesToRest` failed.
+- A tester found eight faults in the first version within a quarter of an hour, six of them new. [The index](README.md#bugs) lists them, from `sound-standby-is-abandoned` on. Most came from trusting one reading of the holder's, or its silence.

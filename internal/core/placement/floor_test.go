@@ -148,6 +148,11 @@ func TestAGapInAHoldersPositionsStopsNoFailoverIfItHidesNoWrites(t *testing.T) {
 		f.proveDead("n1")
 		f.goesTo("n2", tick, mute, 100, 99)
 	}
+
+	demoting := bounded(t)
+	demoting.answer(20*time.Second, declines)
+	demoting.stop()
+	demoting.goesTo("n2", 6*time.Second, mute, 100, 99)
 }
 
 func TestANewLeaderDeposesNoHolderForNobody(t *testing.T) {

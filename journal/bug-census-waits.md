@@ -16,4 +16,6 @@ But a could then close a census with c, and b another with an older disk of c, a
 Before that save was added, any restart of them all waited (`TestAMajorityServesThoughItsProcessesRestartInACensus`).
 An heir can also be left without a seat, by a `SEAT` that follows a census which it was too late to answer.
 
+**With accepted risk, and two servers that cannot hear each other,** censuses can still [pause for long](bug-unnamed-waits.md#a-longer-log-that-had-been-given-up). One [wait of 5 to 8 s](bug-rival-censuses-race.md) is untraced. Neither has a test.
+
 **Test.** `TestAMajorityServesAfterARebootBesideACopiedVoter` in `internal/core/replica`, which is expected to fail.

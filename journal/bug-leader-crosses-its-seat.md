@@ -16,7 +16,7 @@ A follower opened one 2 ms later, without that SEAT in its basis. Two censuses w
 
 **Cost.** Beside a sick leader that has just been elected, a census comes later by up to one such wait, which is 100 to 200 ms on ordinary disks.
 
-**What is left.** A first commit that takes as long as the whole wait can still meet a census. That is [a wait for an operator](../docs/design/restarts.md#what-waits-for-an-operator).
+**What is left.** A first commit that takes as long as the whole wait can still meet a census. That was a wait for an operator, until runs had [heirs](bug-census-crosses-a-seat.md).
 
 ## A leader that had just woken
 

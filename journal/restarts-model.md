@@ -107,6 +107,7 @@ Two seeds of 600,000 walks were taken in each large model. None found harm.
 ## What it leaves out
 
 - Progress in time. It shows only that a majority with no faults, each of which has a seated run or its heir, could close a census among themselves.
+- That an heir keeps only some of its forebears, which only refuses more. Doubts that pass through three censuses are reached only by the walks.
 - Time, leases, pre-votes, transfers, snapshots, a reshape's barriers, a second reshape, a third machine of one server, and six or seven servers.
 - The witness, which is taken to be right, and images of memory. Every write to a disk is synced at once.
 - Evidence against a disk, the `Old` mark and the checks on accepted risk. They only refuse more. An answer from a server with no state is also left out.

@@ -7,6 +7,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
@@ -21,5 +22,14 @@ func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
 	}
 	if later, never := wait(restored, 2*time.Minute), wait(&wire.Head{}, 0); later != 0 || never != 0 {
 		t.Errorf("it waits for %v long after a restore, and for %v with none", later, never)
+	}
+}
+
+func TestAPromotionOfALostHistoryIsWaitedOut(t *testing.T) {
+	bug, now := known.Bug(t, "acceptance-has-gaps"), time.Unix(1_800_000_000, 0)
+	db := database{Hooks: Hooks{PromoteTime: 90 * time.Second}}
+	accepted := &wire.Head{LossAcceptedAt: uint64(now.UnixMicro()), FirstRevision: uint64(now.UnixMicro())}
+	if left := db.lostIntentLasts(&pb.Lease{RestoredAgo: lease.NewTable(accepted).RestoredAgo(now)}); left < db.PromoteTime {
+		bug.Errorf("just after a loss has been accepted it waits for %v", left)
 	}
 }

@@ -208,10 +208,12 @@ func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 }
 
 func TestAMajorityServesThoughItsProcessesRestartInACensus(t *testing.T) {
-	s := played(t, "run 1s", "drop kind=MsgVote", "kill s1", "off s3", "start s1 s3", "until answers s2", "run 5ms", "off s3",
-		"kill s1 s2", "run 10ms", "start s1 s2", "heal")
-	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
-		t.Errorf("s2 awaits %v (%v)", s.Server("s2").Status().Description.Awaits, s.Err())
+	for _, restart := range [][]string{nil, {"kill s1 s2", "run 10ms", "start s1 s2"}} {
+		s := played(t, "run 1s", "drop kind=MsgVote", "kill s1", "off s3", "start s1 s3", "until answers s2", "run 5ms", "off s3")
+		s.playAll(append(restart, "heal")...)
+		if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) || s.Err() != nil {
+			t.Errorf("after %q, s2 awaits %v (%v)", restart, s.Server("s2").Status().Description.Awaits, s.Err())
+		}
 	}
 }
 

@@ -146,3 +146,4 @@ These are their author's own account of the changes that came with [floors and d
 | `TestPlannedWorkDoesNotEndAtAHistoryThatWasGivenUp` | It now plays the failover that gives the writes up. Without one, its two cases were those in which [the furthest replica was passed over](bug-drained-furthest-is-passed-over.md) |
 | four uses of `lease move` in `verify/e2e` | They accept a loss, and now say so |
 | four planted bugs about choosing | One no longer compiled, two had become harmless, and one escaped its trial. They are planted anew, or have a test of their own |
+| the trials' operator | It asks the next leader too, within the same 2 s. In seed 469 the trial killed the leader just as that was asked for a drain, and then waited for its answer. The seed, the faults and the limits are as they were |

@@ -294,12 +294,18 @@ func (t *trial) requireUnled(lasts time.Duration, because string) {
 	}
 }
 
-// ask returns the leader's answer, or nil once a promise has been broken.
+// ask returns the leader's answer, or nil once a promise has been broken. A call dies with its server, so each new leader is asked too.
 func (t *trial) ask(request proto.Message) (answer *pb.Answer) {
 	t.require(explained, world.Promptly, func() bool { return t.Leader() != nil })
 	if t.Err() == nil {
-		t.Leader().Call(pb.CallOf(request), func(a *pb.Answer) { answer = a })
-		t.require(explained, world.Promptly, func() bool { return answer != nil })
+		var asked *world.Server
+		t.require(explained, world.Promptly, func() bool {
+			if leader := t.Leader(); answer == nil && leader != nil && leader != asked {
+				asked = leader
+				leader.Call(pb.CallOf(request), func(a *pb.Answer) { answer = a })
+			}
+			return answer != nil
+		})
 	}
 	return answer
 }

@@ -19,7 +19,9 @@ It is still cloned if the next primary has more of its reign than it has itself,
 | pass over files whose first page is zeros, as an unfinished B-tree's is | that misses a rewritten table, and a live table's first page may be unwritten too |
 | start the server at its own address, behind the gate, and ask at the seal | it was built. The standbys streamed the damaged WAL from it, and the test of dead pages failed |
 
-**The tests.** `TestACondemnedNodeDoesNotVouchForAStandbyThatLags` and `TestAcceptancePostgresTakesNoNewFileForDamage`.
+The first form asked about the database's default tablespace, in which no shared catalog is. A model that tested it had `pg_auth_members` blanked, and lost 100 of 100 grants. The question now names the file's own tablespace.
+
+**The tests.** `TestAcceptancePostgresBlanksNoFileThatIsInUse`, `TestACondemnedNodeDoesNotVouchForAStandbyThatLags` and `TestAcceptancePostgresTakesNoNewFileForDamage`.
 
 **The cost.** A primary with a suspect recovers twice, and heeds no SIGTERM the first time. With one node condemned and another empty, there is no primary until an operator acts.
 [A few sound nodes are still condemned](bug-pg-suspect-cannot-be-cleared.md).

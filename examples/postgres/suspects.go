@@ -93,8 +93,9 @@ func (n *node) awaitVerdict(ctx context.Context, files []string) error {
 func (n *node) firstInUse(ctx context.Context, files []string) (string, error) {
 	for _, file := range files {
 		folder, number := filepath.Split(relationFile.ReplaceAllString(file, "$1"))
-		database := "postgres" // Each knows the shared catalogs.
+		database, tablespace := "postgres", "pg_global" // Each database knows the shared catalogs.
 		if oid := filepath.Base(folder); oid != "global" {
+			tablespace = "pg_default"
 			err := n.askOnTrial(ctx, database, "select datname::text from pg_database where oid::text = $1", oid, &database)
 			if errors.Is(err, pgx.ErrNoRows) {
 				continue
@@ -103,7 +104,8 @@ func (n *node) firstInUse(ctx context.Context, files []string) (string, error) {
 			}
 		}
 		var used bool
-		const query = "select pg_filenode_relation(0, $1::text::oid) is not null or current_setting('max_prepared_transactions') <> '0'"
+		query := `select pg_filenode_relation(oid, $1::text::oid) is not null or current_setting('max_prepared_transactions') <> '0'
+			from pg_tablespace where spcname = '` + tablespace + `'`
 		if err := n.askOnTrial(ctx, database, query, number, &used); err != nil {
 			return "", err
 		} else if used {

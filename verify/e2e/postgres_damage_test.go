@@ -192,3 +192,21 @@ func TestAcceptancePostgresTakesNoNewFileForDamage(t *testing.T) {
 		})
 	}
 }
+
+// The page is stamped with a place beyond any WAL. Shared catalogs are in another tablespace, and some have no number in pg_class.
+func TestAcceptancePostgresBlanksNoFileThatIsInUse(t *testing.T) {
+	for _, table := range []string{"pg_auth_members", "pg_proc"} {
+		t.Run(table, func(t *testing.T) {
+			d, primary := idle(t)
+			number := primary.column("select pg_relation_filenode('" + table + "')::bigint")[0]
+			d.run(primary, "checkpoint")
+			d.cutPower(append([]*postgres{primary}, d.others(primary)...)...)
+			d.shell(primary, fmt.Sprintf(`printf 7777 | dd conv=notrunc,nocreat of="$(ls data/global/%[1]d data/base/5/%[1]d)"`, number))
+			d.start(primary)
+			primary.prints("they are blanked|records that it no longer has")
+			if strings.Contains(primary.stderr.String(), "they are blanked") {
+				t.Error("the catalog is blanked")
+			}
+		})
+	}
+}

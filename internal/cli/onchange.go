@@ -66,13 +66,34 @@ func (h *changeHook) run(ctx context.Context, addresses []string) error {
 	}
 	late := fmt.Errorf("%w after %v", errHookKilled, h.patience)
 	defer time.AfterFunc(h.patience, func() { cancel(late) }).Stop()
+	group, spare, err := mortalGroup()
+	if err != nil {
+		return err
+	}
+	defer spare()
 	// What it has started is killed too, or that could publish an old list after the next run's.
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	err := command.Run()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	command.Cancel = func() error { return syscall.Kill(-group, syscall.SIGKILL) }
+	err = command.Run()
 	if err != nil && ctx.Err() != nil {
 		h.patience *= 2
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// mortalGroup begins a process group that is killed when we die, however that comes about, unless it has been spared.
+func mortalGroup() (group int, spare func(), _ error) {
+	leader := exec.Command("sh", "-c", "trap '' HUP; read line || kill -9 0")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if _, err := leader.StdinPipe(); err != nil {
+		return 0, nil, err
+	}
+	if err := leader.Start(); err != nil {
+		return 0, nil, err
+	}
+	return leader.Process.Pid, func() {
+		_ = leader.Process.Kill() // It may have died with its group.
+		_ = leader.Wait()         // Only this closes its input.
+	}, nil
 }

@@ -172,6 +172,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-floor-outlives-a-reign](bug-stale-floor-outlives-a-reign.md) | a shard waited for the position of the holder before last | fixed |
 | [elections-depose-an-old-hold](bug-elections-depose-an-old-hold.md) | each new leader asked a healthy primary once more, until it stepped down | fixed |
 | [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
+| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
+| [database-passes-for-a-launcher](bug-database-passes-for-a-launcher.md) | a database that starts its own `hold` can be left off the fuse | open |
 | [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby can show a row that is later lost | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |

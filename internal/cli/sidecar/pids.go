@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,8 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 func (db database) sift(printed string) ([]int, error) {
 	named := slices.DeleteFunc(strings.Fields(printed), db.isBystander)
 	if len(named) == 0 && strings.TrimSpace(printed) != "" {
-		return nil, errors.New("it names only tenure hold itself, or what has started that")
+		_, unkillable := parsePids(printed)
+		return nil, errors.Join(errors.New("it names only tenure hold itself, or what has started that"), unkillable)
 	}
 	pids, err := parsePids(strings.Join(named, " "))
 	if i := slices.IndexFunc(named, isAncestor); i >= 0 && err == nil {
@@ -59,12 +61,13 @@ func (db database) isBystander(pid string) bool {
 	case pid == strconv.Itoa(os.Getpid()), strings.Contains(string(line), db.Pids):
 		return true
 	case isAncestor(pid):
-		return holds || shell.MatchString(program)
+		name, _ := os.ReadFile("/proc/" + pid + "/comm") // Another user's program cannot be read.
+		return launcher.MatchString(cmp.Or(program, "/"+strings.TrimSpace(string(name)))) || holds && program == ours
 	}
 	return holds && program == ours
 }
 
-var shell = regexp.MustCompile(`/((a|ba|da|k|z|fi)?sh|busybox)( \(deleted\))?$`)
+var launcher = regexp.MustCompile(`/((a|ba|da|k|z|fi)?sh|busybox|sudo|su|runuser|timeout|tini|(dumb|docker)-init)( \(deleted\))?$`)
 
 func isAncestor(pid string) bool {
 	for p := os.Getppid(); p != 0; p = parentOf(p) {

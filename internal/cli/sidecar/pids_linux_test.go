@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tenure/verify/known"
 )
 
-// The test runs itself again under each parent, whose command line lacks the hook. That names the parent and a database.
+// The test runs itself again under each parent. The hook names the parent and a database.
 func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 	if want, again := os.LookupEnv("WANT_REFUSAL"); again {
 		server := exec.Command("sleep", "600")
@@ -30,14 +32,20 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		last, refusal string
 	}{
 		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}},
-		{parent: []string{"flock", t.TempDir()}, last: "hold"},
+		{parent: []string{"flock", t.TempDir()}, last: "hold", refusal: "which has started tenure hold"},
+		{parent: []string{"timeout", "600"}},
+		{parent: []string{"flock", t.TempDir()}, last: "a search", refusal: "which has started tenure hold"},
 		{parent: []string{"flock", t.TempDir()}, refusal: "which has started tenure hold"},
 	} {
 		args := append(test.parent, os.Args[0], "-test.run=^"+t.Name()+"$", test.last)
 		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Env = append(os.Environ(), "WANT_REFUSAL="+test.refusal, "GORACE=atexit_sleep_ms=0")
+		fail := t.Errorf
+		if test.last == "a search" {
+			fail = known.Bug(t, "database-passes-for-a-launcher").Errorf
+		}
 		if output, err := cmd.CombinedOutput(); err != nil {
-			t.Errorf("%v: %v: %s", args, err, output)
+			fail("%v: %v: %q", args, err, output)
 		}
 	}
 }

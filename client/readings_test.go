@@ -4,14 +4,17 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tenure/internal/core/holder"
 	"tenure/verify/bubble"
+	"tenure/verify/known"
 )
 
 // lonelyNode reaches no server. Its positions take 40 ms each over one connection, but for that of the shard "hung".
@@ -107,6 +110,44 @@ func TestLastPositionsAreWaitedForWhileTheyCome(t *testing.T) {
 		if took := time.Since(began); read.Load() != 200 || took != 8*time.Second+positionTimeout {
 			t.Errorf("%d were read in %v", read.Load(), took)
 		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestCloseReleasesNoShardWithoutItsLastPosition(t *testing.T) {
+	bug := known.Bug(t, "positions-run-out-of-time")
+	bubble.Test(t, func(t *testing.T) {
+		n, read, _ := lonelyNode(t)
+		n.grants = map[holder.Token]*grant{}
+		for token := range holder.Token(200) {
+			n.grants[token] = &grant{shard: fmt.Sprint(token)}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if n.tellLastPositions(ctx, slices.Collect(maps.Keys(n.grants))...); read.Load() < 200 && ctx.Err() == nil {
+			bug.Errorf("it goes on to release 200 shards, with %d positions", read.Load())
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// "hung" stands for a call that a pool keeps passing over, in favour of the same hundred shards.
+func TestAPositionThatIsOvertakenAgainAndAgainIsNotTakenToHaveHung(t *testing.T) {
+	bug := known.Bug(t, "positions-run-out-of-time")
+	bubble.Test(t, func(t *testing.T) {
+		n, _, givenUp := lonelyNode(t)
+		go n.bid("hung")
+		for i := range 100 {
+			go func() {
+				for n.Err() == nil {
+					n.bid(fmt.Sprint(i))
+				}
+			}()
+		}
+		if time.Sleep(time.Minute); givenUp.Load() > 0 {
+			bug.Errorf("it has been given up")
+		}
+		n.end(ErrClosed)
 		time.Sleep(time.Second)
 	})
 }

@@ -174,6 +174,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [database-passes-for-a-launcher](bug-database-passes-for-a-launcher.md) | a database that starts its own `hold` can be left off the fuse | open |
+| [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | open |
 | [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby can show a row that is later lost | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |

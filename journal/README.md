@@ -162,12 +162,19 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | open |
 | [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
+| [old-successor-drops-the-floor](bug-old-successor-drops-the-floor.md) | a laggard won after an orderly stop, since an older node died in its promotion | open |
+| [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | open |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
 | [sound-standby-is-abandoned](bug-sound-standby-is-abandoned.md) | a rebuilt replica with every write was passed over | fixed |
 | [overtaken-primary-is-believed](bug-overtaken-primary-is-believed.md) | a drained former primary won once its successor had overtaken it | fixed |
 | [abandoned-is-cleared-in-passing](bug-abandoned-is-cleared-in-passing.md) | an abandoned replica was believed again when the holder passed it | fixed |
-| [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | fixed |
+| [drain-at-8-keeps-nobody-out](bug-drain-at-8-keeps-nobody-out.md) | before the upgrade, a drained former primary won | fixed |
+| [drained-old-primary-moves-and-wins](bug-drained-old-primary-moves-and-wins.md) | a drained former primary was believed because it replayed its own log | fixed |
+| [level-standby-stays-abandoned](bug-level-standby-stays-abandoned.md) | a standby that was level with its holder could not succeed it | fixed |
+| [planned-work-ends-unled](bug-planned-work-ends-unled.md) | a drain deposed a primary, and then waited for an operator | fixed |
+| [rolling-restart-ends-unled](bug-rolling-restart-ends-unled.md) | a quick rolling restart waited for an operator | fixed |
+| [stalled-standby-is-a-witness](bug-stalled-standby-is-a-witness.md) | a stalled standby vouched for a holder that understated its position | fixed |
 | [death-in-a-promotion-drops-the-floor](bug-death-in-a-promotion-drops-the-floor.md) | a laggard won after an orderly stop and a death in the next promotion | fixed |
 | [stale-floor-outlives-a-reign](bug-stale-floor-outlives-a-reign.md) | a shard waited for the position of the holder before last | fixed |
 | [elections-depose-an-old-hold](bug-elections-depose-an-old-hold.md) | each new leader asked a healthy primary once more, until it stepped down | fixed |

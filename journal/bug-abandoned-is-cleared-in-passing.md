@@ -6,6 +6,6 @@
 
 **Cause.** Equality undid the verdict, in case that had rested on an old reading.
 
-**Fix.** That rule is gone. Only a change of the replica's own position undoes it.
+**Fix.** It no longer does for a node that is drained. For any other it [must](bug-level-standby-stays-abandoned.md).
 
-**Test.** `TestOnlyAnOperatorGoesBackToAHistoryThatWasGivenUp` in `internal/core/placement`.
+**Test.** `TestADrainedFormerHolderComesLastWhateverItsPositionDoes` in `internal/core/placement`.

@@ -1,6 +1,6 @@
 # abandoned-primary-wins: a primary whose writes were given up came back and won
 
-**Fixed for a replica that is drained, or has been seen ahead of its successor.** Found by a model that tested the first version of [the five rules](five-rules-of-choosing.md).
+**Fixed for a replica that was drained before it returned, or stands still ahead of a successor that is being written to.** Found by a model that tested the first version of [the five rules](five-rules-of-choosing.md).
 
 **How it showed.** A primary died at 1,000,000, and its successor wrote from 5 to 5,000. The first came back, drained, and won the next move.
 
@@ -12,5 +12,5 @@
 
 **Test.** `doubts_test.go` in `internal/core/placement`, and the trial `abandoned-primary-returns`.
 
-**What is left.** If the holder dies before the two have been compared, and the replica is not drained, it looks just like one that has been mended and is rightly the furthest. So does one that the holder had already overtaken, or that stands beside an idle holder with no current standby. It is believed, since to wait for an operator would stop failovers after each ordinary rejoining. `TestAFormerHolderThatHasJustReturnedIsNotBelieved` is expected to fail.
+**What is left.** If the holder dies before the two have been compared, and the replica is not drained, it looks just like one that has been mended and is rightly the furthest. So does one that the holder had already overtaken, or that stands beside an idle holder. It is believed, since to wait for an operator would stop failovers after each ordinary rejoining. `TestAFormerHolderThatHasJustReturnedIsNotBelieved` is expected to fail.
 Nor is a replica doubted if its writes were given up before version 9, or before a restore.

@@ -6,6 +6,6 @@
 
 **Cause.** Any position beyond the holder's bid was taken to show that its position was true.
 
-**Fix.** That now takes a rise between two readings, or another replica at just the same position. So an idle shard with no such standby proves nothing.
+**Fix.** That now takes a rise between two readings. So an idle shard proves nothing.
 
 **Test.** `TestAFormerHolderThatFollowsIsBelieved` in `internal/core/placement`.

@@ -147,3 +147,5 @@ These are their author's own account of the changes that came with [floors and d
 | four uses of `lease move` in `verify/e2e` | They accept a loss, and now say so |
 | four planted bugs about choosing | One no longer compiled, two had become harmless, and one escaped its trial. They are planted anew, or have a test of their own |
 | the trials' operator | It asks the next leader too, within the same 2 s. In seed 469 the trial killed the leader just as that was asked for a drain, and then waited for its answer. The seed, the faults and the limits are as they were |
+| three tests of doubts, none of them in e5991674 | They required a wait for an operator, which [has been removed](floors-and-doubts.md#doubts). One is deleted, one now requires that the replica comes last, and one is expected to fail |
+| the trial `abandoned-primary-returns`, which is not in e5991674 | **Weaker** than when it was written: its successor now goes on writing after the return. The idle case is [open again](bug-abandoned-primary-wins.md) |

@@ -26,7 +26,9 @@ The PostgreSQL example's primary now gives the furthest WAL that a standby has f
 | leave out a drained offer beyond the holder's last position, or one that a move's target contradicts | Built, and removed. Testers showed [each](bug-drained-furthest-is-passed-over.md) [losing writes](bug-furthest-is-taken-for-abandoned.md) where a primary understates its position |
 | compare every node that stands with the holder | Each restart of a fleet would canvass all of it, and without the position at the grant an idle holder looks like one that understates |
 | log who may have been passed at each grant, and compare only those | Chosen |
-| wait for an operator whenever such a replica is the furthest and has not been compared | Chosen only if its node started after the holder had gone. Otherwise a primary that dies just after a mended one has rejoined would stop the shard, even where positions have epochs |
+| wait for an operator when such a replica is the furthest and has not been compared | Built for two narrow cases, and removed. It [stopped a plain rolling restart](bug-rolling-restart-ends-unled.md) |
+| believe a holder whose position another replica shares | Built, and [removed](bug-stalled-standby-is-a-witness.md) |
+| never choose an abandoned replica | Built, and [removed](bug-level-standby-stays-abandoned.md). It comes last instead |
 
 It costs an entry for each failover and each verdict, and a reading a second from a doubted replica and its holder. The doubt is logged just after the grant, so a leader that dies between the two commits leaves none.
 
@@ -35,3 +37,4 @@ It costs an entry for each failover and each verdict, and a reading a second fro
 - We first let the last bid be answered as any other, after a ReadIndex round. Writing down what the audit could demand under every fault showed that the release could then be logged, by the next leader, without the floor.
 - We first left a lagging node out of rebalancing for a minute. Plans then differed from one minute to the next, and `TestItComesToRest` failed.
 - A tester found eight faults in the first version within a quarter of an hour, six of them new. [The index](README.md#bugs) lists them, from `sound-standby-is-abandoned` on. Most came from trusting one reading of the holder's, or its silence.
+- A second tester found seven more in the cures of those, six of them new. So we cut the inference back to a holder that is seen to rise, and otherwise go by the operator's drain.

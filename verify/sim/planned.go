@@ -128,6 +128,8 @@ func (t *trial) bringBackAbandoned() {
 	t.Run(world.Promptly)
 	t.start(first, first.Name, 0)
 	t.Run(rejoinTime)
+	second.Position, third.Position = 960, 960 // Only a holder that is seen to get further is believed.
+	t.Run(rejoinTime)
 	t.mayElect(t.ttl)
 	switch t.Rand.IntN(3) {
 	case 0:

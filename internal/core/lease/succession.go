@@ -22,9 +22,12 @@ func (t *Table) Succession(id ShardID) *wire.Succession {
 	return t.successions[id]
 }
 
-// Learn proposes the command, unless the cluster's version does not have it.
+// Learns reports whether the cluster's version has the command.
+func (o *Office) Learns() bool { return o.rules >= wire.RulesOf9 }
+
+// Learn proposes it if so.
 func (o *Office) Learn(m *wire.Learned) {
-	if o.rules >= wire.RulesOf9 {
+	if o.Learns() {
 		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
 	}
 }

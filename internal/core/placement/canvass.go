@@ -48,8 +48,7 @@ type bid struct {
 	stage      stage
 	bidden     bool // It has made an offer. An heir is invited without one.
 	doubted    bool // Its position may be in a history that was given up...
-	abandoned  bool // ...or it is...
-	undecided  bool // ...or only an operator can tell.
+	abandoned  bool // ...and is taken to be.
 	refreshing bool // It has answered, and has been asked again while another is waited for.
 	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
 	missedOnce bool // It has been invited again because it did not answer.

@@ -7,6 +7,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -14,18 +15,17 @@ import (
 // one than any that has the writes made since. So each replica that may have been ahead of a new holder is doubted, in the log.
 // While the shard is led and that replica is live, the two are compared:
 //
-//   - one that is level with the holder, or has moved and is behind it, is doubted no more;
-//   - one that stands still ahead of a holder which has got further since the grant is abandoned, for as long as it stays there.
+//   - one that is level with the holder is doubted no more, and nor is one that moves, unless it is drained or stays ahead of a holder that moves too;
+//   - one that stands still ahead of a holder whose position is seen to rise is abandoned, for as long as it stays there.
 //
-// A holder's position may stay where its promotion left it, or be missing. That shows nothing, and the doubt ends if the replica moves on.
-// So it is believed only once it has been seen to rise, or another replica has just the same.
+// An abandoned replica comes last, and so does a doubted one that an operator has drained. Any other is believed: a holder's position
+// may stay where its promotion left it, or be missing, so a rebuilt replica can look just the same.
 
 // An inquiry is what has been heard under one lease of a shard that has doubts.
 type inquiry struct {
 	token   lease.Token
 	sighted map[string]sighting // By node.
-	// The holder's first position, and the furthest of a replica that is not doubted.
-	first, witness uint64
+	first   uint64              // The holder's first position.
 }
 
 // A sighting is a doubted replica's latest position, and how often the holder has given its own since.
@@ -111,8 +111,6 @@ func (c *Chooser) takeEvidence(now mono.Instant, id lease.ShardID, n lease.NodeI
 	case !c.fromHolder(s, n, answer):
 		if d := c.doubt(id, n); d != nil && !answer.Decline && !predates(answer, s.Token) {
 			c.sight(now, id, d, answer.Position)
-		} else if d == nil && n != s.Holder {
-			q.witness = max(q.witness, answer.Position)
 		}
 	case answer.Decline:
 		if !answer.Following && !c.node(n).tells && q.first == 0 && !c.office.Succession(id).GetMute() {
@@ -131,23 +129,17 @@ func (c *Chooser) sight(now mono.Instant, id lease.ShardID, d *wire.Doubt, posit
 	q := c.inquiries.of[id]
 	last, seen := q.sighted[d.Node]
 	mute := c.office.Succession(id).GetMute()
-	follows := seen && position > last.position && d.AbandonedAt == 0 && (mute || c.reports[id].position == q.first && last.outran > 0)
+	undrained := !c.office.NodeNamed(d.Node).Drained // It may only be replaying its own log, and then a drain must still keep it out.
+	follows := undrained && seen && position > last.position && (mute || c.reports[id].position == q.first && last.outran > 0)
 	if position <= d.Beyond || follows {
 		c.clear(id, d)
 		return
 	}
 	if position != last.position {
-		q.sighted[d.Node] = sighting{position: position, moved: seen || d.AbandonedAt != 0 && position != d.AbandonedAt}
+		q.sighted[d.Node] = sighting{position: position, moved: undrained && (seen || d.AbandonedAt != 0 && position != d.AbandonedAt)}
 	}
-	if mute || position == d.AbandonedAt {
-		return
-	}
-	s := c.office.Shard(id)
-	c.askHolder(now, s)
-	for i, other := range s.Candidates {
-		if other.Node != s.Holder && c.doubt(id, other.Node) == nil && c.hasSay(now, s, &s.Candidates[i]) {
-			c.AskPosition(now, other.Node, s.Name)
-		}
+	if !mute {
+		c.askHolder(now, c.office.Shard(id))
 	}
 }
 
@@ -160,14 +152,15 @@ func (c *Chooser) compare(now mono.Instant, id lease.ShardID, d *wire.Doubt, pos
 	}
 	seen.outran++
 	q.sighted[d.Node] = seen
-	switch {
-	case seen.position == d.AbandonedAt: // It lacks the later writes no less for having been overtaken.
+	switch n := c.office.NodeNamed(d.Node); {
+	case n == nil, seen.position == d.AbandonedAt && position != seen.position:
+	case position == seen.position && n.Drained && (seen.outran > 1 || d.AbandonedAt == position): // The holder may be only passing it.
 	case position == seen.position, position >= seen.position && seen.moved:
 		c.clear(id, d)
 	case position >= seen.position, position <= d.Beyond:
 	case seen.outran < outranToBeSure:
 		c.askHolder(now, c.office.Shard(id))
-	case position == q.first && position != q.witness:
+	case position == q.first:
 	default:
 		c.learn(id, &wire.Learned_Shard{Doubts: []*wire.Doubt{{Node: d.Node, Beyond: d.Beyond, AbandonedAt: seen.position}}})
 	}
@@ -177,37 +170,30 @@ func (c *Chooser) clear(id lease.ShardID, d *wire.Doubt) {
 	c.learn(id, &wire.Learned_Shard{Cleared: []string{d.Node}})
 }
 
-// judgeDoubts marks the offers that are of a history which was given up, and those of which only an operator can tell.
+// judgeDoubts marks the offers that are to come last, unless no other is to be had.
 func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
 	end, ended := c.endOfWrites(now, v)
-	borneOut := false
 	sound := max(end, c.floor(now, v)) // How far the shard's own history is known to have got.
 	for i := range v.bids {
 		b := &v.bids[i]
 		b.hasEveryWrite = ended && b.position >= end
-		b.doubted = c.doubt(v.shard, b.node) != nil
+		b.doubted = c.doubt(v.shard, b.node) != nil || !c.office.Learns() && b.node != s.LastHolder && c.office.Glance(now, b.node).Drained
 		if b.stage == offered && !b.doubted {
 			sound = max(sound, b.position)
-			borneOut = borneOut || ended && b.position == end && b.node != s.LastHolder
 		}
+	}
+	target := v.bid(s.Successor)
+	arrived := ended && target != nil && target.stage == offered && target.position == end // An operator wants it, and it has all that the holder had.
+	others := false
+	for i := range v.bids {
+		b, d := &v.bids[i], c.doubt(v.shard, v.bids[i].node)
+		ahead := b.doubted && d.GetBeyond() < sound && sound < b.position
+		b.abandoned = b.position > 0 && b.position == d.GetAbandonedAt() || ahead && (arrived || c.office.Node(b.node).Drained)
+		run := v.decliners[b.node]
+		others = others || !b.abandoned && b.stage != out && (b.stage != declined || run.latest.Sub(run.first) < timing.ReplicaWait)
 	}
 	for i := range v.bids {
-		b := &v.bids[i]
-		b.abandoned, b.undecided = false, false
-		switch d := c.doubt(v.shard, b.node); {
-		case d == nil, b.position == 0:
-		case b.position == d.AbandonedAt:
-			b.abandoned = true
-		case d.Beyond < sound && sound < b.position:
-			n := c.office.Node(b.node)
-			b.abandoned = n.Drained || borneOut && end == sound
-			b.undecided = !b.abandoned && (sound == c.floor(now, v) || c.missedTheReign(s, n))
-		}
+		v.bids[i].abandoned = v.bids[i].abandoned && others
 	}
-}
-
-// missedTheReign reports whether a node's process began only when the shard's last holder had gone.
-func (c *Chooser) missedTheReign(s *lease.Shard, n *lease.Node) bool {
-	return n.Restart.Company > 0 && (s.LastHolder == 0 || n.Restart.At > min(s.VacatedAt(), c.office.Node(s.LastHolder).LastHeard()))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tenure/internal/core/wire"
 	"tenure/verify/known"
 )
 
@@ -31,6 +32,7 @@ func TestNothingEndsAtAHistoryThatWasGivenUp(t *testing.T) {
 			f := failedOver(t)
 			f.elect()
 			f.restart("n1")
+			f.answer(tick, 1000, 40, 40)
 			f.answer(3*tick, 1000, 50, 50)
 			f.elect()
 			c.end(f)
@@ -39,17 +41,26 @@ func TestNothingEndsAtAHistoryThatWasGivenUp(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOperatorGoesBackToAHistoryThatWasGivenUp(t *testing.T) {
-	f := failedOver(t)
-	f.restart("n1")
-	f.answer(time.Second, 1000, 50)
-	f.answer(2*time.Second, 1000, 60)
-	f.answer(2*time.Second, 1000, 1000)
-	f.answer(2*time.Second, 1000, 5000)
-	f.proveDead("n2")
-	f.waits("gave its writes up", 20*time.Second, 1000, mute, declines)
-	f.moveAccepting("n1", true)
-	f.goesTo("n1", time.Second, 1000, mute, declines)
+func TestADrainedFormerHolderComesLastWhateverItsPositionDoes(t *testing.T) {
+	for want, n3 := range map[string]int{"n3": 900, "n1": declines} {
+		f := failedOver(t)
+		f.restart("n1")
+		f.drain("n1")
+		f.answer(time.Second, 990, 50)
+		f.answer(time.Second, 1000, 50)
+		f.answer(2*time.Second, 1000, 1000)
+		f.answer(2*time.Second, 1000, 5000)
+		f.proveDead("n2")
+		f.goesTo(want, 7*time.Second, 1000, mute, n3)
+	}
+}
+
+func TestADrainedStandbyComesLastWhileNoDoubtCanBeLogged(t *testing.T) {
+	f := held(t)
+	f.office.GoBy(wire.RulesAt(wire.Oldest))
+	f.drain("n2")
+	f.proveDead("n1")
+	f.goesTo("n3", time.Second, mute, 1000, 50)
 }
 
 func TestAFailoverDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
@@ -60,25 +71,17 @@ func TestAFailoverDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
 	f.goesTo("n3", time.Second, 1000, mute, 50)
 }
 
-func TestAFormerHolderThatReturnsOnlyAfterItsSuccessorIsLeftToAnOperator(t *testing.T) {
-	f := failedOver(t)
-	f.proveDead("n2")
-	f.run(tick)
-	f.restart("n1")
-	f.waits("drain it if so", 20*time.Second, 1000, mute, 50)
-	f.drain("n1")
-	f.goesTo("n3", time.Second, 1000, mute, 50)
-}
-
 func TestAFormerHolderThatFollowsIsBelieved(t *testing.T) {
 	for name, sightings := range map[string][][]int{
-		"it is level with the holder":        {{50, 50}},
-		"it is rebuilt":                      {{1000, 50}, {40, 50}},
-		"its promotion replayed one more":    {{1000, 6}},
-		"a standby is ahead of the holder":   {{1000, 6, 7}},
-		"the holder gives what it replayed":  {{1000, 5}},
-		"the holder gives no position":       {{900, declines}, {1000, declines}},
-		"nothing has been written meanwhile": {},
+		"it is level with the holder":             {{50, 50}},
+		"the holder's reading was old":            {{1000, 40}, {1000, 50}, {1000, 1000}},
+		"a standby has stalled beside the holder": {{1000, 6, 6}},
+		"it is rebuilt":                           {{1000, 50}, {40, 50}},
+		"its promotion replayed one more":         {{1000, 6}},
+		"a standby is ahead of the holder":        {{1000, 6, 7}},
+		"the holder gives what it replayed":       {{1000, 5}},
+		"the holder gives no position":            {{900, declines}, {1000, declines}},
+		"nothing has been written meanwhile":      {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := failedOver(t)
@@ -124,10 +127,20 @@ func TestADrainKeepsOutAFormerHolderThatHasBeenOvertaken(t *testing.T) {
 	f.goesTo("n3", time.Second, 1000, mute, 900)
 }
 
+func TestAFormerHolderThatHasJustRejoinedMaySucceedAHolderThatStops(t *testing.T) {
+	f := failedOver(t)
+	f.restart("n1")
+	f.stop(50)
+	f.goesTo("n1", time.Second, 51, mute, 4)
+}
+
 func TestAFormerHolderDoesNotPassAFloorByItsOldPosition(t *testing.T) {
+	bug := known.Bug(t, "abandoned-primary-wins")
 	f := failedOver(t)
 	f.stop(50)
 	f.elect()
 	f.restart("n1")
-	f.waits("drain it if so", 20*time.Second, 1000, mute, 4)
+	if f.answer(20*time.Second, 1000, mute, 4) == "n1" {
+		bug.Errorf("n1 is chosen, and lacks what n2 wrote")
+	}
 }

@@ -149,11 +149,7 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return fmt.Sprintf("it waits for %s to catch up with position %d, since it was given up by plan with writes that the others lack; "+
 			"start a replica that has them, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name, c.floor(now, v))
 	case v.obstacle == forsaken:
-		return fmt.Sprintf("only %s offers to lead, and an earlier failover gave its writes up, so it lacks all that came after; "+
-			"bring back another, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
-	case v.obstacle == forked:
-		return fmt.Sprintf("%s is the furthest ahead, but has been away since a failover that may have given its writes up; "+
-			"drain it if so, or else accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
+		return fmt.Sprintf("only %s offers to lead, whose writes an earlier failover gave up, so it waits for the other live candidates", c.office.Node(v.awaited).Name)
 	case v.obstacle == unmeasured:
 		return fmt.Sprintf("%s had long led it without giving a position, so no other is known to be within max_lag; "+
 			"bring that back, or accept the loss with `tenure lease move --accept-loss`", c.office.Succession(id).GetUnmeasured())

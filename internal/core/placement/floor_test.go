@@ -192,3 +192,14 @@ func TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby(t *testing.T) {
 		bug.Errorf("an empty replica is chosen")
 	}
 }
+
+func TestAFloorOutlastsASuccessorThatTellsOfNoPromotion(t *testing.T) {
+	bug := known.Bug(t, "old-successor-drops-the-floor")
+	f := held(t)
+	f.stop(9)
+	f.goesTo("n2", tick, mute, 9, 1)
+	f.proveDead("n2") // Before it has led.
+	if f.answer(10*time.Second, mute, mute, 1) != "" {
+		bug.Errorf("n3 is chosen, and lacks what n1 wrote")
+	}
+}

@@ -22,7 +22,6 @@ const (
 	declining  // One has only just begun to decline.
 	owed       // Every offer is below the floor.
 	forsaken   // The only offers are of a history that was given up.
-	forked     // The furthest may be of such a history.
 	unmeasured // The last holder had long given no position for the max_lag.
 	restarting // One has a new process, which has yet to stand.
 	returning  // See returning.go.
@@ -43,8 +42,6 @@ func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best 
 		return lagging, 0
 	case best == nil:
 		return v.awaitedForFloor(offers)
-	case v.bid(best.node).undecided:
-		return forked, best.node
 	case c.unmeasured(v):
 		return unmeasured, 0
 	}

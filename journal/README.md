@@ -185,6 +185,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby can show a row that is later lost | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
+| [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
@@ -258,7 +259,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | fixed |
 | [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | fixed |
 | [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | fixed |
-| [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | fixed |
 | [receipts-fill-the-disks](bug-receipts-fill-the-disks.md) | deletes that also read stopped every server on full disks | fixed |
 | [one-team-fills-the-keyspace](bug-one-team-fills-the-keyspace.md) | one certificate took all the room for etcd's keys | fixed |
 | [resumed-watches-stall-all-routers](bug-resumed-watches-stall-all-routers.md) | one connection stopped another team's routers for 45 s | fixed |

@@ -6,7 +6,7 @@
 
 **The cause.** [A bystander](bug-pids-names-a-bystander.md) was known only by the hook's text in its command line, which a variable, a configuration file or other quoting hides.
 
-**The fix.** Ancestors are found from `/proc`, and none is ever tied to the fuse. One that is a shell, `sudo` or a like launcher, or has the hook in its command line, is left out, as is any other `tenure hold`. If the hook names any other ancestor, nothing is promoted, and the log says why.
+**The fix.** Ancestors are found from `/proc`, and none is ever tied to the fuse. One that is a shell, `sudo` or a like launcher with `hold` in its command line, and was found by `grep` or `pgrep`, or that has the hook there, is left out, as is any other `tenure hold`. If the hook names any other ancestor, nothing is promoted, and the log says why.
 
 | what else was considered | why not |
 |---|---|

@@ -51,7 +51,7 @@ func (db database) sift(printed string) ([]int, error) {
 }
 
 // isBystander is true of a process that a search may find, and whose death would stop no database: we, another tenure hold, or a shell,
-// a sudo or an init that has started one. Any other ancestor may be the database, so to leave it out in silence could make two leaders.
+// a sudo or an init whose command line starts one. Any other ancestor may be the database, so to leave it out in silence could make two leaders.
 func (db database) isBystander(pid string) bool {
 	line, _ := os.ReadFile("/proc/" + pid + "/cmdline") // parsePids judges what is no process.
 	program, _ := os.Readlink("/proc/" + pid + "/exe")
@@ -60,9 +60,11 @@ func (db database) isBystander(pid string) bool {
 	switch {
 	case pid == strconv.Itoa(os.Getpid()), strings.Contains(string(line), db.Pids):
 		return true
+	case isAncestor(pid) && !strings.Contains(db.Pids, "grep"): // No search has come upon it, so it is meant.
+		return false
 	case isAncestor(pid):
 		name, _ := os.ReadFile("/proc/" + pid + "/comm") // Another user's program cannot be read.
-		return launcher.MatchString(cmp.Or(program, "/"+strings.TrimSpace(string(name)))) || holds && program == ours
+		return holds && (program == ours || launcher.MatchString(cmp.Or(program, "/"+strings.TrimSpace(string(name)))))
 	}
 	return holds && program == ours
 }

@@ -20,10 +20,14 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		}
 		defer server.Wait()
 		defer server.Process.Kill()
-		db := database{host: quietHost(), Hooks: Hooks{Pids: "a search"}}
+		db := database{host: quietHost(), Hooks: Hooks{Pids: "pgrep db"}}
 		pids, err := db.sift(fmt.Sprint(os.Getppid(), server.Process.Pid))
 		if !strings.Contains(fmt.Sprint(err), want) || want == "" && !slices.Equal(pids, []int{server.Process.Pid}) {
 			t.Fatalf("the parent is %d, and the fuse is given %v: %v", os.Getppid(), pids, err)
+		}
+		db.Pids = "cat db.pids"
+		if pids, err := db.sift(fmt.Sprint(os.Getppid(), server.Process.Pid)); err == nil {
+			t.Fatalf("a hook that is no search names the parent, and the fuse is given %v", pids)
 		}
 		return
 	}
@@ -31,17 +35,18 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		parent        []string
 		last, refusal string
 	}{
-		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}},
+		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}, last: "hold"},
+		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}, refusal: "which has started tenure hold"},
 		{parent: []string{"flock", t.TempDir()}, last: "hold", refusal: "which has started tenure hold"},
-		{parent: []string{"timeout", "600"}},
-		{parent: []string{"flock", t.TempDir()}, last: "a search", refusal: "which has started tenure hold"},
+		{parent: []string{"timeout", "600"}, last: "hold"},
+		{parent: []string{"flock", t.TempDir()}, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: []string{"flock", t.TempDir()}, refusal: "which has started tenure hold"},
 	} {
 		args := append(test.parent, os.Args[0], "-test.run=^"+t.Name()+"$", test.last)
 		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Env = append(os.Environ(), "WANT_REFUSAL="+test.refusal, "GORACE=atexit_sleep_ms=0")
 		fail := t.Errorf
-		if test.last == "a search" {
+		if test.last == "pgrep db" {
 			fail = known.Bug(t, "database-passes-for-a-launcher").Errorf
 		}
 		if output, err := cmd.CombinedOutput(); err != nil {

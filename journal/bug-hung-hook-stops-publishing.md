@@ -6,11 +6,12 @@
 
 **The cause.** The hook ran within the one loop, with no limit.
 
-**The fix** (`internal/cli/onchange.go`). It runs beside the loop, one run at a time, for the latest list. A run is killed with its process group after a minute, and the next gets twice as long. With `--once` there is no limit, as before.
-To kill a run at the next change was considered. But a reshape makes several changes in seconds, and a run that hung on the last would never be repeated.
+**The fix** (`internal/cli/onchange.go`). It runs beside the loop, one run at a time, for the latest list. A hung run holds up only the next run.
 
-At first the run's own group outlived a publisher that was hung up on or killed, and a model that tested the fix had it put an old list back. The group's leader now kills it when the publisher's pipe closes.
+**What was undone.** We also killed a run, with its process group, after a minute. Two models that tested this found four faults that e5991674 lacks.
+The group outlived a publisher that was hung up on. With that mended, the terminal stopped it as a background job. A command under `timeout` left the group, so it was never killed, or lived on and put an old list back after the next run.
+Only the hook's author knows how to stop it safely, so the limit is gone, with its test. To kill a run at the next change has the same faults.
 
-**The tests** are `TestPublishingOutlastsAHookThatHangs` and `TestAHookDoesNotOutliveItsPublisher`.
+**The test** is `TestPublishingOutlastsAHookThatHangs`.
 
-**The cost.** A hook that needs over a minute is cut short until the limit has grown, and cannot read the terminal unless `--once` is given. The files can change while it runs, and it is then run again.
+**The cost.** The files can change while the hook runs, and it is then run again.

@@ -26,12 +26,12 @@ func (c *movingCluster) Status(context.Context, *pb.StatusRequest, ...grpc.CallO
 }
 
 func TestPublishingOutlastsAHookThatHangs(t *testing.T) {
-	for current, patience := range map[string]time.Duration{"list": time.Hour, "told": 100 * time.Millisecond} {
+	for current, hang := range map[string]string{"list": "exec sleep 600", "told": "timeout 0.1 sleep 600"} {
 		t.Run(current, func(t *testing.T) {
 			t.Chdir(t.TempDir())
 			p := &program{stdout: io.Discard, stderr: io.Discard}
 			w := publisher{clusterPublish: &clusterPublish{File: "list"}, program: p, cluster: new(movingCluster)}
-			w.hook = changeHook{command: "test $TENURE_SERVERS != s:1 || sleep 600; echo $TENURE_SERVERS >told", program: p, patience: patience}
+			w.hook = changeHook{command: "test $TENURE_SERVERS != s:1 || " + hang + "; echo $TENURE_SERVERS >told", program: p}
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			isCurrent := func() bool {

@@ -46,9 +46,6 @@ func (c *clusterPublish) Validate() error {
 func (c *clusterPublish) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	w := publisher{clusterPublish: c, program: p, cluster: o.Cluster, resolver: lookup.Sure}
 	w.hook = changeHook{command: c.OnChange, program: p}
-	if !c.Once {
-		w.hook.patience = hookPatience
-	}
 	return w.run(ctx)
 }
 
@@ -68,7 +65,7 @@ func (w *publisher) run(ctx context.Context) error {
 			err = w.refresh(ctx, publishEvery)
 			w.hook.startIfDue(ctx)
 		case err = <-w.hook.ended:
-			if err = w.hook.finish(err); err != nil && first && ctx.Err() == nil && !errors.Is(err, errHookKilled) {
+			if err = w.hook.finish(err); err != nil && first && ctx.Err() == nil {
 				return err
 			}
 			first = false

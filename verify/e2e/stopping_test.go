@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -37,13 +36,4 @@ func TestANodeThatGivesNoDateCanRestart(t *testing.T) {
 			return err == nil || bug.Shown()
 		})
 	}
-}
-
-func TestAHookDoesNotOutliveItsPublisher(t *testing.T) {
-	s, dir := newStandIn(t), t.TempDir()
-	publisher := s.tenure("cluster", "publish", "--on-change", "cd "+dir+"; flock lock sh -c 'echo begun; sleep 600'; exit")
-	publisher.prints("begun")
-	publisher.signal(syscall.SIGKILL)
-	defer killAllIn(t, dir) // Or the wait for its output would never end.
-	eventually(t, "the hook to die", func() bool { return exec.Command("flock", "-n", dir+"/lock", "true").Run() == nil })
 }

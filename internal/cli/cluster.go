@@ -95,7 +95,7 @@ func statusSummary(s *pb.StatusResponse) string {
 		summary += problems.DisksFull + "\n"
 	}
 	for _, warning := range s.Warnings {
-		summary += warning + "\n"
+		summary += "warning: " + warning + "\n"
 	}
 	summary += describeFleet(s)
 	for _, unled := range s.SomeUnled {

@@ -67,12 +67,12 @@ func TestAFloorOutlastsAPromotionThatFails(t *testing.T) {
 }
 
 func TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion(t *testing.T) {
-	for _, end := range []func(*fleet){func(f *fleet) { f.proveDead("n2") }, func(f *fleet) { f.stop(2) }, func(f *fleet) { f.stop() }} {
+	for i, end := range []func(*fleet){func(f *fleet) { f.proveDead("n2") }, func(f *fleet) { f.stop(2) }, func(f *fleet) { f.stop() }} {
 		f := held(t)
 		f.stop(9)
 		f.goesTo("n2", tick, mute, 9, 1)
 		end(f)
-		f.goesTo("n3", 6*time.Second, mute, mute, 2)
+		f.goesTo("n3", []time.Duration{tick, tick, 6 * time.Second}[i], mute, mute, 2)
 	}
 }
 

@@ -1,6 +1,6 @@
 # prune-deletes-the-newest-after-a-loss: after a loss of history, `backup --keep` kept only one new backup
 
-**Fixed.** Found by a model that tested the fixes to e5991674.
+**Partly fixed.** Found by a model that tested the fixes to e5991674.
 
 **How it showed.** With `--keep 3`, three backups were taken, the volumes were put back, and five more were taken. The second, the third and the last were left.
 

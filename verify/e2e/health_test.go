@@ -49,7 +49,7 @@ func TestALeaderThatIsMissedWhenTheAuthorityIsReplacedGivesWay(t *testing.T) {
 	trustedBy := func(dir string) []byte { return must(os.ReadFile(filepath.Join(dir, certs.AuthorityFile))) }
 	for _, m := range others {
 		check(t, c.authority.Issue(m.certs, certs.Request{Role: certs.Server, Name: m.name}))
-		others[0].prints("keeping the certificates in use.*another authority")
+		m.prints("keeping the certificates in use.*another authority")
 		check(t, os.WriteFile(filepath.Join(m.certs, certs.AuthorityFile), slices.Concat(trustedBy(m.certs), trustedBy(leader.certs)), 0o600))
 	}
 	c.comesToSay(leader.name + " cannot be counted on: .*no longer accept each other's certificates")

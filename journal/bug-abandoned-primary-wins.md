@@ -10,6 +10,8 @@
 
 **Fix.** Each grant logs [a doubt](floors-and-doubts.md) of the replicas that may have been ahead, and those are compared with the holder when they return. That page has the options and the cost.
 
+A model that tested this found two ways for a drained one to win. Its crash recovery began below the failover's position, which cleared the doubt. Or it stood between the best standby and the floor, and was compared only with the floor. Both are mended.
+
 **Test.** `doubts_test.go` in `internal/core/placement`, and the trial `abandoned-primary-returns`.
 
 **What is left.** If the holder dies before the two have been compared, and the replica is not drained, it looks just like one that has been mended and is rightly the furthest. So does one that the holder had already overtaken, or that stands beside an idle holder. It is believed, since to wait for an operator would stop failovers after each ordinary rejoining. `TestAFormerHolderThatHasJustReturnedIsNotBelieved` is expected to fail.

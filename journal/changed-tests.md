@@ -131,7 +131,7 @@ No second reader has judged the deleted model of a count's inheritance, the 15 d
 
 ## Changes with floors and doubts
 
-These are their author's own account of the changes that came with [floors and doubts](floors-and-doubts.md). They mend five rows of the table above. No second reader has judged them.
+These are their author's own account of the changes that came with [floors and doubts](floors-and-doubts.md). They mend five rows of the table above. Three models that tested those changes have read the tests of placement, and not the audit's or the trials'.
 
 | test | change |
 |---|---|
@@ -149,3 +149,4 @@ These are their author's own account of the changes that came with [floors and d
 | the trials' operator | It asks the next leader too, within the same 2 s. In seed 469 the trial killed the leader just as that was asked for a drain, and then waited for its answer. The seed, the faults and the limits are as they were |
 | three tests of doubts, none of them in e5991674 | They required a wait for an operator, which [has been removed](floors-and-doubts.md#doubts). One is deleted, one now requires that the replica comes last, and one is expected to fail |
 | the trial `abandoned-primary-returns`, which is not in e5991674 | **Weaker** than when it was written: its successor now goes on writing after the return. The idle case is [open again](bug-abandoned-primary-wins.md) |
+| `TestNothingEndsAtAHistoryThatWasGivenUp`, which is not in e5991674 | **Weaker** in the same way |

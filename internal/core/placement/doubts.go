@@ -130,8 +130,8 @@ func (c *Chooser) sight(now mono.Instant, id lease.ShardID, d *wire.Doubt, posit
 	last, seen := q.sighted[d.Node]
 	mute := c.office.Succession(id).GetMute()
 	undrained := !c.office.NodeNamed(d.Node).Drained // It may only be replaying its own log, and then a drain must still keep it out.
-	follows := undrained && seen && position > last.position && (mute || c.reports[id].position == q.first && last.outran > 0)
-	if position <= d.Beyond || follows {
+	follows := seen && position > last.position && (mute || c.reports[id].position == q.first && last.outran > 0)
+	if undrained && (position <= d.Beyond || follows) {
 		c.clear(id, d)
 		return
 	}
@@ -174,22 +174,24 @@ func (c *Chooser) clear(id lease.ShardID, d *wire.Doubt) {
 func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
 	end, ended := c.endOfWrites(now, v)
-	sound := max(end, c.floor(now, v)) // How far the shard's own history is known to have got.
+	var best uint64 // Of the offers that are not doubted.
 	for i := range v.bids {
 		b := &v.bids[i]
 		b.hasEveryWrite = ended && b.position >= end
 		b.doubted = c.doubt(v.shard, b.node) != nil || !c.office.Learns() && b.node != s.LastHolder && c.office.Glance(now, b.node).Drained
 		if b.stage == offered && !b.doubted {
-			sound = max(sound, b.position)
+			best = max(best, b.position)
 		}
 	}
+	sound := max(best, end, c.floor(now, v)) // How far the shard's own history is known to have got.
 	target := v.bid(s.Successor)
 	arrived := ended && target != nil && target.stage == offered && target.position == end // An operator wants it, and it has all that the holder had.
 	others := false
 	for i := range v.bids {
 		b, d := &v.bids[i], c.doubt(v.shard, v.bids[i].node)
-		ahead := b.doubted && d.GetBeyond() < sound && sound < b.position
-		b.abandoned = b.position > 0 && b.position == d.GetAbandonedAt() || ahead && (arrived || c.office.Node(b.node).Drained)
+		passes := func(later uint64) bool { return b.doubted && d.GetBeyond() < later && later < b.position }
+		unwanted := (passes(sound) || passes(best) && b.position < sound) && c.office.Node(b.node).Drained
+		b.abandoned = b.position > 0 && b.position == d.GetAbandonedAt() || arrived && passes(sound) || unwanted
 		run := v.decliners[b.node]
 		others = others || !b.abandoned && b.stage != out && (b.stage != declined || run.latest.Sub(run.first) < timing.ReplicaWait)
 	}

@@ -144,3 +144,36 @@ func TestAFormerHolderDoesNotPassAFloorByItsOldPosition(t *testing.T) {
 		bug.Errorf("n1 is chosen, and lacks what n2 wrote")
 	}
 }
+
+func TestADrainedFormerHolderMayReplayFromBeforeTheFailover(t *testing.T) {
+	f := failedOver(t)
+	f.restart("n1")
+	f.drain("n1")
+	f.answer(2*time.Second, 3, 50)
+	f.answer(2*time.Second, 1000, 50)
+	f.proveDead("n2")
+	f.goesTo("n3", time.Second, 1000, mute, 50)
+}
+
+func TestADrainedFormerHolderComesLastThoughItIsShortOfTheFloor(t *testing.T) {
+	f := bounded(t)
+	f.proveDead("n1")
+	f.goesTo("n2", tick, mute, 950, 940)
+	f.answer(time.Second)
+	f.restart("n1")
+	f.drain("n1")
+	f.stop(1005)
+	f.goesTo("n3", 10*time.Second, 1000, mute, 996)
+}
+
+func TestAHoldersOldReadingCondemnsNoSoundStandby(t *testing.T) {
+	bug := known.Bug(t, "stale-reading-promotes-a-laggard")
+	f := failedOver(t)
+	f.restart("n1")
+	f.answer(2*time.Second, 1300, 1200, 1100)
+	f.answer(2*time.Second, 1300, 1280, 1100)
+	f.proveDead("n2")
+	if chosen := f.answer(10*time.Second, 1300, mute, 1100); chosen != "n1" {
+		bug.Errorf("%q is chosen, and only the rebuilt n1 has all that n2 wrote", chosen)
+	}
+}

@@ -41,6 +41,10 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 			return err
 		}
 	}
+	positioned := false
+	if err := scan(r, shardPrefix, "", func(s *wire.Shard) bool { positioned = s.Known != nil; return !positioned }); err != nil || !positioned {
+		return err
+	}
 	config, err := Config(r)
 	if err != nil || wire.RulesAt(config.VersionInForce()) < wire.RulesOf9 { // An earlier build would refuse the backup.
 		return err

@@ -674,3 +674,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [bubbles-crash-the-race-detector](bug-bubbles-crash-the-race-detector.md) | the client's tests died now and then under `-race` | fixed |
 | [repair-hides-an-aside](bug-repair-hides-an-aside.md) | a power cut during a repair left the cluster waiting for the voter that was being replaced | fixed |
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | open |
+| [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | open |

@@ -131,7 +131,7 @@ No second reader has judged the deleted model of a count's inheritance, the 15 d
 
 ## Changes with floors and doubts
 
-These are their author's own account of the changes that came with [floors and doubts](floors-and-doubts.md). They mend five rows of the table above. Three models that tested those changes have read the tests of placement, and not the audit's or the trials'.
+These are their author's own account of the changes that came with [floors and doubts](floors-and-doubts.md). They mend five rows of the table above. Four models that tested those changes have read them. One judged the audit still **weaker** than at e5991674 in two ways: its drained intruder is always hindmost, and its decliner is on 8 shards of 16, which may get 5 s more.
 
 | test | change |
 |---|---|

@@ -177,3 +177,17 @@ func TestAHoldersOldReadingCondemnsNoSoundStandby(t *testing.T) {
 		bug.Errorf("%q is chosen, and only the rebuilt n1 has all that n2 wrote", chosen)
 	}
 }
+
+func TestADrainedStandbyThatMissedAFailoverIsBelievedOnceItFollows(t *testing.T) {
+	bug := known.Bug(t, "drained-standby-stays-doubted")
+	f := failedOver(t)
+	f.restart("n1")
+	f.drain("n1")
+	f.answer(2*time.Second, 3, 50, 40)
+	f.answer(2*time.Second, 190, 200, 100)
+	f.answer(2*time.Second, 390, 400, 100)
+	f.proveDead("n2")
+	if chosen := f.answer(10*time.Second, 390, mute, 100); chosen != "n1" {
+		bug.Errorf("%q is chosen, and n1 has followed n2 further", chosen)
+	}
+}

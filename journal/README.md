@@ -190,6 +190,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
 | [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | open |
+| [repeats](bug-repeats.md) | a call with no request id can take effect twice | open |
+| [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
 | [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
@@ -243,6 +245,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [full-links-lose-leases](bug-full-links-lose-leases.md) | a failover on links that are far too narrow loses healthy leases | open |
 | [stuttering-majority](bug-stuttering-majority.md) | a majority whose link delivered in bursts elected nobody | partly fixed |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
+| [lossy-leader-stays](bug-lossy-leader-stays.md) | calls wait for a lossy leader, and long round trips have relayed writes refused | open |
+| [too-many-heartbeats](bug-too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 
 ### Fixed
@@ -462,7 +466,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [late-refusal-of-a-read](bug-late-refusal-of-a-read.md) | a Go client's call was refused only after more than 2 s | fixed |
 | [no-hint](bug-no-hint.md) | with no majority a node's calls failed late and with no hint, or never ended | fixed |
 | [held-open-on-slow-disks](bug-held-open-on-slow-disks.md) | on slow disks a call was neither answered nor refused within 2 s | fixed |
-| [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | fixed |
 | [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) | nodes went on sending their reads and writes by way of a starved or lossy server | fixed |
 | [overload-elects](bug-overload-elects.md) | a leader that was merely busy was deposed | fixed |
 | [pg-overridden-quorum](bug-pg-overridden-quorum.md) | `alter system` let a primary commit alone for a second or two | fixed |

@@ -1,6 +1,6 @@
 # large-reads: many large reads waited for seconds, and were not refused
 
-**Fixed.** With 64 readers of a value of 1 MiB on an idle cluster, about 7% of the reads waited out their follower's 1.5 s, and the slowest took 5.5 s. With 800 it was 7.8 s. Other nodes' small calls could share their fate.
+**Partly fixed.** With 64 readers of a value of 1 MiB on an idle cluster, about 7% of the reads waited out their follower's 1.5 s, and the slowest took 5.5 s. With 800 it was 7.8 s. Other nodes' small calls could share their fate.
 Found by a reviewer of `e249da6`.
 
 **Causes.**
@@ -67,3 +67,5 @@ That is part of [full-size-waits](bug-full-size-waits.md).
 
 `TestLargeValuesThatARelayHasNoRoomForAreNotRead`, `TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead`, `TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent` and `TestALargeJSONReadWaitsForACoreOrIsRefusedInTime` in `internal/server`, and `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
 The first has a twin in `client`, on real servers. That needs half a minute and a quiet machine, so only `make known` runs it.
+
+**What is open.** In plain text one caller's flood still has others' large reads refused at its follower. `TestAFloodInPlainTextLeavesRoomAtItsRelay` in `internal/server` shows it, and is expected to fail.

@@ -8,4 +8,4 @@
 
 **Other ways.** A field by which a coroner says so would be refused by older servers, and would leave every older `hold`'s crash unreported. To excuse deregistrations that come as JSON would hide the deaths that are reported that way. A false alarm about a shard that is indeed not led was judged the lesser harm.
 
-**What is left.** The present package withdraws first. There is no test, since the two requests are the same.
+**What is left.** The present package withdraws first. `TestTheCloseOfAnOldPythonNodeIsNoDeath` in `internal/core/replica` sends what the old one does, and is expected to fail. A report of a death is the same request, so a fix must give one of the two a mark.

@@ -12,3 +12,5 @@ To count every call would cost each heartbeat a look in a map. Smaller shares wo
 **The cost.** A flood is refused a little sooner. Calls in plain text have no certificate, and are not counted. A caller's first call is let in whatever its size, so a few dozen certificates with 1 MiB each can still fill the class of writes.
 
 **What is open.** The bound on the log's backlog is not counted by certificate. In one run, a flood by twelve had 26 of another caller's 228 calls refused for that, and none for too many open calls.
+
+**What is open.** Teams' shares of etcd's keyspace add up too. `TestManyTeamsTogetherLeaveRoomForAnothersKey` in `internal/core/keyspace` begins with its last MiB, which four teams use up. It is expected to fail. The room for open writes and for failovers has no such test.

@@ -27,6 +27,7 @@ import (
 	"tenure/internal/storage/disk/disktest"
 	"tenure/internal/storage/store"
 	"tenure/verify/bubble"
+	"tenure/verify/known"
 )
 
 func TestUnknownFieldsAreDroppedAtTheDoor(t *testing.T) {
@@ -257,4 +258,33 @@ func TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead(t *testing.T) {
 			t.Error("a call that has ended has made no room")
 		}
 	})
+}
+
+func TestAFloodInPlainTextLeavesRoomAtItsRelay(t *testing.T) {
+	bug := known.Bug(t, "large-reads")
+	s, err := store.Create(disk.Real(slog.New(slog.DiscardHandler)), t.TempDir()+"/state")
+	disktest.Must(t, err)
+	defer s.Close()
+	disktest.Must(t, s.Update(func(w state.Writer) error {
+		_, err := state.NewStorer().Store(w, &state.Update{Head: &wire.Head{}, Writes: []state.Write{
+			{Call: pb.CallOf(&pb.PutRequest{Shard: "flood", Key: "large", Value: make([]byte, pb.MaxValueBytes)}), Revision: 1},
+			{Call: pb.CallOf(&pb.PutRequest{Shard: "other", Key: "large", Value: make([]byte, pb.MaxValueBytes)}), Revision: 2},
+		}})
+		return err
+	}))
+	h := &host{server: &server{links: new(transport.Links)}, store: s}
+	read := func(shard string) *pb.Answer {
+		answer, err := h.read(replica.Query{Call: pb.CallOf(&pb.GetMetaRequest{Shard: shard, Key: "large"}), Via: 2})
+		disktest.Must(t, err)
+		return answer
+	}
+	if answer := read("other"); answer.GetGetMeta() == nil {
+		t.Fatalf("before the flood, a read ends with %v", answer)
+	}
+	for range 20 {
+		read("flood")
+	}
+	if refusal := read("other").GetRefusal(); refusal != nil {
+		bug.Errorf("a read of another shard ends with %v", refusal)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 const noSpace = pb.KeyspaceResponse_NO_SPACE
@@ -99,4 +100,23 @@ func TestImportsAreRememberedAcrossARestartAndWithinABound(t *testing.T) {
 		raise(fmt.Sprint(i), 5)
 	}
 	r.want(past(49), `[""]`)
+}
+
+func TestManyTeamsTogetherLeaveRoomForAnothersKey(t *testing.T) {
+	bug, r := known.Bug(t, "shares-add-up"), newRig(t)
+	r.keeper.space.bytes += MaxBytes - 1<<20 // Stands for keys that would take long to put.
+	for team := range 12 {
+		prefix := fmt.Sprint("/", team, "/")
+		r.terms.Team = pb.Prefixes{prefix}
+		if failure := r.putSized(prefix+"leader", 1000); failure == noSpace && team > 1 {
+			bug.Errorf("%d teams have left no room for another's first key", team)
+			return
+		} else if failure != none {
+			t.Fatalf("the first key of team %d ends with %v", team, failure)
+		}
+		for _, size := range []int{50_000, 1000, 0} {
+			for i := 0; r.putSized(fmt.Sprint(prefix, size, "/", i), size) == none; i++ {
+			}
+		}
+	}
 }

@@ -44,3 +44,33 @@ func TestALargeWriteOnThinLinksSucceedsByRetrying(t *testing.T) {
 		}
 	}
 }
+
+func TestMostRelayedWritesSucceedWithRoundTripsNearASecond(t *testing.T) {
+	t.Parallel()
+	bug, c := known.Bug(t, "lossy-leader-stays"), idle(t, 1, 3)
+	c.Run(time.Second)
+	relay := func(call *pb.Call) (answer *pb.Answer) {
+		c.Servers[slices.IndexFunc(c.Servers, func(s *world.Server) bool { return s != c.Leader() })].Relay(call, func(a *pb.Answer) { answer = a })
+		if !c.RunUntil(5*time.Second, func() bool { return answer != nil }) {
+			t.Fatal("a call is kept open")
+		}
+		return answer
+	}
+	incarnation := relay(pb.CallOf(&pb.RegisterRequest{Node: "n"})).GetRegister().GetIncarnation()
+	token := relay(pb.CallOf(&pb.AcquireRequest{Shard: "s", Node: "n", Incarnation: incarnation, Ttl: durationpb.New(pb.MaxTTL)})).GetAcquire().GetToken()
+	join(c.Servers, c.Servers, world.Link{Delay: exactly(450 * ms)})
+	if c.Run(20 * time.Second); !c.RunUntil(10*time.Second, func() bool { return c.Leader() != nil }) {
+		t.Fatal("nobody leads")
+	}
+	refused := 0
+	for id := range uint64(10) {
+		if refusal := relay(pb.CallOf(&pb.PutRequest{Shard: "s", Token: token, Node: "n", Incarnation: incarnation, Key: "k", RequestId: id + 1})).GetRefusal(); refusal != nil {
+			if refused++; !refusal.Reason.Transient() {
+				t.Fatal(refusal)
+			}
+		}
+	}
+	if refused > 5 {
+		bug.Errorf("%d writes of 10 are refused, though each needs only 1.8 s", refused)
+	}
+}

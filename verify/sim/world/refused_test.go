@@ -66,3 +66,36 @@ func TestALastPositionIsAnsweredOnlyOnceItIsCommitted(t *testing.T) {
 		t.Errorf("the answer is {%v}, and the token %d", a, token)
 	}
 }
+
+// The first answer is lost between the leader and the follower, so the caller asks there again.
+func TestARetriedWriteTakesEffectOnce(t *testing.T) {
+	t.Parallel()
+	twice := func(requestID uint64) bool {
+		s := newStory(t)
+		incarnation := s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n"})).GetRegister().GetIncarnation()
+		token := s.ask(s.Leader(), pb.CallOf(&pb.AcquireRequest{Node: "n", Incarnation: incarnation, Shard: "a", Ttl: durationpb.New(pb.MaxTTL)})).GetAcquire().GetToken()
+		put := func(ofReplies Fate) (answer *pb.Answer, stored uint64) {
+			s.Intercept = func(m *Message) Fate {
+				if _, replies := m.Envelope.Relayed(); replies > 0 {
+					return ofReplies
+				}
+				return Pass
+			}
+			s.followers()[0].Relay(pb.CallOf(&pb.PutRequest{Node: "n", Incarnation: incarnation, Shard: "a", Token: token, Key: "k", RequestId: requestID}), func(a *pb.Answer) { answer = a })
+			s.Run(Promptly)
+			return answer, s.ask(s.Leader(), pb.CallOf(&pb.GetMetaRequest{Shard: "a", Key: "k"})).GetGetMeta().GetRevision()
+		}
+		lost, first := put(Drop)
+		retried, second := put(Pass)
+		if lost.GetRefusal().GetReason() != pb.Reason_OUTCOME_UNKNOWN || first == 0 || retried.GetWrite() == nil {
+			t.Fatalf("the write at revision %d is answered {%v}, and its retry {%v}", first, lost, retried)
+		}
+		return second != first
+	}
+	if twice(1) {
+		t.Error("a write with a request id has taken effect twice")
+	}
+	if bug := known.Bug(t, "repeats"); twice(0) {
+		bug.Errorf("a write with no request id has taken effect twice")
+	}
+}

@@ -139,6 +139,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [real-machines](real-machines.md) | the large fleet, and the brief's, on machines of their own | stands | earlier runs: [1 to 29](machines-runs-1-29.md), [30 to 44](machines-runs-30-44.md), [on four cores](machines-four-cores.md), [45 to 62](machines-runs-45-62.md) |
 | [etcd](etcd.md) | running etcd at its best | stands |  |
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
+| [cost-of-version-9](cost-of-version-9.md) | what the first fixes of version 9 cost | a record |  |
 | [changed-tests](changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
 | [audit-of-upkeep](audit-of-upkeep.md) | the audit tries healing and upgrades behind a flag; two failures that came by chance | stands |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |
@@ -678,3 +679,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [repair-hides-an-aside](bug-repair-hides-an-aside.md) | a power cut during a repair left the cluster waiting for the voter that was being replaced | fixed |
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | open |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | open |
+| [healed-reshape-waits](bug-healed-reshape-waits.md) | twelve healed servers elect nobody within 2 s | open |

@@ -1,0 +1,12 @@
+# What the fixes of version 9 cost
+
+We ran `e5991674` and `1ab10195` in turn, three times each, on 32 quiet cores of an AMD EPYC. The latter has the first fixes of version 9, and not the floors, the heirs or the leader's check of each certificate. Those have not been timed this way.
+
+| | `e5991674` | `1ab10195` |
+|---|---|---|
+| `main-job.yaml`, longest wait in ms | 198, 209, 172 | 182, 199, 196 |
+| `fast-failover.yaml`, riding, longest time unled in s | 1.197, 1.219, 1.536 | 1.380, 1.402, 1.355 |
+| CPU of both workloads, the lab's included, in s | 5,376, 5,121, 4,930 | 5,063, 5,059, 4,978 |
+
+No run lost a lease. All passed but the third `fast-failover` of `e5991674`, whose limit is 1.5 s.
+The median failover is 0.16 s longer. We take that for the price of [a new leader's counting each lease afresh](bug-resumed-server-forgets-renewals.md), but did not time that change alone.

@@ -1241,7 +1241,8 @@ type ReshapeRequest struct {
 	// repeated: otherwise a copy begins the change again after it has been cancelled or succeeded by another. If the answer to an
 	// earlier copy was lost, a CONFLICT leaves open whether that began it. History says, since its id would be the next number.
 	IfConfig uint64 `protobuf:"varint,3,opt,name=if_config,json=ifConfig,proto3" json:"if_config,omitempty"`
-	// Optional, as in a MoveRequest: no reshape that gave it has since found the voters as it wanted them, which leaves the configuration's number alone.
+	// Optional, as in a MoveRequest: no reshape that gave it has since found the voters as it wanted them, and no cancel has found
+	// nothing in flight. Those leave the configuration's number alone.
 	IfNoneSince   *uint64 `protobuf:"varint,4,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1565,7 +1566,9 @@ type TransferRequest struct {
 	// Empty leaves the choice to the leader.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Optional: hand over only in this term, which the status gives. In a later one, the call succeeds if the named server leads, and is otherwise TOO_OLD.
-	IfTerm        uint64 `protobuf:"varint,2,opt,name=if_term,json=ifTerm,proto3" json:"if_term,omitempty"`
+	IfTerm uint64 `protobuf:"varint,2,opt,name=if_term,json=ifTerm,proto3" json:"if_term,omitempty"`
+	// Optional, as in a MoveRequest: no transfer that gave it has since named the sitting leader, which leaves the term alone. Give if_term too.
+	IfNoneSince   *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1613,13 @@ func (x *TransferRequest) GetName() string {
 func (x *TransferRequest) GetIfTerm() uint64 {
 	if x != nil {
 		return x.IfTerm
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetIfNoneSince() uint64 {
+	if x != nil && x.IfNoneSince != nil {
+		return *x.IfNoneSince
 	}
 	return 0
 }
@@ -3547,10 +3557,12 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x0eHistoryRequest\"\x80\x01\n" +
 	"\x0fHistoryResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12@\n" +
-	"\x0econfigurations\x18\x02 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\">\n" +
+	"\x0econfigurations\x18\x02 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\"y\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\aif_term\x18\x02 \x01(\x04R\x06ifTerm\"*\n" +
+	"\aif_term\x18\x02 \x01(\x04R\x06ifTerm\x12'\n" +
+	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_since\"*\n" +
 	"\x10TransferResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"Q\n" +
 	"\x05Build\x12\x16\n" +
@@ -3861,6 +3873,7 @@ func file_tenure_v1_cluster_proto_init() {
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tenure_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	file_tenure_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	file_tenure_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}

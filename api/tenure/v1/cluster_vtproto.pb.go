@@ -1465,6 +1465,11 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfNoneSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNoneSince))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IfTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfTerm))
 		i--
@@ -3592,6 +3597,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 	}
 	if m.IfTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfTerm))
+	}
+	if m.IfNoneSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfNoneSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7714,6 +7722,26 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoneSince", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoneSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1783,7 +1783,9 @@ type Orders struct {
 	// The last few dated calls that were carried out, oldest first.
 	Done []*Orders_Done `protobuf:"bytes,3,rep,name=done,proto3" json:"done,omitempty"`
 	// The revision of the last move of any shard.
-	MovedAt       uint64 `protobuf:"varint,10,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	MovedAt uint64 `protobuf:"varint,10,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	// The cluster was upgraded from a version that logged no doubts.
+	Upgraded      bool `protobuf:"varint,20,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,6 +1846,13 @@ func (x *Orders) GetMovedAt() uint64 {
 		return x.MovedAt
 	}
 	return 0
+}
+
+func (x *Orders) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
 }
 
 // Rebalancing is what operators have asked for.
@@ -2645,7 +2654,9 @@ type Succession struct {
 	Unmeasured string   `protobuf:"bytes,4,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	Doubts     []*Doubt `protobuf:"bytes,5,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// The present holder gives no position while it leads.
-	Mute          bool `protobuf:"varint,6,opt,name=mute,proto3" json:"mute,omitempty"`
+	Mute bool `protobuf:"varint,6,opt,name=mute,proto3" json:"mute,omitempty"`
+	// The replicas that have been seen to follow, in a cluster whose log may lack some doubts.
+	Vouched       []string `protobuf:"bytes,7,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2722,14 +2733,23 @@ func (x *Succession) GetMute() bool {
 	return false
 }
 
+func (x *Succession) GetVouched() []string {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
 // A Doubt is a replica that may have writes which were given up when another was granted the shard.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The position of that other, or zero if an operator accepted the loss.
 	Beyond uint64 `protobuf:"varint,2,opt,name=beyond,proto3" json:"beyond,omitempty"`
-	// The position at which it has been shown to have such writes, or zero.
-	AbandonedAt   uint64 `protobuf:"varint,3,opt,name=abandoned_at,json=abandonedAt,proto3" json:"abandoned_at,omitempty"`
+	// The position at which it was last seen to stand still, apart from the holder, or zero.
+	AbandonedAt uint64 `protobuf:"varint,3,opt,name=abandoned_at,json=abandonedAt,proto3" json:"abandoned_at,omitempty"`
+	// No loss is known of, so the doubt counts only while the node is drained.
+	Slight        bool `protobuf:"varint,4,opt,name=slight,proto3" json:"slight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2783,6 +2803,13 @@ func (x *Doubt) GetAbandonedAt() uint64 {
 		return x.AbandonedAt
 	}
 	return 0
+}
+
+func (x *Doubt) GetSlight() bool {
+	if x != nil {
+		return x.Slight
+	}
+	return false
 }
 
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
@@ -3331,8 +3358,10 @@ type Learned_Shard struct {
 	// The nodes that are doubted no more.
 	Cleared []string `protobuf:"bytes,7,rep,name=cleared,proto3" json:"cleared,omitempty"`
 	// That lease's holder has yet to lead, so an earlier one's floor is final.
-	Promoting     *bool `protobuf:"varint,8,opt,name=promoting,proto3,oneof" json:"promoting,omitempty"`
-	Mute          bool  `protobuf:"varint,9,opt,name=mute,proto3" json:"mute,omitempty"`
+	Promoting *bool `protobuf:"varint,8,opt,name=promoting,proto3,oneof" json:"promoting,omitempty"`
+	Mute      bool  `protobuf:"varint,9,opt,name=mute,proto3" json:"mute,omitempty"`
+	// The nodes to add to those that are vouched for.
+	Vouched       []string `protobuf:"bytes,10,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3428,6 +3457,13 @@ func (x *Learned_Shard) GetMute() bool {
 		return x.Mute
 	}
 	return false
+}
+
+func (x *Learned_Shard) GetVouched() []string {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
 }
 
 type Pauses_Pause struct {
@@ -3733,12 +3769,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\xfc\x02\n" +
+	"\b_max_lag\"\x96\x03\n" +
 	"\aLearned\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.tenure.wire.Learned.ShardR\x06shards\x12\x1e\n" +
 	"\n" +
 	"positioned\x18\x02 \x03(\tR\n" +
-	"positioned\x1a\x9c\x02\n" +
+	"positioned\x1a\xb6\x02\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
@@ -3750,7 +3786,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06doubts\x18\x06 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\x12\x18\n" +
 	"\acleared\x18\a \x03(\tR\acleared\x12!\n" +
 	"\tpromoting\x18\b \x01(\bH\x01R\tpromoting\x88\x01\x01\x12\x12\n" +
-	"\x04mute\x18\t \x01(\bR\x04muteB\r\n" +
+	"\x04mute\x18\t \x01(\bR\x04mute\x12\x18\n" +
+	"\avouched\x18\n" +
+	" \x03(\tR\avouchedB\r\n" +
 	"\v_unmeasuredB\f\n" +
 	"\n" +
 	"_promoting\"\xb7\x01\n" +
@@ -3824,13 +3862,14 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\x12,\n" +
 	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\x12 \n" +
 	"\vrestored_at\x18\xc0\x02 \x01(\x04R\n" +
-	"restoredAt\"\xd3\x01\n" +
+	"restoredAt\"\xef\x01\n" +
 	"\x06Orders\x12\"\n" +
 	"\rspares_set_at\x18\x01 \x01(\x04R\vsparesSetAt\x12$\n" +
 	"\x0evoters_kept_at\x18\x02 \x01(\x04R\fvotersKeptAt\x12,\n" +
 	"\x04done\x18\x03 \x03(\v2\x18.tenure.wire.Orders.DoneR\x04done\x12\x19\n" +
 	"\bmoved_at\x18\n" +
-	" \x01(\x04R\amovedAt\x1a6\n" +
+	" \x01(\x04R\amovedAt\x12\x1a\n" +
+	"\bupgraded\x18\x14 \x01(\bR\bupgraded\x1a6\n" +
 	"\x04Done\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\x98\x01\n" +
@@ -3918,7 +3957,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xb9\x01\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xd3\x01\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x1f\n" +
@@ -3929,11 +3968,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"unmeasured\x18\x04 \x01(\tR\n" +
 	"unmeasured\x12*\n" +
 	"\x06doubts\x18\x05 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\x12\x12\n" +
-	"\x04mute\x18\x06 \x01(\bR\x04mute\"V\n" +
+	"\x04mute\x18\x06 \x01(\bR\x04mute\x12\x18\n" +
+	"\avouched\x18\a \x03(\tR\avouched\"n\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +
-	"\fabandoned_at\x18\x03 \x01(\x04R\vabandonedAt\"o\n" +
+	"\fabandoned_at\x18\x03 \x01(\x04R\vabandonedAt\x12\x16\n" +
+	"\x06slight\x18\x04 \x01(\bR\x06slight\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +

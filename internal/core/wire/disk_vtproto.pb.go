@@ -1143,6 +1143,15 @@ func (m *Learned_Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Vouched) > 0 {
+		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Vouched[iNdEx])
+			copy(dAtA[i:], m.Vouched[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Vouched[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.Mute {
 		i--
 		if m.Mute {
@@ -2116,6 +2125,18 @@ func (m *Orders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Upgraded {
+		i--
+		if m.Upgraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MovedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAt))
 		i--
@@ -3039,6 +3060,15 @@ func (m *Succession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Vouched) > 0 {
+		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Vouched[iNdEx])
+			copy(dAtA[i:], m.Vouched[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Vouched[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.Mute {
 		i--
 		if m.Mute {
@@ -3120,6 +3150,16 @@ func (m *Doubt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Slight {
+		i--
+		if m.Slight {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.AbandonedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedAt))
@@ -4114,6 +4154,12 @@ func (m *Learned_Shard) SizeVT() (n int) {
 	if m.Mute {
 		n += 2
 	}
+	if len(m.Vouched) > 0 {
+		for _, s := range m.Vouched {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4467,6 +4513,9 @@ func (m *Orders) SizeVT() (n int) {
 	}
 	if m.MovedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovedAt))
+	}
+	if m.Upgraded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4835,6 +4884,12 @@ func (m *Succession) SizeVT() (n int) {
 	if m.Mute {
 		n += 2
 	}
+	if len(m.Vouched) > 0 {
+		for _, s := range m.Vouched {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4854,6 +4909,9 @@ func (m *Doubt) SizeVT() (n int) {
 	}
 	if m.AbandonedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedAt))
+	}
+	if m.Slight {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7408,6 +7466,38 @@ func (m *Learned_Shard) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Mute = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vouched = append(m.Vouched, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9424,6 +9514,26 @@ func (m *Orders) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Upgraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11695,6 +11805,38 @@ func (m *Succession) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Mute = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vouched = append(m.Vouched, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11816,6 +11958,26 @@ func (m *Doubt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slight", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slight = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

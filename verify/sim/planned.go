@@ -128,7 +128,7 @@ func (t *trial) bringBackAbandoned() {
 	t.Run(world.Promptly)
 	t.start(first, first.Name, 0)
 	t.Run(rejoinTime)
-	second.Position, third.Position = 960, 960 // Only a holder that is seen to get further is believed.
+	second.Position, third.Position = 960, 960
 	t.Run(rejoinTime)
 	t.mayElect(t.ttl)
 	switch t.Rand.IntN(3) {
@@ -138,6 +138,9 @@ func (t *trial) bringBackAbandoned() {
 		second.Stop()
 	case 2:
 		second.Kill()
+		t.Run(3*t.ttl + returnTime)
+		t.requireUnled(time.Second, "an earlier failover gave up") // A rebuilt replica beside an old reading would look the same.
+		t.ask(&pb.DrainRequest{Node: first.Name})
 	}
 	t.Run(world.Promptly)
 	t.requirePrimary(2*t.ttl + returnTime)

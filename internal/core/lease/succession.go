@@ -25,7 +25,19 @@ func (t *Table) Succession(id ShardID) *wire.Succession {
 // Learns reports whether the cluster's version has the command.
 func (o *Office) Learns() bool { return o.rules >= wire.RulesOf9 }
 
-// Learn proposes it if so.
+// MayLackDoubts reports whether a failover may have given up writes without a word in this log.
+func (o *Office) MayLackDoubts() bool {
+	return !o.Learns() || o.orders.GetUpgraded() || o.FirstRevision() != 0
+}
+
+// NoteUpgrade takes the entry that raises the cluster's version.
+func (t *Table) NoteUpgrade() {
+	if t.rules < wire.RulesOf9 && len(t.nodeIDs) > 0 {
+		t.editOrders().Upgraded = true
+	}
+}
+
+// Learn proposes the command if the cluster has it.
 func (o *Office) Learn(m *wire.Learned) {
 	if o.Learns() {
 		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
@@ -81,6 +93,10 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 	if len(news.Doubts) > 0 { // A forgotten node may come back, but such names must not pile up.
 		next.Doubts = slices.DeleteFunc(next.Doubts, func(d *wire.Doubt) bool { return t.NodeNamed(d.Node) == nil })
 		next.Doubts = next.Doubts[max(0, len(next.Doubts)-maxCandidates):]
+	}
+	for _, name := range news.Vouched {
+		next.Vouched = slices.DeleteFunc(next.Vouched, func(other string) bool { return other == name || t.NodeNamed(other) == nil })
+		next.Vouched = append(next.Vouched[max(0, len(next.Vouched)+1-maxCandidates):], name)
 	}
 }
 
@@ -145,6 +161,9 @@ func ownCopy(record *wire.Succession) *wire.Succession {
 	own.Unmeasured = strings.Clone(own.Unmeasured)
 	for _, d := range own.Doubts {
 		d.Node = strings.Clone(d.Node)
+	}
+	for i, name := range own.Vouched {
+		own.Vouched[i] = strings.Clone(name)
 	}
 	return own
 }

@@ -32,6 +32,8 @@ type vacancy struct {
 
 	room [3]bid // For the usual number of bids.
 
+	lastHolder string // The table forgets that at the grant.
+
 	ended     lease.Token  // That of the last lease, if it ended in this term.
 	awaited   lease.NodeID // Whom the obstacle is about.
 	decliners map[lease.NodeID]declineRun
@@ -44,16 +46,20 @@ type vacancy struct {
 // A bid is one candidate's part in one canvass.
 type bid struct {
 	position   uint64
+	parted     uint64 // If it is doubted, up to where it is known to have the shard's history.
 	node       lease.NodeID
 	stage      stage
 	bidden     bool // It has made an offer. An heir is invited without one.
 	doubted    bool // Its position may be in a history that was given up...
-	abandoned  bool // ...and is taken to be.
+	sure       bool // ...but is seen not to be...
+	disputed   bool // ...or it cannot be chosen...
+	abandoned  bool // ...and one that is behind it can.
 	refreshing bool // It has answered, and has been asked again while another is waited for.
 	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
 	missedOnce bool // It has been invited again because it did not answer.
 
 	hasEveryWrite bool // It has reached the position at which the last holder stopped.
+	reachedFloor  bool // The shard was given up by plan, and it is not known to lack a write.
 	question
 }
 
@@ -323,7 +329,7 @@ func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *tro
 	floor := c.requiredPosition(now, v)
 	for i := range v.bids {
 		b := &v.bids[i]
-		if b.stage != offered || b.abandoned {
+		if b.stage != offered || b.disputed {
 			continue
 		}
 		n, failed := c.office.Glance(now, b.node), t.by(b.node)

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
+
+const gaveUp = "n1 is the furthest ahead, but perhaps by writes that an earlier failover gave up"
 
 // failedOver is a fleet in which n1 has died at position 1000, and n2 has taken over at 5.
 func failedOver(t *testing.T) *fleet {
@@ -20,22 +23,26 @@ func failedOver(t *testing.T) *fleet {
 
 func TestNothingEndsAtAHistoryThatWasGivenUp(t *testing.T) {
 	for name, c := range map[string]struct {
-		end func(*fleet)
-		n2  int
+		end   func(*fleet)
+		n2    int
+		waits bool // The last holder has not said where it stopped, so it takes an operator's word.
 	}{
-		"a death":                                {func(f *fleet) { f.proveDead("n2") }, mute},
-		"a stop":                                 {func(f *fleet) { f.stop(50) }, mute},
-		"a drain":                                {func(f *fleet) { f.drain("n2"); f.answer(2*tick, 1000, 50, 50); f.release("a") }, 50},
-		"a move whose holder is slow to come up": {func(f *fleet) { f.move("n3"); f.release("a") }, declines},
+		"a death":                                {func(f *fleet) { f.proveDead("n2") }, mute, true},
+		"a stop":                                 {func(f *fleet) { f.stop(50) }, mute, false},
+		"a drain":                                {func(f *fleet) { f.drain("n2"); f.answer(2*tick, 1000, 50, 50); f.release("a") }, 50, false},
+		"a move whose holder is slow to come up": {func(f *fleet) { f.move("n3"); f.release("a") }, declines, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := failedOver(t)
 			f.elect()
 			f.restart("n1")
 			f.answer(tick, 1000, 40, 40)
-			f.answer(3*tick, 1000, 50, 50)
+			f.answer(time.Second, 1000, 50, 50)
 			f.elect()
-			c.end(f)
+			if c.end(f); c.waits {
+				f.waits(gaveUp, 10*time.Second, 1000, c.n2, 50)
+				f.drain("n1")
+			}
 			f.goesTo("n3", 10*time.Second, 1000, c.n2, 50)
 		})
 	}
@@ -63,12 +70,49 @@ func TestADrainedStandbyComesLastWhileNoDoubtCanBeLogged(t *testing.T) {
 	f.goesTo("n3", time.Second, mute, 1000, 50)
 }
 
-func TestAFailoverDoesNotEndAtAHistoryThatWasGivenUp(t *testing.T) {
-	f := failedOver(t)
-	f.restart("n1")
-	f.drain("n1")
-	f.proveDead("n2")
-	f.goesTo("n3", time.Second, 1000, mute, 50)
+func TestADrainKeepsOutAFormerHolderOfWhichTheLogKnowsNothing(t *testing.T) {
+	for name, gap := range map[string]func(*fleet){
+		"an upgrade": func(f *fleet) {
+			f.office.GoBy(wire.RulesAt(wire.Oldest))
+			f.office.NoteUpgrade()
+			f.office.GoBy(wire.Rules)
+		},
+		"a restore": func(f *fleet) {
+			f.office = lease.NewTable(&wire.Head{Revision: 100, FirstRevision: 100}).TakeOffice(f.now)
+			f.elect()
+			f.restart("n1")
+			f.restart("n2")
+			f.restart("n3")
+		},
+	} {
+		for want, holder := range map[string]int{"n3": 50, "n1": 1000} {
+			t.Run(name+" ends at "+want, func(t *testing.T) {
+				f := newFleet(t)
+				gap(f)
+				f.acquire("n2", "a")
+				f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
+				f.drain("n1")
+				f.expect("n1 canvass a")
+				f.answer(2*time.Second, 1000, holder, 50)
+				f.elect()
+				f.proveDead("n2")
+				f.goesTo(want, time.Second, 1000, mute, 50)
+			})
+		}
+	}
+}
+
+func TestADoubtIsLoggedAheadOfItsGrant(t *testing.T) {
+	f := held(t)
+	f.withdraw("n1")
+	f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN)
+	f.bid("a", 0, 5, 4)
+	if !f.permits("a", "n2") {
+		t.Fatal(f.explain())
+	}
+	if f.commit(); f.chooser.doubt(f.office.ShardNamed("a"), f.office.NodeNamed("n1").ID) == nil {
+		t.Error("a leader that died with the grant would leave no doubt of n1")
+	}
 }
 
 func TestAFormerHolderThatFollowsIsBelieved(t *testing.T) {
@@ -108,14 +152,33 @@ func TestAHolderThatGivesNoPositionIsAskedOnlyOnce(t *testing.T) {
 }
 
 func TestAFormerHolderThatHasJustReturnedIsNotBelieved(t *testing.T) {
-	bug := known.Bug(t, "abandoned-primary-wins")
+	for name, end := range map[string]func(*fleet){
+		"it is stopped":           func(f *fleet) { f.proveDead("n1"); f.goesTo("n3", time.Second, mute, mute, 50) },
+		"an operator names it":    func(f *fleet) { f.moveAccepting("n1", true); f.goesTo("n1", time.Second, 1000, mute, 50) },
+		"an operator names n3":    func(f *fleet) { f.moveAccepting("n3", true); f.goesTo("n3", time.Second, 1000, mute, 50) },
+		"the last holder is back": func(f *fleet) { f.restart("n2"); f.goesTo("n2", time.Second, 1000, 1001, 50) },
+	} {
+		for _, drained := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				f := failedOver(t)
+				f.restart("n1")
+				f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1", Undo: !drained}))
+				f.run(tick)
+				f.proveDead("n2")
+				f.waits(gaveUp, 10*time.Second, 1000, mute, 50)
+				f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1", Undo: true}))
+				end(f)
+			})
+		}
+	}
+}
+
+func TestPositionsThatBeginWithAnEpochCauseNoWait(t *testing.T) {
+	const epoch = 1 << 40
 	f := failedOver(t)
 	f.restart("n1")
-	f.run(tick)
 	f.proveDead("n2")
-	if f.answer(10*time.Second, 1000, mute, 50) == "n1" {
-		bug.Errorf("n1 is chosen, and only n3 has what n2 wrote")
-	}
+	f.goesTo("n1", tick, epoch+1000, mute, epoch+50)
 }
 
 func TestADrainKeepsOutAFormerHolderThatHasBeenOvertaken(t *testing.T) {
@@ -124,25 +187,27 @@ func TestADrainKeepsOutAFormerHolderThatHasBeenOvertaken(t *testing.T) {
 	f.drain("n1")
 	f.answer(3*time.Second, 1000, 1100, 900)
 	f.proveDead("n2")
-	f.goesTo("n3", time.Second, 1000, mute, 900)
+	f.waits(gaveUp, 10*time.Second, 1000, mute, 900)
 }
 
 func TestAFormerHolderThatHasJustRejoinedMaySucceedAHolderThatStops(t *testing.T) {
-	f := failedOver(t)
+	f := held(t)
+	f.send("n1", &pb.BidRequest_Bid{Position: 5, CanvassedAt: f.explain().Token}) // It gives none after its demotion.
+	f.commit()
+	f.stop()
+	f.goesTo("n2", time.Second, mute, 5, 4)
+	f.answer(time.Second)
 	f.restart("n1")
 	f.stop(50)
 	f.goesTo("n1", time.Second, 51, mute, 4)
 }
 
 func TestAFormerHolderDoesNotPassAFloorByItsOldPosition(t *testing.T) {
-	bug := known.Bug(t, "abandoned-primary-wins")
 	f := failedOver(t)
 	f.stop(50)
 	f.elect()
 	f.restart("n1")
-	if f.answer(20*time.Second, 1000, mute, 4) == "n1" {
-		bug.Errorf("n1 is chosen, and lacks what n2 wrote")
-	}
+	f.waits(gaveUp, 20*time.Second, 1000, mute, 4)
 }
 
 func TestADrainedFormerHolderMayReplayFromBeforeTheFailover(t *testing.T) {
@@ -155,7 +220,7 @@ func TestADrainedFormerHolderMayReplayFromBeforeTheFailover(t *testing.T) {
 	f.goesTo("n3", time.Second, 1000, mute, 50)
 }
 
-func TestADrainedFormerHolderComesLastThoughItIsShortOfTheFloor(t *testing.T) {
+func TestADrainedFormerHolderIsKeptOutThoughItIsShortOfTheFloor(t *testing.T) {
 	f := bounded(t)
 	f.proveDead("n1")
 	f.goesTo("n2", tick, mute, 950, 940)
@@ -163,23 +228,19 @@ func TestADrainedFormerHolderComesLastThoughItIsShortOfTheFloor(t *testing.T) {
 	f.restart("n1")
 	f.drain("n1")
 	f.stop(1005)
-	f.goesTo("n3", 10*time.Second, 1000, mute, 996)
+	f.waits(gaveUp, 10*time.Second, 1000, mute, 996)
 }
 
 func TestAHoldersOldReadingCondemnsNoSoundStandby(t *testing.T) {
-	bug := known.Bug(t, "stale-reading-promotes-a-laggard")
 	f := failedOver(t)
 	f.restart("n1")
 	f.answer(2*time.Second, 1300, 1200, 1100)
 	f.answer(2*time.Second, 1300, 1280, 1100)
 	f.proveDead("n2")
-	if chosen := f.answer(10*time.Second, 1300, mute, 1100); chosen != "n1" {
-		bug.Errorf("%q is chosen, and only the rebuilt n1 has all that n2 wrote", chosen)
-	}
+	f.waits(gaveUp, 10*time.Second, 1300, mute, 1100)
 }
 
 func TestADrainedStandbyThatMissedAFailoverIsBelievedOnceItFollows(t *testing.T) {
-	bug := known.Bug(t, "drained-standby-stays-doubted")
 	f := failedOver(t)
 	f.restart("n1")
 	f.drain("n1")
@@ -187,7 +248,5 @@ func TestADrainedStandbyThatMissedAFailoverIsBelievedOnceItFollows(t *testing.T)
 	f.answer(2*time.Second, 190, 200, 100)
 	f.answer(2*time.Second, 390, 400, 100)
 	f.proveDead("n2")
-	if chosen := f.answer(10*time.Second, 390, mute, 100); chosen != "n1" {
-		bug.Errorf("%q is chosen, and n1 has followed n2 further", chosen)
-	}
+	f.goesTo("n1", 10*time.Second, 390, mute, 100)
 }

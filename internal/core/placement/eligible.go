@@ -95,6 +95,11 @@ func (v *vacancy) aheadOf(position uint64, t *trouble) lease.NodeID {
 // Permits takes a node's request for a vacant shard, and reports whether it may have it: its invitation still stands, or
 // nobody could be invited. A candidate that lives and never answers must not keep the shard from everybody, itself included.
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
+	defer c.logLearned()
+	return c.permits(now, shard, node)
+}
+
+func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
 	s := c.office.Shard(shard)
 	switch {
@@ -108,6 +113,9 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 		if !c.stillBest(now, v, s, b) {
 			c.canvass(now, v)
 			return false
+		}
+		if !b.accepted {
+			c.raiseDoubts(v, b) // Ahead of the grant, or the next leader might know only of that.
 		}
 		b.accepted = true
 		return true
@@ -133,8 +141,9 @@ func (c *Chooser) PermitsEach(now mono.Instant, shards []lease.ShardID, node lea
 	verdicts := make([]bool, len(shards))
 	c.vacanciesOf(shards)
 	for i, id := range shards {
-		verdicts[i] = c.Permits(now, id, node)
+		verdicts[i] = c.permits(now, id, node)
 	}
+	c.logLearned()
 	return verdicts
 }
 

@@ -148,8 +148,9 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 	case v.obstacle == owed:
 		return fmt.Sprintf("it waits for %s to catch up with position %d, since it was given up by plan with writes that the others lack; "+
 			"start a replica that has them, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name, c.floor(now, v))
-	case v.obstacle == forsaken:
-		return fmt.Sprintf("only %s offers to lead, whose writes an earlier failover gave up, so it waits for the other live candidates", c.office.Node(v.awaited).Name)
+	case v.obstacle == disputed:
+		return fmt.Sprintf("%s is the furthest ahead, but perhaps by writes that an earlier failover gave up, since it has not been seen to follow; "+
+			"bring back the last holder, or stop %[1]s if it has not been rebuilt, or name a holder with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
 	case v.obstacle == unmeasured:
 		return fmt.Sprintf("%s had long led it without giving a position, so no other is known to be within max_lag; "+
 			"bring that back, or accept the loss with `tenure lease move --accept-loss`", c.office.Succession(id).GetUnmeasured())

@@ -42,6 +42,9 @@ type node struct {
 	// session, and the last that is taken to have gone astray.
 	asked, answered, reroutedAfter, strayed noticeID
 
+	inquire    walk
+	inquiredAs [3]uint64 // The date of its drain, its incarnation and how many shards it stood for, when that last began.
+
 	recheck, retell, wake walk
 	drainAt               mono.Instant // When it may next be asked to drain.
 	losses                losses
@@ -69,6 +72,7 @@ func (c *Chooser) addNodes() {
 		n.id = lease.NodeID(len(c.nodes)*nodesInBlock + i)
 		n.recheck = walk{node: n, visit: (*Chooser).recheck}
 		n.retell = walk{node: n, visit: (*Chooser).retell}
+		n.inquire = walk{node: n, visit: (*Chooser).inquireAfter}
 		n.wake = walk{node: n, visit: (*Chooser).wake}
 	}
 	c.nodes = append(c.nodes, block)

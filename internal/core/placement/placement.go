@@ -7,7 +7,7 @@
 //
 // The best is the furthest ahead, within any max_lag (choice.go, probes.go). The choice is put off while a candidate that may
 // be further has not answered (waiting.go) or is coming back (returning.go), and one that keeps failing is passed over (failures.go).
-// Planned work ends at no replica that is behind (floor.go), and nothing ends at one whose writes were given up (doubts.go).
+// Planned work ends at no replica that is behind (floor.go), and nothing ends at one whose writes may have been given up (doubts.go).
 // Who may have a shard at all is asked again when the node accepts (eligible.go).
 //
 // A message costs far more than a shard's place in one, so it is nodes that queue, and not shards. In its turn
@@ -137,7 +137,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		c.awaitPromotion(now, id)
 	}
 	if v := c.vacancies.at(id); v != nil && (!vacant(s) || vacated) {
-		c.raiseDoubts(v)
+		c.raiseDoubts(v, v.bid(s.Holder))
 		c.dismiss(v)
 		c.vacancies.remove(id)
 		if s.Token != 0 {
@@ -158,6 +158,9 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	if v == nil {
 		v = &vacancy{name: s.Name, shard: id, since: c.office.Revision(), ended: ended}
 		v.bids = v.room[:0]
+		if last := c.office.LastHolder(s); last != 0 {
+			v.lastHolder = c.office.Node(last).Name
+		}
 		v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
 		c.vacancies.add(v)
 		c.logFloor(now, v)
@@ -240,6 +243,9 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		}
 		if record.Drained && now >= n.drainAt {
 			c.askToDrain(now, record)
+		}
+		if record.Drained {
+			c.inquireAfterDrained(record)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (c *Chooser) sounded(now mono.Instant, s *lease.Shard, candidate *lease.Can
 // takeSounding takes any bid.
 func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) {
 	found, asked := c.soundings[id]
-	if !asked || found.willing || answer.Decline || answer.Position > 0 && answer.Position == c.doubt(id, n).GetAbandonedAt() {
+	if !asked || found.willing || answer.Decline || c.standsApart(id, n, answer.Position) {
 		return
 	}
 	if s := c.office.Shard(id); s.Token == found.token && c.sounded(now, s, s.Candidate(n)) && (n == s.Successor || c.office.Bound(id).Allows(answer.Position)) {

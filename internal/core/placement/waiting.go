@@ -21,7 +21,7 @@ const (
 	silent     // A live candidate does not answer.
 	declining  // One has only just begun to decline.
 	owed       // Every offer is below the floor.
-	forsaken   // The only offers are of a history that was given up.
+	disputed   // The furthest may be of a history that was given up.
 	unmeasured // The last holder had long given no position for the max_lag.
 	restarting // One has a new process, which has yet to stand.
 	returning  // See returning.go.
@@ -32,11 +32,11 @@ const (
 // obstacleTo takes a canvass in which nobody is left to answer. It also returns the node that is waited for, if there is one.
 func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best *offer) (obstacle, lease.NodeID) {
 	t := c.trouble(v.shard)
+	if b := c.disputedBid(now, v, offers, best); b != nil {
+		return disputed, b.node
+	}
 	switch {
 	case !slices.ContainsFunc(offers, func(o offer) bool { return !o.excluded }):
-		if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == offered && b.abandoned }); i >= 0 {
-			return forsaken, v.bids[i].node
-		}
 		return noOffers, 0
 	case best == nil && !slices.ContainsFunc(offers, func(o offer) bool { return o.short && !o.excluded }):
 		return lagging, 0
@@ -60,6 +60,22 @@ func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best 
 		return pausing, best.node
 	}
 	return noObstacle, 0
+}
+
+// disputedBid returns an offer that would be chosen but for a doubt, or nil.
+func (c *Chooser) disputedBid(now mono.Instant, v *vacancy, offers []offer, best *offer) *bid {
+	for i := range v.bids {
+		switch b := &v.bids[i]; {
+		case !b.disputed:
+		case best == nil:
+			if len(offers) == 0 || !b.abandoned && b.position >= c.requiredPosition(now, v) && c.office.Bound(v.shard).Allows(b.position) {
+				return b
+			}
+		case b.node == v.aheadOf(best.position, c.trouble(v.shard)):
+			return b
+		}
+	}
+	return nil
 }
 
 // awaitedForFloor takes offers that are all too far behind. It returns a candidate that has yet to answer, or else the nearest.

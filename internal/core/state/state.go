@@ -191,6 +191,9 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 		if step.Kind == wire.Step_EPOCH {
 			m.Leases.FinishAcceptance()
 		}
+		if step.Kind == wire.Step_UPGRADE && m.Members.Version() == step.Version {
+			m.Leases.NoteUpgrade()
+		}
 		return nil, nil
 	}
 	m.noteProposal(proposalOf(e, batch))

@@ -160,11 +160,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
 | [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | open |
 | [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | open |
-| [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | open |
+| [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | fixed |
 | [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [old-successor-drops-the-floor](bug-old-successor-drops-the-floor.md) | a laggard won after an orderly stop, since an older node died in its promotion | open |
-| [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | open |
+| [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | fixed |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
 | [sound-standby-is-abandoned](bug-sound-standby-is-abandoned.md) | a rebuilt replica with every write was passed over | fixed |
@@ -678,5 +678,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [bubbles-crash-the-race-detector](bug-bubbles-crash-the-race-detector.md) | the client's tests died now and then under `-race` | fixed |
 | [repair-hides-an-aside](bug-repair-hides-an-aside.md) | a power cut during a repair left the cluster waiting for the voter that was being replaced | fixed |
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | open |
-| [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | open |
+| [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
+| [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | open |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | twelve healed servers elect nobody within 2 s | open |

@@ -1,6 +1,6 @@
 # abandoned-passes-the-floor: a former primary passed its successor's floor by its old position
 
-**Open, as a part of [abandoned-primary-wins](bug-abandoned-primary-wins.md).** Found by a model that tested [floors and doubts](floors-and-doubts.md). e5991674 has it too.
+**Fixed, as a part of [abandoned-primary-wins](bug-abandoned-primary-wins.md).** Found by a model that tested [floors and doubts](floors-and-doubts.md). e5991674 has it too.
 
 **How it showed.** The successor was stopped by plan at 1,200. The former primary then started at 1,500, and was promoted.
 
@@ -8,4 +8,6 @@
 
 **What was tried.** The floor now counts too, so a drain keeps the replica out. For one that is not drained we had the shard wait for an operator. That [stopped sound handovers](bug-planned-work-ends-unled.md), and was undone.
 
-**Test.** `TestAFormerHolderDoesNotPassAFloorByItsOldPosition` in `internal/core/placement` is expected to fail.
+**Fix.** The wait is back. A planned handover now raises only a slight doubt, which counts while its node is drained, so a rolling restart does not meet it.
+
+**Test.** `TestAFormerHolderDoesNotPassAFloorByItsOldPosition` in `internal/core/placement`.

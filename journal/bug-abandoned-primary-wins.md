@@ -1,6 +1,6 @@
 # abandoned-primary-wins: a primary whose writes were given up came back and won
 
-**Fixed for a replica that was drained before it returned, or stands still ahead of a successor that is being written to.** Found by a model that tested the first version of [the five rules](five-rules-of-choosing.md).
+**Fixed.** Found by a model that tested the first version of [the five rules](five-rules-of-choosing.md).
 
 **How it showed.** A primary died at 1,000,000, and its successor wrote from 5 to 5,000. The first came back, drained, and won the next move.
 
@@ -14,5 +14,5 @@ A model that tested this found two ways for a drained one to win. Its crash reco
 
 **Test.** `doubts_test.go` in `internal/core/placement`, and the trial `abandoned-primary-returns`.
 
-**What is left.** If the holder dies before the two have been compared, and the replica is not drained, it looks just like one that has been mended and is rightly the furthest. So does one that the holder had already overtaken, or that stands beside an idle holder. It is believed, since to wait for an operator would stop failovers after each ordinary rejoining. `TestAFormerHolderThatHasJustReturnedIsNotBelieved` is expected to fail.
-Nor is a replica doubted if its writes were given up before version 9, or before a restore.
+**A third fix.** One that had not been compared with the holder was still believed, and so was one whose writes were given up before version 9 or a restore. Now [the shard waits](floors-and-doubts.md#a-doubt-is-a-reason-to-wait), and a cluster that was upgraded or restored doubts each drained standby until it has followed.
+`TestAFormerHolderThatHasJustReturnedIsNotBelieved`, `TestADrainKeepsOutAFormerHolderOfWhichTheLogKnowsNothing` and `TestNoGrantLosesWritesThatALiveReplicaHas` show it. It costs [a wait](bug-doubt-stops-a-failover.md).

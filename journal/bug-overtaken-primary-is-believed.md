@@ -6,6 +6,6 @@
 
 **Cause.** A doubt ended as soon as the replica was not ahead of the holder, so the drain no longer counted.
 
-**Fix.** One that is behind the holder must have been seen to move. Until then it is asked once a second. If it is not drained it is [still believed](bug-abandoned-primary-wins.md).
+**Fix.** One that is behind the holder must have been seen to move. Until then it is asked once a second. If it is the furthest at a failover, [the shard waits](floors-and-doubts.md#a-doubt-is-a-reason-to-wait).
 
 **Test.** `TestADrainKeepsOutAFormerHolderThatHasBeenOvertaken` in `internal/core/placement`.

@@ -150,3 +150,5 @@ These are their author's own account of the changes that came with [floors and d
 | three tests of doubts, none of them in e5991674 | They required a wait for an operator, which [has been removed](floors-and-doubts.md#doubts). One is deleted, one now requires that the replica comes last, and one is expected to fail |
 | the trial `abandoned-primary-returns`, which is not in e5991674 | **Weaker** than when it was written: its successor now goes on writing after the return. The idle case is [open again](bug-abandoned-primary-wins.md) |
 | `TestNothingEndsAtAHistoryThatWasGivenUp`, which is not in e5991674 | **Weaker** in the same way |
+| the trial `abandoned-primary-returns`, and four tests of doubts, none of them in e5991674 | Where a doubted replica was passed over with no second word, they now require [a wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait) and its reason. As before, that replica must not be chosen |
+| `TestAFormerHolderThatHasJustRejoinedMaySucceedAHolderThatStops` | It plays the rolling restart that it was written for, and no longer a crash. After a crash the shard waits |

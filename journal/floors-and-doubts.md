@@ -30,7 +30,29 @@ The PostgreSQL example's primary now gives the furthest WAL that a standby has f
 | believe a holder whose position another replica shares | Built, and [removed](bug-stalled-standby-is-a-witness.md) |
 | never choose an abandoned replica | Built, and [removed](bug-level-standby-stays-abandoned.md). It comes last instead |
 
-It costs an entry for each failover and each verdict, and a reading a second from a doubted replica and its holder. The doubt is logged just after the grant, so a leader that dies between the two commits leaves none.
+## A doubt is a reason to wait
+
+Four testers in a row found losses in those rules, since each guessed at a doubted replica, and either guess loses writes when it is wrong. What the leader knows is less:
+
+- A doubted replica has the shard's history up to the grant that passed it. Beyond that, its position says nothing.
+- A rise says nothing, since crash recovery rises too. To be level with the others, or to reach again and again where they have been, is to follow.
+- No sound standby is ahead of its holder. But the holder's reading may be old.
+
+So a doubted replica is chosen only if that is right in either history, and is passed over only on a second word: the holder's last position, or an operator's drain of one that stood still ahead of the holder.
+
+| option | |
+|---|---|
+| no doubts: the furthest always wins | A drain would not keep a former primary out, as it did at e5991674 |
+| doubt only former holders | A standby that is lost with its primary has the same writes |
+| always wait, and never pass over | It loses nothing at all. But a drained former primary would stop every failover, and a drain of the holder would end with nobody |
+| pass over any doubted replica that is drained | A standby that is drained for its maintenance, and is catching up, loses to a laggard |
+| wait, and pass over on a second word | Chosen |
+
+`TestNoGrantLosesWritesThatALiveReplicaHas` plays three replicas with true logs, and a crash, stop, rebuild, replay, stall, drain, move or election every 1.5 s. A loss is a grant past a live replica that has more of the last holder's history, and ends its run.
+
+It showed that a doubted replica which wins as the only one alive leaves all others in doubt from where *it* may have parted: without that rule 31 of 1,000 runs lost writes. The losses that are left are of two histories that end at the very same number.
+
+Doubts cost an entry for each failover and each verdict, and a reading a second from the shard's replicas while a doubted one is live. They are logged ahead of the grant. And they cost [a wait](bug-doubt-stops-a-failover.md).
 
 ## Wrong guesses
 

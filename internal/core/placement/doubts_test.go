@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 const gaveUp = "n1 is the furthest ahead, but perhaps by writes that an earlier failover gave up"
@@ -249,4 +250,26 @@ func TestADrainedStandbyThatMissedAFailoverIsBelievedOnceItFollows(t *testing.T)
 	f.answer(2*time.Second, 390, 400, 100)
 	f.proveDead("n2")
 	f.goesTo("n1", 10*time.Second, 390, mute, 100)
+}
+
+func TestAHoldersOldReadingCondemnsNoDrainedStandby(t *testing.T) {
+	bug := known.Bug(t, "stale-reading-promotes-a-laggard")
+	f := failedOver(t)
+	f.restart("n1")
+	f.drain("n1")
+	f.answer(2*time.Second, 1300, 1280, 1100)
+	f.proveDead("n2")
+	if f.answer(10*time.Second, 1300, mute, 1100) == "n3" {
+		bug.Errorf("n3 is chosen, and only the rebuilt n1 has all that n2 wrote")
+	}
+}
+
+func TestAReplicaThatHasJustBeenRebuiltSucceedsAHolderThatDies(t *testing.T) {
+	bug := known.Bug(t, "doubt-stops-a-failover")
+	f := failedOver(t)
+	f.restart("n1")
+	f.proveDead("n2")
+	if f.answer(10*time.Second, 60, mute, 50) == "" {
+		bug.Errorf("nobody is chosen, though n1 has all that n2 wrote")
+	}
 }

@@ -1,0 +1,9 @@
+# doubt-stops-a-failover: a shard waits for an operator though its furthest replica is sound
+
+**Open.** It is the price of the cure of [abandoned-primary-wins](bug-abandoned-primary-wins.md), and was listed by the model that made that.
+
+**How it shows.** A former primary is rebuilt, and the holder dies within two or three seconds of its return. It is ahead of every other replica. The shard is unled until the holder is back, or an operator names one.
+
+**Why it stays.** The leader has heard the same numbers as if the replica had not been rebuilt. Either choice loses confirmed writes in one of the two cases. Only a position that names its history can tell them apart, and one that begins with an epoch does.
+
+**Test.** `TestAReplicaThatHasJustBeenRebuiltSucceedsAHolderThatDies` in `internal/core/placement` is expected to fail.

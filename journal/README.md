@@ -357,7 +357,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
 | [acceptance-passes-for-a-restore](bug-acceptance-passes-for-a-restore.md) | `accept-loss` made `hold` wait as if an old restore were new | fixed |
-| [prune-deletes-the-newest-after-a-loss](bug-prune-deletes-the-newest-after-a-loss.md) | after a loss of history, `backup --keep` kept only one new backup | partly fixed |
+| [prune-deletes-the-newest-after-a-loss](bug-prune-deletes-the-newest-after-a-loss.md) | after a loss of history, `backup --keep` kept only one new backup | fixed |
 | [recover-in-an-install](bug-recover-in-an-install.md) | `recover` called a sound log damaged | fixed |
 | [loss-at-8-repeats-etcd-revisions](bug-loss-at-8-repeats-etcd-revisions.md) | a loss that was accepted at version 8 never raised etcd's revision | fixed |
 | [healing-hides-a-lost-history](bug-healing-hides-a-lost-history.md) | healing replaced the only server with the lost writes, and the status fell silent | fixed |

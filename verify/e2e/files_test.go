@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -64,6 +65,18 @@ func TestPruningKeepsTheNewestBackupsAfterALossOfHistory(t *testing.T) {
 	for _, path := range []string{lost, newer} {
 		_, err := os.Stat(path)
 		check(t, err)
+	}
+
+	_, lease := c.holder("other", time.Minute)
+	for range 40 { // The revision passes the lost one.
+		must(lease.Put(t.Context(), "key", nil))
+	}
+	second := must(filepath.Glob(filepath.Join(dir, "*.backup")))[2]
+	renamed := strings.Replace(newer, "-20210101T", "-20220101T", 1) // Or the next might get its name.
+	check(t, os.Rename(second, renamed))
+	c.tenure("backup", dir, "--keep=3").succeeds()
+	if left := must(filepath.Glob(filepath.Join(dir, "*"))); len(left) != 3 || left[0] != newer || left[1] != renamed {
+		t.Errorf("these are left: %q", left)
 	}
 }
 

@@ -525,7 +525,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [unbounded-memory](bug-unbounded-memory.md) | headers, refusals and sessions that do not read took a server's memory | fixed |
 | [no-share-for-each-caller](bug-no-share-for-each-caller.md) | one certificate's valid calls cost the others their leases and writes | fixed |
 | [newcomer-with-a-blocked-port](bug-newcomer-with-a-blocked-port.md) | a newcomer that the servers could not link with was accepted, and stayed a learner | partly fixed |
-| [old-restore-takes-a-new-backup](bug-old-restore-takes-a-new-backup.md) | the `restore` of `6f57596e` accepted a later backup, and dropped its bans | partly fixed |
+| [old-restore-takes-a-new-backup](bug-old-restore-takes-a-new-backup.md) | the `restore` of `6f57596e` accepted a later backup, and dropped its bans | fixed |
 | [old-python-close-pages](bug-old-python-close-pages.md) | the orderly close of an old Python node counts as a death | open |
 | [full-disks](bug-full-disks.md) | one node's puts filled every disk, and no server could start again | fixed |
 | [plain-text-everywhere](bug-plain-text-everywhere.md) | an empty `--listen` served plain text on every interface | fixed |

@@ -1,6 +1,6 @@
 # old-restore-takes-a-new-backup: the `restore` of `6f57596e` accepted a later backup, and dropped its bans
 
-**Fixed from version 9.** Found by a model that tested `e5991674`.
+**Fixed.** Found by a model that tested `e5991674`.
 
 **How it showed.** It restored a backup of version 8 that had a ban, and exited with 0.
 
@@ -8,8 +8,9 @@
 
 **Fix.** From version 9 the file says format 6. Both are read.
 
-**Test.** `TestOnlyABackupOfVersion8BeginsAsTheOldestReadersExpect` in `internal/storage/backup`.
+A backup of version 8 must keep format 5, or a cluster in the middle of an upgrade could not go back to `e5991674` with it. We first took that for the end of the matter. But the two old programs differ in
+one more thing: `6f57596e` refuses any record of etcd's keyspace. So a backup of version 8 that has bans now begins with the record of an untouched keyspace.
 
-**Cost.** `e5991674` refuses a backup of version 9 for its format, where it would have named the version.
+**Tests.** `TestOnlyABackupOfVersion8BeginsAsTheOldestReadersExpect` and `TestTheOldestReadersRefuseABackupThatHasBans` in `internal/storage/backup`.
 
-**What is left.** A backup of version 8 must keep format 5, or a cluster in the middle of an upgrade could not go back to `e5991674` with it. No test here can show that, since the fault is in the old program.
+**Cost.** `e5991674` refuses a backup of version 9 for its format, where it would have named the version. `6f57596e` calls one with bans altered. Files that were written earlier are as they were.

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
@@ -103,7 +104,7 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	if err := frame.WriteMessage(hashed, header); err != nil {
 		return Summary{}, err
 	}
-	if summary.Keys, err = writeRecords(hashed, from); err != nil {
+	if summary.Keys, err = writeRecords(hashed, from, header); err != nil {
 		return Summary{}, err
 	}
 	summary.Digest = hex.EncodeToString(digest.Sum(nil))
@@ -112,8 +113,8 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 }
 
 // writeRecords writes the frames of records, and the empty one after them.
-func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
-	var records []byte
+func writeRecords(w io.Writer, from state.Reader, header *wire.BackupHeader) (keys int, err error) {
+	records := guardOfBans(header)
 	var failed error
 	err = state.ScanOutliving(from, func(key, value []byte) bool {
 		if len(records) >= frameTarget {
@@ -131,6 +132,16 @@ func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
 		return 0, err
 	}
 	return keys, frame.Write(w, nil)
+}
+
+// guardOfBans makes the readers of formatOf8 that would drop the bans refuse the file. They know nothing of the keyspace either,
+// and take no record of it. In the others the keyspace's own record follows, if it has one, and replaces this.
+func guardOfBans(header *wire.BackupHeader) (records []byte) {
+	if len(header.Bans) == 0 || formatAt(header.Version) != formatOf8 {
+		return nil
+	}
+	key, record := keyspace.Untouched()
+	return appendField(appendField(nil, key), record)
 }
 
 // countOf leaves the keyspace's own records out of the number of keys.

@@ -71,6 +71,8 @@ type Hearsay struct {
 	Lost bool
 	// An operator has said that its disk is not an old one. Its answer is then as good as a seated run's.
 	Vouched bool
+	// It has applied an entry that our log lacks.
+	Ahead bool
 }
 
 // Closes reports whether a server whose log ends so may count by the census.
@@ -86,10 +88,19 @@ func (c Census) Closes(o Outlook, end *wire.EntryID, of func(id uint64) Hearsay)
 	if mostAre(seated) || mostAre(func(id uint64) bool { return c.whole(o, id) }) {
 		return true
 	}
-	missing := func(s *pb.Server) bool { return !covered(s.Id) && !of(s.Id).Lost }
+	missing := func(s *pb.Server) bool {
+		return !covered(s.Id) && !of(s.Id).Lost && (!c.strayed(o, s.Id, end) || of(s.Id).Ahead)
+	}
 	// If more than a minority are plainly bad, the only copy of a write may be on a disk that nobody has asked.
 	sound := func(id uint64) bool { return c.Answers[id].GetEnd() != nil && !c.Answers[id].Old }
 	return !slices.ContainsFunc(c.voters(o), missing) && IsQuorum(o.Applied.Config(), sound)
+}
+
+// strayed reports whether a newcomer has answered with entries of a later term than a log that ends so. It can neither stand nor
+// replace our entries, so to wait for those would be to wait for ever. Nor is there need: until we have applied its joint configuration,
+// the first commit that we lack is on a majority of the voters that we know. Its answer is wanted only for its term, and to end its run.
+func (c Census) strayed(o Outlook, id uint64, end *wire.EntryID) bool {
+	return o.Applied.Config().Server(id).GetRole() != pb.Voter && c.Answers[id].GetEnd().GetTerm() > end.GetTerm()
 }
 
 // Exceeds reports whether a server has answered with more than a log that ends so, of what can have been committed.

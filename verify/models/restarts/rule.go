@@ -108,8 +108,11 @@ func (c *census) closes(w *world, o outlook, end pos) bool {
 	if o.logged.seated < c.basis.applied {
 		return false
 	}
-	var covered, sure, whole set
+	var covered, strayed, sure, whole set
 	for s := range c.answered.each() {
+		if !o.votersIn(o.applied.phase).has(s) && c.answers[s].end.term() > end.term() {
+			strayed |= one(s)
+		}
 		if end < c.needed(w, o.flaw, c.answers[s].end) && o.flaw != logsNotCompared {
 			continue
 		}
@@ -121,7 +124,7 @@ func (c *census) closes(w *world, o outlook, end pos) bool {
 			whole |= one(s)
 		}
 	}
-	return o.quorum(sure) || o.quorum(whole) || c.voters(o)&^covered&^w.aside == 0 && o.quorum(c.answered)
+	return o.quorum(sure) || o.quorum(whole) || c.voters(o)&^covered&^strayed&^w.aside == 0 && o.quorum(c.answered)
 }
 
 // doubted is Census.Doubted, for a server that knows every run's descent. The real one may doubt more.

@@ -161,7 +161,7 @@ func (l *Life) closeCensus() {
 func (l *Life) closes(c membership.Census) bool {
 	vouched := l.vouched(c)
 	hearsay := func(id uint64) membership.Hearsay {
-		return membership.Hearsay{Lost: l.peers.SetAside(id), Vouched: vouched[id]}
+		return membership.Hearsay{Lost: l.peers.SetAside(id), Vouched: vouched[id], Ahead: l.lacks(l.peers.Get(id).Gossip.GetApplied())}
 	}
 	return !l.raft.Reconfiguring() && c.Closes(l.raft.Outlook(), l.raft.End(), hearsay)
 }

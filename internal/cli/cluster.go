@@ -185,6 +185,9 @@ type clusterCancel struct{}
 func (clusterCancel) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	// Naming the change makes a retry harmless: it cannot cancel the next one.
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err == nil && status.Change == nil {
+		status, err = o.OvertakeReshapes(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -178,6 +178,16 @@ func TestATargetWithoutALiveMajorityIsRefused(t *testing.T) {
 	equal(t, c.status().Config, uint64(1))
 }
 
+func TestACancelThatFindsNothingStopsAReshapeThatIsOnItsWay(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	c.spares(1)
+	before := c.status()
+	c.tenure("cluster", "cancel").fails("no change")
+	late := object{"voters": addresses(c.servers), "if_config": before.Config, "if_none_since": before.Revision}
+	curl{t: t}.ask(c, "cluster/reshape", late).refused(409, "TOO_OLD")
+}
+
 func TestAChangeInFlightExcludesOthersUntilItIsCancelled(t *testing.T) {
 	c := newCluster(t).steady()
 	c.env = append(c.env, lingerFor+"=1m")

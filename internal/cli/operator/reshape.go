@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -55,6 +56,16 @@ func (o *Operator) outcome(ctx context.Context, change *pb.Change) (*pb.Change, 
 		}
 	}
 	return change, pb.Refuse(pb.Reason_NOT_FOUND, "change %d is no longer in the history", change.Id)
+}
+
+// OvertakeReshapes keeps any reshape that is on its way from beginning, by a cancel that finds nothing. One may just have begun, so it
+// returns the status after that.
+func (o *Operator) OvertakeReshapes(ctx context.Context) (*pb.StatusResponse, error) {
+	const noChange = math.MaxUint64 // So a late copy cancels none.
+	if _, err := o.Cluster.Cancel(ctx, &pb.CancelRequest{Change: noChange}); err != nil && pb.RefusalOf(err).GetReason() != pb.Reason_NOT_FOUND {
+		return nil, err
+	}
+	return o.Cluster.Status(ctx, &pb.StatusRequest{})
 }
 
 // startingTime is how long a server that was started just before the command may need to listen.

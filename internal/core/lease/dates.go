@@ -70,7 +70,7 @@ func (t *Table) NoteDone(c *pb.Call) {
 	}
 }
 
-// NoteVotersKept dates a reshape that had nothing to change.
+// NoteVotersKept dates a reshape or a cancel that had nothing to change.
 func (t *Table) NoteVotersKept() { t.editOrders().VotersKeptAt = t.Revision() }
 
 // Orders may be nil.

@@ -40,21 +40,6 @@ func TestAHeartbeatThatIsRefusedRenewsNothing(t *testing.T) {
 	}
 }
 
-func TestALateTransferUndoesNoneToTheSittingLeader(t *testing.T) {
-	t.Parallel()
-	bug := known.Bug(t, "late-orders-remain")
-	s := newStory(t)
-	leader := s.Leader()
-	late := pb.CallOf(&pb.TransferRequest{Name: s.followers()[0].Name, IfTerm: leader.Term()})
-	if refusal := s.ask(leader, pb.CallOf(&pb.TransferRequest{Name: leader.Name, IfTerm: leader.Term()})).GetRefusal(); refusal != nil {
-		t.Fatal(refusal)
-	}
-	s.ask(leader, late)
-	if s.Run(Promptly); s.Leader() != leader {
-		bug.Errorf("%v leads", s.Leader())
-	}
-}
-
 // Its holder releases once it has the answer, and the next leader must not know of that alone.
 func TestALastPositionIsAnsweredOnlyOnceItIsCommitted(t *testing.T) {
 	t.Parallel()

@@ -93,6 +93,9 @@ func (r *reshaper) stepped() (again *requests.Call) {
 	}
 	switch change := r.State.Members.LastChange(); {
 	case r.call == nil:
+	case r.step.KeepsVoters && r.call.GetCancel() != nil:
+		r.call.InDoubt = false
+		r.Requests.Answer(r.call, nothingToCancel())
 	case r.step.KeepsVoters:
 		r.Requests.Answer(r.call, reshaped(r.answer))
 	case r.step.Kind == wire.Step_BEGIN && change.GetId() == r.step.Config+1:
@@ -138,7 +141,7 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	case refusal != nil:
 		return refusal.Answer()
 	case step == nil && r.keepsVoters(c.GetReshape(), answer):
-		step = &wire.Step{Kind: wire.Step_BARRIER, KeepsVoters: true}
+		step = keepingVoters()
 	case step == nil:
 		return reshaped(answer)
 	default:
@@ -154,9 +157,13 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 }
 
 // keepsVoters reports whether a reshape that has nothing to change is logged all the same, so that it overtakes one that is on its way.
+// A change that is leaving has made its last configuration, so the number would not do that.
 func (r *reshaper) keepsVoters(req *pb.ReshapeRequest, answer *pb.ReshapeResponse) bool {
-	return req.IfNoneSince != nil && !req.DryRun && answer.Change.Id == 0 && r.State.Rules() >= wire.RulesOf9
+	keepsNumber := answer.Change.Id == 0 || answer.Change.Phase == pb.Change_LEAVING
+	return req.IfNoneSince != nil && !req.DryRun && keepsNumber && r.State.Rules() >= wire.RulesOf9
 }
+
+func keepingVoters() *wire.Step { return &wire.Step{Kind: wire.Step_BARRIER, KeepsVoters: true} }
 
 func (r *reshaper) cancel(c *requests.Call) *pb.Answer {
 	members, wanted := r.State.Members, c.GetCancel().Change
@@ -166,14 +173,21 @@ func (r *reshaper) cancel(c *requests.Call) *pb.Answer {
 		}
 	}
 	switch change := members.Change(); {
+	case change == nil && r.State.Rules() >= wire.RulesOf9: // The reshape that it was meant for may be on its way.
+		r.step = keepingVoters()
 	case change == nil || wanted != 0 && wanted != change.Id:
-		return pb.Refuse(pb.Reason_NOT_FOUND, "no such change is in flight").Answer()
+		return nothingToCancel()
 	case change.Phase != pb.Change_CATCHING_UP:
 		return pb.Refuse(pb.Reason_CHANGE_IN_FLIGHT, "change %d is past the point of no return; let it finish, and then reshape back", change.Id).Answer()
+	default:
+		r.step = members.Step(wire.Step_CANCEL)
 	}
-	r.step = members.Step(wire.Step_CANCEL)
 	r.call = c
 	return nil
+}
+
+func nothingToCancel() *pb.Answer {
+	return pb.Refuse(pb.Reason_NOT_FOUND, "no such change is in flight").Answer()
 }
 
 func reshaped(response *pb.ReshapeResponse) *pb.Answer {

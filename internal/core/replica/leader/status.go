@@ -16,7 +16,7 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 	case *pb.Call_Reshape, *pb.Call_Cancel, *pb.Call_Upgrade:
 		return d.reshape.decide(c)
 	case *pb.Call_Transfer:
-		return d.transfer.decide(c)
+		return d.transfer.decide(c, d.office)
 	case *pb.Call_History:
 		history := &pb.HistoryResponse{Changes: d.State.Members.Changes, Configurations: d.State.Members.Configurations}
 		return &pb.Answer{Response: &pb.Answer_History{History: history}}

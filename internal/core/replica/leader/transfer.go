@@ -9,10 +9,12 @@ import (
 	"go.etcd.io/raft/v3"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 )
 
 // A transferrer moves leadership to a chosen voter (Raft thesis, section 3.10). Proposals are held meanwhile,
@@ -27,6 +29,8 @@ type transferrer struct {
 	asked    bool
 	notUntil mono.Instant
 	failures int // Each gives the next more time, in case the links are slow.
+
+	keptAt uint64 // The revision that followed an operator's last request for us to lead.
 }
 
 func (t *transferrer) underWay() bool { return t.to != raft.None }
@@ -144,7 +148,7 @@ func (t *transferrer) advance() {
 
 // decide serves an operator's request, or returns nil. The call then stays open until another leader is known.
 // Once a voter may have been told to campaign the call cannot be refused, since that message may yet arrive.
-func (t *transferrer) decide(c *requests.Call) *pb.Answer {
+func (t *transferrer) decide(c *requests.Call, office *lease.Office) *pb.Answer {
 	name, only := c.GetTransfer().Name, uint64(raft.None)
 	if name != "" {
 		voters := slices.Concat(membership.Deciders(t.State.Members.Config())...)
@@ -157,9 +161,14 @@ func (t *transferrer) decide(c *requests.Call) *pb.Answer {
 		only = voters[i].Id
 	}
 	to := t.successor(only)
+	late, tooOld := office.Judge(c.Call, "the choice of leader", t.keptAt, false)
 	switch {
 	case only == t.Env.ID:
-		return t.Requests.WhoLeads()
+		return t.stay(c, office)
+	case late && c.InDoubt:
+		return nil
+	case late:
+		return tooOld.Answer()
 	case c.GetTransfer().IfTerm != 0 && c.GetTransfer().IfTerm != t.Raft.Role().Term:
 		return pb.Refuse(pb.Reason_TOO_OLD, "the leader has changed since the term given; look at the cluster's status again").Answer()
 	case to == raft.None && !c.InDoubt && only != raft.None && t.shutsOutMore(only):
@@ -170,4 +179,18 @@ func (t *transferrer) decide(c *requests.Call) *pb.Answer {
 	t.start(to, "an operator asked")
 	c.InDoubt = c.InDoubt || t.underWay()
 	return nil
+}
+
+// stay serves a request for us to lead. One that has a date overtakes the transfers of this term that are on their way, so it
+// moves the revision past their dates before it is answered.
+func (t *transferrer) stay(c *requests.Call, office *lease.Office) *pb.Answer {
+	if c.Date() != nil && !c.InDoubt {
+		c.InDoubt = true
+		t.keptAt = office.Revision() + 1
+		office.Propose(&wire.Command{Kind: &wire.Command_Step{Step: &wire.Step{Kind: wire.Step_BARRIER}}}) // Of no configuration, and so void.
+	}
+	if c.InDoubt && (office.Revision() < t.keptAt || t.underWay()) {
+		return nil
+	}
+	return t.Requests.WhoLeads()
 }

@@ -1,0 +1,99 @@
+package world
+
+import (
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// revision is a date, as an operator reads it.
+func (s story) revision() *uint64 {
+	return &s.ask(s.Leader(), pb.CallOf(&pb.StatusRequest{})).GetStatus().Revision
+}
+
+func (s story) datedTransfer(to *Server) *pb.Call {
+	return pb.CallOf(&pb.TransferRequest{Name: to.Name, IfTerm: s.Leader().Term(), IfNoneSince: s.revision()})
+}
+
+func (s story) datedReshape(names ...string) *pb.Call {
+	for _, name := range names {
+		s.Server(name)
+	}
+	return pb.CallOf(&pb.ReshapeRequest{Voters: names, IfConfig: s.Config().Number, IfNoneSince: s.revision()})
+}
+
+func TestALateTransferUndoesNoneToTheSittingLeader(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	leader, other := s.Leader(), s.followers()[0]
+	late := s.datedTransfer(other)
+	if refusal := s.ask(leader, s.datedTransfer(leader)).GetRefusal(); refusal != nil {
+		t.Fatal(refusal)
+	}
+	next := s.datedTransfer(other)
+	answer := s.ask(leader, late)
+	if s.Run(Promptly); s.Leader() != leader || answer.GetRefusal().GetReason() != pb.Reason_TOO_OLD {
+		t.Fatalf("%v leads, and the answer is {%v}", s.Leader(), answer)
+	}
+	if answer := s.ask(leader, next); answer.GetTransfer().GetLeader() != other.Name {
+		t.Errorf("the answer to a later transfer is {%v}", answer)
+	}
+}
+
+func TestATransferThatIsUnderWayUndoesNoneToTheSittingLeader(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	s.Run(Promptly)
+	leader, other := s.Leader(), s.followers()[0]
+	first, second := s.datedTransfer(other), s.datedTransfer(leader)
+	other.Pause()
+	leader.Call(first, func(*pb.Answer) {})
+	s.Run(10 * time.Millisecond)
+	if answer := s.ask(leader, second); answer.GetTransfer().GetLeader() != leader.Name {
+		t.Fatalf("the answer is {%v}", answer)
+	}
+	other.Resume()
+	if s.Run(Promptly); s.Leader() == other {
+		t.Errorf("%v leads", other)
+	}
+}
+
+func TestALateReshapeUndoesNoCallThatFoundNothingToDo(t *testing.T) {
+	t.Parallel()
+	for what, later := range map[string]func(story) *pb.Call{
+		"cancel":  func(story) *pb.Call { return pb.CallOf(&pb.CancelRequest{}) },
+		"reshape": func(s story) *pb.Call { return s.datedReshape("s1", "s2", "s3") },
+	} {
+		s := newStory(t)
+		late := s.datedReshape("s1", "s2", "s4")
+		if refusal := s.ask(s.Leader(), later(s)).GetRefusal(); (refusal.GetReason() == pb.Reason_NOT_FOUND) != (what == "cancel") {
+			t.Fatalf("the %s: %v", what, refusal)
+		}
+		next := s.datedReshape("s1", "s2", "s4")
+		if answer := s.ask(s.Leader(), late); answer.GetRefusal().GetReason() != pb.Reason_TOO_OLD || s.Change() != nil {
+			t.Errorf("after a %s the answer is {%v}", what, answer.GetRefusal())
+		}
+		if refusal := s.ask(s.Leader(), next).GetRefusal(); refusal != nil {
+			t.Errorf("a reshape that follows the %s: %v", what, refusal)
+		}
+	}
+}
+
+// A change ends under the number that it has in its last phase.
+func TestALateReshapeUndoesNoneThatJoinedAChangeAtItsEnd(t *testing.T) {
+	t.Parallel()
+	w := New(1)
+	w.Replica.Linger = time.Second
+	s := storyIn(t, w)
+	s.reshape("s1", "s2", "s3", "s4")
+	s.await("the last phase", time.Minute, func() bool { return s.Change().GetPhase() == pb.Change_LEAVING })
+	late := s.datedReshape("s1", "s2", "s3")
+	if answer := s.ask(s.Leader(), s.datedReshape("s1", "s2", "s3", "s4")); answer.GetReshape().GetChange().GetPhase() != pb.Change_LEAVING {
+		t.Fatalf("the answer is {%v}", answer)
+	}
+	s.await("the change to end", time.Minute, func() bool { return s.Change() == nil })
+	if refusal := s.ask(s.Leader(), late).GetRefusal(); refusal.GetReason() != pb.Reason_TOO_OLD {
+		t.Errorf("the refusal is %v", refusal)
+	}
+}

@@ -2656,7 +2656,9 @@ type Succession struct {
 	// The present holder gives no position while it leads.
 	Mute bool `protobuf:"varint,6,opt,name=mute,proto3" json:"mute,omitempty"`
 	// The replicas that have been seen to follow, in a cluster whose log may lack some doubts.
-	Vouched       []string `protobuf:"bytes,7,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched []string `protobuf:"bytes,7,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	// The floor is final for a holder that will not say when it leads.
+	Untold        bool `protobuf:"varint,8,opt,name=untold,proto3" json:"untold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2738,6 +2740,13 @@ func (x *Succession) GetVouched() []string {
 		return x.Vouched
 	}
 	return nil
+}
+
+func (x *Succession) GetUntold() bool {
+	if x != nil {
+		return x.Untold
+	}
+	return false
 }
 
 // A Doubt is a replica that may have writes which were given up when another was granted the shard.
@@ -3361,7 +3370,9 @@ type Learned_Shard struct {
 	Promoting *bool `protobuf:"varint,8,opt,name=promoting,proto3,oneof" json:"promoting,omitempty"`
 	Mute      bool  `protobuf:"varint,9,opt,name=mute,proto3" json:"mute,omitempty"`
 	// The nodes to add to those that are vouched for.
-	Vouched       []string `protobuf:"bytes,10,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched []string `protobuf:"bytes,10,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	// It goes with promoting.
+	Untold        bool `protobuf:"varint,11,opt,name=untold,proto3" json:"untold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3464,6 +3475,13 @@ func (x *Learned_Shard) GetVouched() []string {
 		return x.Vouched
 	}
 	return nil
+}
+
+func (x *Learned_Shard) GetUntold() bool {
+	if x != nil {
+		return x.Untold
+	}
+	return false
 }
 
 type Pauses_Pause struct {
@@ -3769,12 +3787,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\x96\x03\n" +
+	"\b_max_lag\"\xae\x03\n" +
 	"\aLearned\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.tenure.wire.Learned.ShardR\x06shards\x12\x1e\n" +
 	"\n" +
 	"positioned\x18\x02 \x03(\tR\n" +
-	"positioned\x1a\xb6\x02\n" +
+	"positioned\x1a\xce\x02\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
@@ -3788,7 +3806,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\tpromoting\x18\b \x01(\bH\x01R\tpromoting\x88\x01\x01\x12\x12\n" +
 	"\x04mute\x18\t \x01(\bR\x04mute\x12\x18\n" +
 	"\avouched\x18\n" +
-	" \x03(\tR\avouchedB\r\n" +
+	" \x03(\tR\avouched\x12\x16\n" +
+	"\x06untold\x18\v \x01(\bR\x06untoldB\r\n" +
 	"\v_unmeasuredB\f\n" +
 	"\n" +
 	"_promoting\"\xb7\x01\n" +
@@ -3957,7 +3976,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xd3\x01\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xeb\x01\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x1f\n" +
@@ -3969,7 +3988,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"unmeasured\x12*\n" +
 	"\x06doubts\x18\x05 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\x12\x12\n" +
 	"\x04mute\x18\x06 \x01(\bR\x04mute\x12\x18\n" +
-	"\avouched\x18\a \x03(\tR\avouched\"n\n" +
+	"\avouched\x18\a \x03(\tR\avouched\x12\x16\n" +
+	"\x06untold\x18\b \x01(\bR\x06untold\"n\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +

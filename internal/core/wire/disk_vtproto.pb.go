@@ -1143,6 +1143,16 @@ func (m *Learned_Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Untold {
+		i--
+		if m.Untold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Vouched) > 0 {
 		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Vouched[iNdEx])
@@ -3060,6 +3070,16 @@ func (m *Succession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Untold {
+		i--
+		if m.Untold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Vouched) > 0 {
 		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Vouched[iNdEx])
@@ -4160,6 +4180,9 @@ func (m *Learned_Shard) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Untold {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4889,6 +4912,9 @@ func (m *Succession) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Untold {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7498,6 +7524,26 @@ func (m *Learned_Shard) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Vouched = append(m.Vouched, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Untold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Untold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11837,6 +11883,26 @@ func (m *Succession) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Vouched = append(m.Vouched, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Untold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Untold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,4 +16,4 @@
 
 **The test** is `TestNoAncestorIsTiedToTheFuse`.
 
-**The cost.** A database that is itself the parent of `hold` is no longer promoted with `--pids`, unless it [passes for a launcher](bug-database-passes-for-a-launcher.md). Nor is one whose `pgrep` also finds the script that started `hold`, which cannot be told from a database that is a script.
+**The cost.** A database that is itself the parent of `hold` is no longer promoted with `--pids`. At first it could [pass for a launcher](bug-database-passes-for-a-launcher.md), and that page has the present rule. Nor is one whose `pgrep` also finds the script that started `hold`, which cannot be told from a database that is a script.

@@ -1,12 +1,9 @@
 package sidecar
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,40 +41,10 @@ func (db database) sift(printed string) ([]int, error) {
 	}
 	pids, err := parsePids(strings.Join(named, " "))
 	if i := slices.IndexFunc(named, isAncestor); i >= 0 && err == nil {
-		return nil, fmt.Errorf("it names process %s, which has started tenure hold and so is never killed; name only the database, "+
+		return nil, fmt.Errorf("it names process %s, which has started tenure hold and so is never killed; name only the database, as pgrep -x does, "+
 			"or if that is the database, start tenure hold from another process", named[i])
 	}
 	return pids, err
-}
-
-// isBystander is true of a process that a search may find, and whose death would stop no database: we, another tenure hold, or a shell,
-// a sudo or an init whose command line starts one. Any other ancestor may be the database, so to leave it out in silence could make two leaders.
-func (db database) isBystander(pid string) bool {
-	line, _ := os.ReadFile("/proc/" + pid + "/cmdline") // parsePids judges what is no process.
-	program, _ := os.Readlink("/proc/" + pid + "/exe")
-	ours, _ := os.Readlink("/proc/self/exe")
-	holds := slices.Contains(strings.Fields(strings.ReplaceAll(string(line), "\x00", " ")), "hold")
-	switch {
-	case pid == strconv.Itoa(os.Getpid()), strings.Contains(string(line), db.Pids):
-		return true
-	case isAncestor(pid) && !strings.Contains(db.Pids, "grep"): // No search has come upon it, so it is meant.
-		return false
-	case isAncestor(pid):
-		name, _ := os.ReadFile("/proc/" + pid + "/comm") // Another user's program cannot be read.
-		return holds && (program == ours || launcher.MatchString(cmp.Or(program, "/"+strings.TrimSpace(string(name)))))
-	}
-	return holds && program == ours
-}
-
-var launcher = regexp.MustCompile(`/((a|ba|da|k|z|fi)?sh|busybox|sudo|su|runuser|timeout|tini|(dumb|docker)-init)( \(deleted\))?$`)
-
-func isAncestor(pid string) bool {
-	for p := os.Getppid(); p != 0; p = parentOf(p) {
-		if strconv.Itoa(p) == pid {
-			return true
-		}
-	}
-	return false
 }
 
 // checkPids says why the database could not be promoted now for want of a process to kill, if there is a reason.

@@ -7,8 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"tenure/verify/known"
+	"time"
 )
 
 // The test runs itself again under each parent. The hook names the parent and a database.
@@ -22,6 +21,9 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		defer server.Process.Kill()
 		db := database{host: quietHost(), Hooks: Hooks{Pids: "pgrep db"}}
 		pids, err := db.sift(fmt.Sprint(os.Getppid(), server.Process.Pid))
+		for began := time.Now(); want == "" && err != nil && time.Since(began) < 30*time.Second; time.Sleep(time.Millisecond) { // The shell may have yet to wait.
+			pids, err = db.sift(fmt.Sprint(os.Getppid(), server.Process.Pid))
+		}
 		if !strings.Contains(fmt.Sprint(err), want) || want == "" && !slices.Equal(pids, []int{server.Process.Pid}) {
 			t.Fatalf("the parent is %d, and the fuse is given %v: %v", os.Getppid(), pids, err)
 		}
@@ -38,6 +40,11 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}, last: "hold"},
 		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}, refusal: "which has started tenure hold"},
 		{parent: []string{"flock", t.TempDir()}, last: "hold", refusal: "which has started tenure hold"},
+		{parent: []string{"sh", "-c", `"$@" & wait $!`, "sh"}, last: "pgrep db"},
+		{parent: []string{"bash", "-c", `set -o pipefail; "$@" | cat`, "sh"}, last: "hold"},
+		// These scripts are databases.
+		{parent: []string{"sh", "-c", `"$@" & while kill -0 $!; do sleep 0.1; done; wait $!`, "sh"}, last: "hold", refusal: "which has started tenure hold"},
+		{parent: []string{"sh", "-c", `mkfifo "$0"; "$@" 3>"$0" & read request <"$0"; wait $!`, t.TempDir() + "/requests"}, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: []string{"timeout", "600"}, last: "hold"},
 		{parent: []string{"flock", t.TempDir()}, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: []string{"flock", t.TempDir()}, refusal: "which has started tenure hold"},
@@ -45,12 +52,8 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		args := append(test.parent, os.Args[0], "-test.run=^"+t.Name()+"$", test.last)
 		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Env = append(os.Environ(), "WANT_REFUSAL="+test.refusal, "GORACE=atexit_sleep_ms=0")
-		fail := t.Errorf
-		if test.last == "pgrep db" {
-			fail = known.Bug(t, "database-passes-for-a-launcher").Errorf
-		}
 		if output, err := cmd.CombinedOutput(); err != nil {
-			fail("%v: %v: %q", args, err, output)
+			t.Errorf("%v: %v: %q", args, err, output)
 		}
 	}
 }

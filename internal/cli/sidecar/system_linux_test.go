@@ -83,8 +83,8 @@ func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
 func TestASearchOfCommandLinesNamesOnlyTheDatabase(t *testing.T) {
 	name := fmt.Sprint("database-", os.Getpid())
 	db := database{host: quietHost(), Hooks: Hooks{Pids: "grep -ls " + name + " /proc/[0-9]*/cmdline | cut -d/ -f3"}}
-	start := func(argument string) int {
-		cmd := exec.Command("sh", "-c", "echo; read _", argument)
+	start := func(command ...string) int {
+		cmd := exec.Command(command[0], command[1:]...)
 		_, inErr := cmd.StdinPipe()
 		begun, outErr := cmd.StdoutPipe()
 		if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
@@ -96,12 +96,14 @@ func TestASearchOfCommandLinesNamesOnlyTheDatabase(t *testing.T) {
 		}
 		return cmd.Process.Pid
 	}
-	start("--pids=" + db.Pids)
+	start("timeout", "600", "sh", "-c", "exec sh -c 'echo; read _'", "--pids="+db.Pids)
 	if pids, err := db.pids(t.Context()); err == nil {
 		t.Errorf("no database runs, and it has the processes %v", pids)
 	}
-	want := []int{start(name)}
-	if pids, err := db.pids(t.Context()); !slices.Equal(pids, want) {
+	// The second was given the command that starts its hold.
+	want := []int{start("sh", "-c", "echo; read _", name), start("sh", "-c", "echo; read _", "--pids="+db.Pids)}
+	slices.Sort(want)
+	if pids, err := db.pids(t.Context()); !slices.Equal(slices.Sorted(slices.Values(pids)), want) {
 		t.Errorf("its processes are %v, want %v: %v", pids, want, err)
 	}
 }

@@ -182,7 +182,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | open |
-| [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby can show a row that is later lost | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
@@ -424,6 +423,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [one-name-no-start](bug-one-name-no-start.md) | a name with several addresses counted as one server | fixed |
 | [close-hangs-with-the-disk](bug-close-hangs-with-the-disk.md) | `Close` waited for ever for the disk with the state file | fixed |
 | [database-passes-for-a-launcher](bug-database-passes-for-a-launcher.md) | a database that starts its own `hold` could be left off the fuse | fixed |
+| [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby could show a row that was later lost | fixed |
 | [hold-kills-its-parent](bug-hold-kills-its-parent.md) | the fuse killed the shell that had started `hold` | fixed |
 | [hung-hook-stops-publishing](bug-hung-hook-stops-publishing.md) | one hung `--on-change` stopped `cluster publish` for good | fixed |
 | [watchdog-reads-a-bad-certificate](bug-watchdog-reads-a-bad-certificate.md) | a watchdog could not release while the certificate was half replaced | fixed |

@@ -4,9 +4,11 @@
 
 A power cut meets `CREATE INDEX` or a rewrite, and one of these holds:
 
-- `max_prepared_transactions` is not 0. A prepared transaction's new files are in no catalog yet, and it may still commit them. To ask `pg_prepared_xacts` was tried, but that is empty during recovery. Its record in the WAL lists the files, so reading that would be the cure.
+- A transaction was left prepared. Its new files are in no catalog yet, and it may still commit them. Its record in the WAL lists the files, so reading that would be the cure.
 - The server takes no session there: the dead primary had a catalog locked, as in `VACUUM FULL pg_class`, or the database allows no connections.
 
 A hash index that is growing may also write one empty page ahead of its WAL, in a file that is in use. That was reasoned, and not run.
 
-**The test.** The case of a prepared transaction in `TestAcceptancePostgresTakesNoNewFileForDamage` is expected to fail.
+**What was fixed.** It used to be enough that `max_prepared_transactions` was not 0, since `pg_prepared_xacts` is empty during recovery. The count is now read from the server's memory (`mayHavePrepared`).
+
+**The test.** In `TestAcceptancePostgresTakesNoNewFileForDamage`, the case that only allows them failed before that. The one that leaves a transaction prepared is expected to fail.

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -110,13 +111,19 @@ func (r role) follows(p primary) bool { return r == following(p, aliasIn(string(
 // outlastsRestart is true of the role of a standby that follows under a token. Any other was for a step that is over.
 func (r role) outlastsRestart() bool { return aliasIn(string(r)) != "" }
 
-func (r role) save() error { return replace(roleFile, []byte(r)) }
+// save leaves the gate as it is.
+func (r role) save() error {
+	if isGated() {
+		r += gate
+	}
+	return replace(roleFile, []byte(r))
+}
 
 func (r role) isSaved() bool { return savedRole() == r }
 
 func savedRole() role {
 	text, _ := os.ReadFile(roleFile) // Without the file, it has none.
-	return role(text)
+	return role(strings.TrimSuffix(string(text), gate))
 }
 
 func (n *node) initialize(ctx context.Context) error {

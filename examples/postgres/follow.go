@@ -116,6 +116,12 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	case byRewinding:
 		return n.rewind(ctx, p, ours, theirs)
 	}
+	// It will be sent rows of an earlier reign, which are not safe until this one has a record on two nodes.
+	if at.End < theirs.last().Start && at.Mark.Reign != p.token {
+		if err := n.closeGateToFollow(ctx); err != nil {
+			return err
+		}
+	}
 	return n.startFollowing(ctx, p, theirs.standbys)
 }
 
@@ -139,12 +145,18 @@ func (n *node) startFollowing(ctx context.Context, p primary, as alias) error {
 		return err
 	}
 	slog.Info("following", "primary", p.name, "token", p.token)
+	soon, cancel := context.WithTimeout(ctx, tendEvery)
+	defer cancel()
+	_ = until(soon, func() (bool, error) { return n.admitReaders(p) }) // keepFollowing goes on trying.
 	return n.catchUp(ctx, p)
 }
 
 // keepFollowing restarts a standby that has died or needs higher limits, and clones one for which the primary has not kept enough WAL.
 func (n *node) keepFollowing(ctx context.Context, p primary) error {
 	if err := n.start(ctx); err != nil {
+		return err
+	}
+	if _, err := n.admitReaders(p); err != nil {
 		return err
 	}
 	var replayed lsn

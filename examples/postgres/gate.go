@@ -19,9 +19,12 @@ import (
 // when a record of the new reign is on two nodes, as with the entry that a Raft leader begins with. Until then a gate
 // keeps applications out: each new session is told to load a library that does not exist. Ours ask to load none.
 //
+// A standby may have such rows too: if it was a primary, or is sent rows of an earlier reign than the one that it follows. So the gate
+// outlasts every change of role, until the node has a record of the reign that it leads or follows, and so has another.
+//
 // A role's or a database's own setting overrides the file's, so the gate is in both settings. Only a superuser can change the first.
 const (
-	gateName = "this primary is waiting for a standby"
+	gateName = "this primary is waiting for a standby, or this standby for a primary"
 	gate     = `session_preload_libraries = '"` + gateName + `"'
 local_preload_libraries = '"` + gateName + `"'
 `
@@ -29,12 +32,31 @@ local_preload_libraries = '"` + gateName + `"'
 
 var errGateOpen = fmt.Errorf("applications would be let in: nothing may override local_preload_libraries in %s, not even alter system", roleFile)
 
+func isGated() bool {
+	text, _ := os.ReadFile(roleFile) // Without the file, no server starts.
+	return strings.HasSuffix(string(text), gate)
+}
+
+// saveGate takes effect when the server next starts or reloads.
+func saveGate() error { return replace(roleFile, []byte(savedRole()+gate)) }
+
+// removeGate needs the lock.
+func (n *node) removeGate() error {
+	if err := replace(roleFile, []byte(savedRole())); err != nil {
+		return err
+	}
+	return n.reload()
+}
+
 // closeGate gives a sealed standby a role with the gate. It returns when no application has a session, or can begin one.
 func (n *node) closeGate(ctx context.Context, r role) error {
+	if err := replace(roleFile, []byte(r+gate)); err != nil {
+		return err
+	}
 	if !n.running() { // It was mute.
 		return n.restartBehindGate(ctx, r)
 	}
-	err := n.reloadBehindGate(ctx, r)
+	err := n.reloadBehindGate(ctx)
 	if isFull(err) {
 		return n.restartBehindGate(ctx, r)
 	}
@@ -42,7 +64,7 @@ func (n *node) closeGate(ctx context.Context, r role) error {
 }
 
 func (n *node) restartBehindGate(ctx context.Context, r role) error {
-	if err := n.restart(ctx, r+gate); err != nil {
+	if err := n.restart(ctx, r); err != nil {
 		return err
 	}
 	if libraries, err := n.setting(ctx, "local_preload_libraries"); err != nil || !strings.Contains(libraries, gateName) {
@@ -51,8 +73,21 @@ func (n *node) restartBehindGate(ctx context.Context, r role) error {
 	return nil
 }
 
-func (n *node) reloadBehindGate(ctx context.Context, r role) error {
-	if err := n.assume(r + gate); err != nil {
+// closeGateToFollow is closeGate for a standby that commits may be waiting for. It may leave the server stopped.
+func (n *node) closeGateToFollow(ctx context.Context) error {
+	if err := saveGate(); err != nil {
+		return err
+	}
+	soon, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	if n.reloadBehindGate(soon) == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return n.halt(ctx, killed)
+}
+
+func (n *node) reloadBehindGate(ctx context.Context) error {
+	if err := n.reload(); err != nil {
 		return err
 	}
 	waiting, cancel := context.WithTimeoutCause(ctx, patience, errGateOpen)
@@ -120,9 +155,22 @@ func (n *node) openGate(ctx context.Context, token uint64) error {
 		return err
 	}
 	return exclusively(ctx, func() error {
-		if !(leading(token) + gate).isSaved() {
+		if !leading(token).isSaved() {
 			return errReignOver
 		}
-		return n.assume(leading(token))
+		return n.removeGate()
 	})
+}
+
+// admitReaders opens the gate of a standby that follows p, if it has a record of p's reign. It needs the lock.
+func (n *node) admitReaders(p primary) (admitted bool, _ error) {
+	if !isGated() {
+		return true, nil
+	}
+	replayed, _ := replayEnd() // A server that is starting has replayed nothing.
+	h, err := loadHistory()
+	if err != nil || h.reached(replayed).last().Token != p.token {
+		return false, err
+	}
+	return true, n.removeGate()
 }

@@ -53,6 +53,7 @@ const (
 
 	flushedAt  = 48 // WalRcvData.flushedUpto.
 	replayedAt = 32 // XLogRecoveryCtlData.lastReplayedEndRecPtr.
+	preparedAt = 8  // TwoPhaseStateData.numPrepXacts.
 	releasedAt = 56 // WalSndCtlData.lsn[SYNC_REP_WAIT_FLUSH].
 
 	ownFlushAt = 280 // XLogCtlData.LogwrtResult.Flush.
@@ -235,6 +236,19 @@ func replayEnd() (lsn, error) {
 	}
 	recovery, _ := find("XLOG Recovery Ctl")
 	return lsn(uint64At(contents, recovery+replayedAt)), nil
+}
+
+// mayHavePrepared is false if the running server has no prepared transaction. One in recovery does not list them by SQL.
+func mayHavePrepared() bool {
+	named, _ := namedMemory()
+	contents := named.attach()
+	defer detach(contents)
+	find := locate(contents)
+	if find == nil {
+		return true
+	}
+	table, size := find("Prepared Transaction Table")
+	return size == 0 || native.Uint32(contents[table+preparedAt:]) != 0
 }
 
 // note has the witness remember what the server has acknowledged, and frees the memory of one that has ended. It needs the lock.

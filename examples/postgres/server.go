@@ -93,6 +93,11 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err := n.examine(h); err != nil {
 		return err
 	}
+	if mayLead() { // The data is a primary's, whose last rows may be on no other disk.
+		if err := saveGate(); err != nil {
+			return err
+		}
+	}
 	// Even a follower starts sealed, so that it acknowledges nothing before the witness knows of its memory.
 	saved := savedRole()
 	if err := cmp.Or(r, sealed).save(); err != nil {

@@ -89,7 +89,7 @@ func (n *node) awaitVerdict(ctx context.Context, files []string) error {
 	})
 }
 
-// firstInUse also counts any file that a prepared transaction might yet commit. A server in recovery does not list those transactions.
+// firstInUse also counts any file that a prepared transaction might yet commit.
 func (n *node) firstInUse(ctx context.Context, files []string) (string, error) {
 	for _, file := range files {
 		folder, number := filepath.Split(relationFile.ReplaceAllString(file, "$1"))
@@ -104,11 +104,10 @@ func (n *node) firstInUse(ctx context.Context, files []string) (string, error) {
 			}
 		}
 		var used bool
-		query := `select pg_filenode_relation(oid, $1::text::oid) is not null or current_setting('max_prepared_transactions') <> '0'
-			from pg_tablespace where spcname = '` + tablespace + `'`
+		query := `select pg_filenode_relation(oid, $1::text::oid) is not null from pg_tablespace where spcname = '` + tablespace + `'`
 		if err := n.askOnTrial(ctx, database, query, number, &used); err != nil {
 			return "", err
-		} else if used {
+		} else if used || mayHavePrepared() {
 			return file, nil
 		}
 	}

@@ -151,21 +151,30 @@ func TestAcceptancePostgresPromotesNoPrimaryWhoseWALWasReset(t *testing.T) {
 
 // One standby lacks the last commit and the other has lost its disk, so only the primary has it.
 func TestAcceptancePostgresTakesNoNewFileForDamage(t *testing.T) {
-	const besidePrepared = "transactions may be prepared"
+	const mayPrepare, besidePrepared = "transactions may be prepared", "a transaction is prepared"
 	for name, statement := range map[string]string{
-		"an index": "create index on big (x)", "a rewritten table": "cluster big using big_pkey", besidePrepared: "create index on big (x)",
+		"an index": "create index on big (x)", "a rewritten table": "cluster big using big_pkey",
+		mayPrepare: "create index on big (x)", besidePrepared: "create index on big (x)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newCluster(t).founded().newDatabase("pg", 101)
 			condemned := t.Errorf
 			if name == besidePrepared {
 				condemned = known.Bug(t, "pg-suspect-cannot-be-cleared").Errorf
+			}
+			if name == mayPrepare || name == besidePrepared {
 				d.appendSettings("max_prepared_transactions = 1")
 			}
 			d.startAll()
 			primary := d.settled()
 			lost, behind := d.others(primary)[0], d.others(primary)[1]
 			d.run(primary, "create table big (x int primary key)", "insert into big select generate_series(1, 20000)", "vacuum freeze analyze")
+			switch name {
+			case mayPrepare:
+				d.run(primary, "begin; create table other (); prepare transaction 'p'", "commit prepared 'p'")
+			case besidePrepared:
+				d.run(primary, "begin; create table other (); prepare transaction 'p'")
+			}
 			d.crash(behind)
 			d.commit(primary)
 			d.crash(lost)

@@ -21,16 +21,32 @@ func TestALeaseRunsOutWhileTheMachineIsSuspended(t *testing.T) {
 		fmt.Printf("held: %t, time left: %t\n", l.Held(), l.Remaining() > 0)
 		return
 	}
+	wake(t, fmt.Sprint(variable, "=", int64(Now().Add(time.Hour))), "held: true, time left: true", "held: false, time left: false")
+}
 
+func TestARoutersTableAgesWhileTheMachineIsSuspended(t *testing.T) {
+	const variable = "HEARD_BEFORE_THE_SUSPEND"
+	var heard int64
+	if _, err := fmt.Sscan(os.Getenv(variable), &heard); err == nil {
+		r := &Router{heard: time.Unix(0, heard)}
+		fmt.Printf("old: %t\n", r.Age() > time.Hour)
+		return
+	}
+	heard = sleeplessNow().UnixNano()
+	wake(t, fmt.Sprint(variable, "=", heard), "old: false", "old: true")
+}
+
+// wake runs the test again with a variable, after no sleep and after two hours of it, and checks what it says.
+func wake(t *testing.T, variable, atOnce, later string) {
 	namespace := []string{"--user", "--map-root-user", "--time", "--fork"}
 	if exec.Command("unshare", append(namespace, "true")...).Run() != nil {
 		t.Skip("this needs user and time namespaces")
 	}
-	for asleep, want := range map[string]string{"0": "held: true, time left: true", "7200": "held: false, time left: false"} {
+	for asleep, want := range map[string]string{"0": atOnce, "7200": later} {
 		woken := exec.Command("unshare", append(namespace, "--boottime", asleep, os.Args[0], "-test.run", t.Name())...)
-		woken.Env = append(os.Environ(), fmt.Sprint(variable, "=", int64(Now().Add(time.Hour))))
+		woken.Env = append(os.Environ(), variable)
 		if said, err := woken.CombinedOutput(); err != nil || !strings.Contains(string(said), want) {
-			t.Errorf("after %s s asleep, a lease of an hour says %q (%v)", asleep, said, err)
+			t.Errorf("after %s s asleep, it says %q (%v)", asleep, said, err)
 		}
 	}
 }

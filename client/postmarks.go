@@ -37,7 +37,7 @@ type postmarks struct {
 
 // newPostmarks must be called before the stream is opened.
 func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
-	return &postmarks{origin: time.Now(), compared: time.Now(), askClock: func() time.Duration {
+	return &postmarks{origin: sleeplessNow(), compared: sleeplessNow(), askClock: func() time.Duration {
 		server, err := c.Server(address)
 		if err != nil {
 			return 0
@@ -51,7 +51,7 @@ func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
 func (p *postmarks) date(m *pb.WatchResponse) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, after := time.Now(), time.Duration(m.SentAfterUs)*time.Microsecond
+	now, after := sleeplessNow(), time.Duration(m.SentAfterUs)*time.Microsecond
 	if clock := time.Duration(m.Server.GetClockUs()) * time.Microsecond; clock != 0 {
 		p.began, p.tells = clock-after, true
 	}
@@ -81,5 +81,5 @@ func (p *postmarks) compare() {
 	}
 	drift := p.asked.Sub(p.compared) / driftPart // No more of a change is believed, since the question itself may have waited.
 	p.origin = p.origin.Add(max(-drift, p.asked.Add(p.began-clock).Sub(p.origin)))
-	p.compared, p.roundTrip = p.asked, time.Since(p.asked)
+	p.compared, p.roundTrip = p.asked, sleeplessNow().Sub(p.asked)
 }

@@ -14,11 +14,11 @@ func TestAServersDriftDoesNotAgeItsNews(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				began := time.Now()
 				after := func() time.Duration { return time.Since(began) / 100 * percent }
-				p := &postmarks{origin: began, compared: began, askClock: func() time.Duration { return time.Hour + after() }}
+				p := &postmarks{origin: sleeplessNow(), compared: sleeplessNow(), askClock: func() time.Duration { return time.Hour + after() }}
 				p.date(&pb.WatchResponse{Server: &pb.Description{ClockUs: tells * time.Hour.Microseconds()}})
 				for time.Since(began) < time.Hour {
 					time.Sleep(250 * time.Millisecond)
-					if age := time.Since(p.date(&pb.WatchResponse{SentAfterUs: uint64(after().Microseconds())})); age < 0 || age > 2*seemsLate {
+					if age := sleeplessNow().Sub(p.date(&pb.WatchResponse{SentAfterUs: uint64(after().Microseconds())})); age < 0 || age > 2*seemsLate {
 						t.Fatalf("at %d%% of our rate, news is %v old after %v", percent, age, time.Since(began))
 					}
 				}

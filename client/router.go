@@ -29,7 +29,7 @@ type Router struct {
 func (c *Conn) Router(ctx context.Context, prefix string) (*Router, error) {
 	life, stop := context.WithCancelCause(context.Background())
 	filled := make(chan struct{})
-	r := &Router{stop: stop, stopped: make(chan struct{}), table: &routes.Table{}, heard: time.Now(), changed: filled}
+	r := &Router{stop: stop, stopped: make(chan struct{}), table: &routes.Table{}, heard: sleeplessNow(), changed: filled}
 	go r.run(life, c, prefix)
 	select {
 	case <-filled:
@@ -157,7 +157,7 @@ func (r *Router) Routes() (routes map[string]Route, revision uint64) {
 func (r *Router) Age() time.Duration {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return time.Since(r.heard)
+	return sleeplessNow().Sub(r.heard)
 }
 
 // Err is nil for as long as the table keeps itself current, or waits out an outage. While it is [ErrSupplanted] the table is empty.

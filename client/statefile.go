@@ -129,6 +129,10 @@ func (f *stateFile) writePending() {
 	if config == nil {
 		return
 	}
+	// Another Node or Conn may share the file. One that cannot be read is replaced.
+	if kept, _ := f.load(); kept.GetClusterId() == config.ClusterId && kept.GetNumber() > config.Number {
+		return
+	}
 	text, err := spell(config)
 	if err == nil {
 		err = plainfile.Write(f.path, text, 0o644)

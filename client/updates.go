@@ -268,7 +268,7 @@ func (f *following) deliver() error {
 		return nil
 	}
 	f.next = nil
-	u.Current = time.Since(u.vouched) < currentFor
+	u.Current = sleeplessNow().Sub(u.vouched) < currentFor
 	err := f.each(u)
 	if f.source != nil { // The caller's time is not the server's silence.
 		f.hedge.Reset(askAfter)

@@ -424,6 +424,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [close-hangs-with-the-disk](bug-close-hangs-with-the-disk.md) | `Close` waited for ever for the disk with the state file | fixed |
 | [database-passes-for-a-launcher](bug-database-passes-for-a-launcher.md) | a database that starts its own `hold` could be left off the fuse | fixed |
 | [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby could show a row that was later lost | fixed |
+| [router-sleeps-through-its-age](bug-router-sleeps-through-its-age.md) | a router's table did not age while its machine was suspended | fixed |
+| [shared-state-file-goes-back](bug-shared-state-file-goes-back.md) | a state file that was shared could go back to an older list of servers | fixed |
+| [tilde-in-discovery](bug-tilde-in-discovery.md) | `discovery: file:~/list` looked in a folder named `~` | fixed |
 | [hold-kills-its-parent](bug-hold-kills-its-parent.md) | the fuse killed the shell that had started `hold` | fixed |
 | [hung-hook-stops-publishing](bug-hung-hook-stops-publishing.md) | one hung `--on-change` stopped `cluster publish` for good | fixed |
 | [watchdog-reads-a-bad-certificate](bug-watchdog-reads-a-bad-certificate.md) | a watchdog could not release while the certificate was half replaced | fixed |

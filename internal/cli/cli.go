@@ -125,8 +125,14 @@ func (p *program) run(ctx context.Context, args []string) int {
 // cluster says how to reach the servers, as the flags have it.
 func (p *program) cluster() (c client.Cluster, err error) {
 	c.Servers = p.Servers
-	if p.Discovery != "" {
-		if c.Discovery, err = client.ParseSource(p.Discovery); err != nil {
+	if source := p.Discovery; source != "" {
+		if path, isFile := strings.CutPrefix(source, "file:"); isFile {
+			if path, err = expandHome(path); err != nil {
+				return c, err
+			}
+			source = "file:" + path
+		}
+		if c.Discovery, err = client.ParseSource(source); err != nil {
 			return c, err
 		}
 	} else if len(c.Servers) == 0 {

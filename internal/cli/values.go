@@ -86,20 +86,25 @@ func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err := ctx.Scan.PopValueInto("path", &path); err != nil {
 		return err
 	}
+	path, err := expandHome(path)
+	target.SetString(path)
+	return err
+}
+
+func expandHome(path string) (string, error) {
 	if first, _, _ := strings.Cut(path, "/"); first == "~" {
 		home, err := os.UserHomeDir()
 		if err != nil {
-			return fmt.Errorf("%q begins with ~, but %w; write the path in full", path, err)
+			return "", fmt.Errorf("%q begins with ~, but %w; write the path in full", path, err)
 		}
 		if _, err := os.Stat(path); err == nil { // To look elsewhere would be to start a server without its data.
-			return fmt.Errorf("%q could mean the home folder, or the folder named ~ that is here; write the path in full, or begin it with ./", path)
+			return "", fmt.Errorf("%q could mean the home folder, or the folder named ~ that is here; write the path in full, or begin it with ./", path)
 		}
 		path = home + path[1:]
 	} else if strings.HasPrefix(first, "~") {
-		return fmt.Errorf("%q may mean another user's home; write the path in full, or begin it with ./", path)
+		return "", fmt.Errorf("%q may mean another user's home; write the path in full, or begin it with ./", path)
 	}
-	target.SetString(path)
-	return nil
+	return path, nil
 }
 
 func parseDuration(text string) (time.Duration, error) {

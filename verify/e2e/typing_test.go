@@ -89,6 +89,14 @@ func TestATildeIsTheHomeFolderInAFileAVariableAndAFlag(t *testing.T) {
 	initCerts("TENURE_DIR=~/old").fails("the folder named ~")
 }
 
+func TestATildeIsTheHomeFolderInAListOfServers(t *testing.T) {
+	c, home := newCluster(t).founded(), t.TempDir()
+	check(t, os.WriteFile(home+"/list", []byte(strings.Join(addresses(c.servers[:3]), "\n")), 0o600))
+	cmd := exec.Command(must(os.Executable()), "lease", "list", "--timeout=30s")
+	cmd.Env = []string{asTenure + "=1", "HOME=" + home, "TENURE_CONFIG=" + saved(t, "discovery: file:~/list")}
+	start(t, cmd).succeeds()
+}
+
 func TestAMistakeInTheConfigurationFileIsRefusedByLine(t *testing.T) {
 	t.Parallel()
 	for text, cause := range map[string]string{

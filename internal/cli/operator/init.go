@@ -109,6 +109,12 @@ func planFounding(found []Finding) (config *pb.Configuration, founders []Finding
 		config, err = firstConfiguration(found)
 		return config, found, err
 	}
+	for _, f := range found {
+		if f.Backup != "" && config.Server(f.Server.Id) == nil {
+			return nil, nil, fmt.Errorf("nothing is restored: %s has a backup, but others already belong to cluster %s. Start every founder on a "+
+				"restored directory; or to keep that cluster, empty this server's", f.Address, config.ClusterId)
+		}
+	}
 	if !config.First() {
 		return config, nil, nil
 	}

@@ -54,6 +54,8 @@ func TestPlanFounding(t *testing.T) {
 		"repeated":                  {[]Finding{member(1, first), member(2, first), member(3, first)}, "[]"},
 		"repeated after a reshape":  {[]Finding{member(1, later), member(2, first), member(4, later)}, "[]"},
 		"one wiped since":           {[]Finding{reserved(1), wiped(2), spare(3)}, "[1 3]"},
+		"one restored since":        {[]Finding{member(1, first), member(2, first), but(wiped(3), func(f *Finding) { f.Backup = "b" })}, "nothing is restored"},
+		"the same after a reshape":  {[]Finding{member(1, later), member(2, later), but(wiped(4), func(f *Finding) { f.Backup = "b" })}, "nothing is restored"},
 		"two wiped since":           {[]Finding{reserved(1), wiped(2), wiped(3)}, "only 1 of the 3 founders"},
 		"a different list":          {[]Finding{reserved(1), spare(2), spare(4)}, "already belongs to cluster"},
 		"a longer list":             {[]Finding{reserved(1), spare(2), spare(3), spare(4)}, "already belongs to cluster"},

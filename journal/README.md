@@ -405,6 +405,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [retired-door-waits-for-frozen-followers](bug-retired-door-waits-for-frozen-followers.md) | one frozen follower cost a retired server's callers their leases | fixed |
 | [seat-counts-as-a-configuration](bug-seat-counts-as-a-configuration.md) | sound voters waited for one that had set its data aside | fixed |
 | [init-ignores-a-restored-founder](bug-init-ignores-a-restored-founder.md) | `cluster init` succeeded though only one founder was restored | fixed |
+| [loss-cannot-be-accepted](bug-loss-cannot-be-accepted.md) | a loss that only servers had shown could not be accepted, so tokens went back | fixed |
 | [second-acceptance-repeats-tokens](bug-second-acceptance-repeats-tokens.md) | two acceptances leapt to the same revision | fixed |
 | [silent-watch-stops-failover](bug-silent-watch-stops-failover.md) | Patroni's standby was never promoted | fixed |
 | [small-page-is-refused](bug-small-page-is-refused.md) | a page of under 1 KB was called too large | fixed |

@@ -26,7 +26,7 @@ type clusterCommands struct {
 	Spares     clusterSpares     `cmd:"" help:"Name or list the spares that replace a dead voter unasked."`
 	Upgrade    clusterUpgrade    `cmd:"" help:"Turn on the version that every server's build now knows. There is no way back."`
 	AcceptRisk clusterAcceptRisk `cmd:"" help:"Have restarted servers stop waiting for those that will not return. Data is lost if one of their disks is old."`
-	AcceptLoss clusterAcceptLoss `cmd:"" help:"Give up history that nodes were told of and the cluster lacks, and let those nodes back in."`
+	AcceptLoss clusterAcceptLoss `cmd:"" help:"Give up history that the cluster has lost, and let the nodes that were told of it back in."`
 	Publish    clusterPublish    `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
 }
 

@@ -39,7 +39,7 @@ func describeOtherHistories(addresses []string) string {
 	}
 	return "\nHISTORY IS LOST: the cluster lacks what was committed at " + strings.Join(addresses, ", ") + ".\n" +
 		"To keep that, and give up what was written since, stop every server and run `tenure recover` there.\n" +
-		"To give it up, accept the loss if nodes are barred. Otherwise stop each such server, and empty its directory.\n"
+		"To give it up, run `tenure cluster accept-loss`. If you only empty such a server, its tokens are issued again.\n"
 }
 
 type clusterAcceptLoss struct{}
@@ -49,8 +49,8 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	if err != nil {
 		return err
 	}
-	if status.LostHistory == nil {
-		return errors.New("no node is barred, so there is no loss to accept; `tenure cluster status` says how the cluster is")
+	if status.LostHistory == nil && len(status.OtherHistories) == 0 {
+		return errors.New("no node is barred, and no running server has another history, so there is no loss to accept; `tenure cluster status` says how the cluster is")
 	}
 	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision})
 	if err != nil {
@@ -59,5 +59,9 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	if err := o.AwaitEpoch(ctx, status); err != nil {
 		return fmt.Errorf("the loss is accepted, but keep the servers of the lost history away until `tenure cluster status` shows a new configuration: %w", err)
 	}
-	return p.print(accepted, fmt.Sprintf("%s may register again, and every new token is above %d", count(status.LostHistory.Barred, "node"), accepted.Revision))
+	text := fmt.Sprintf("every new token is above %d", accepted.Revision)
+	if status.LostHistory != nil {
+		text = count(status.LostHistory.Barred, "node") + " may register again, and " + text
+	}
+	return p.print(accepted, text)
 }

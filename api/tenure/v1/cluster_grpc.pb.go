@@ -58,7 +58,8 @@ type ClusterServiceClient interface {
 	// SetSpares names the spares with which the leader may replace a dead voter unasked. Status says how each of them is.
 	SetSpares(ctx context.Context, in *SetSparesRequest, opts ...grpc.CallOption) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
-	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
+	// leaps past that history's, so that no later token repeats one of its. It does nothing unless the status has
+	// lost_history or other_histories.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
@@ -290,7 +291,8 @@ type ClusterServiceServer interface {
 	// SetSpares names the spares with which the leader may replace a dead voter unasked. Status says how each of them is.
 	SetSpares(context.Context, *SetSparesRequest) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
-	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
+	// leaps past that history's, so that no later token repeats one of its. It does nothing unless the status has
+	// lost_history or other_histories.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error

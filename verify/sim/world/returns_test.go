@@ -232,6 +232,38 @@ func TestHealingLeavesAServerWithALostHistoryAlone(t *testing.T) {
 	}
 }
 
+// etcd's clients have no stamps, so it may be that no node is ever barred.
+func TestALossThatOnlyAServerShowsCanBeAccepted(t *testing.T) {
+	s := newForkStory(t, 1)
+	s1, keeper, s3 := s.Server("s1"), s.Server("s2"), s.Server("s3")
+	s3.PowerOff()
+	old := s1.Disk()
+	s.makeHistory()
+	s.fill(20)
+	s.Run(time.Second)
+	s.told.Kill()
+	s.Fork(keeper)
+	keeper.PowerOff()
+	s1.RestoreBlocks(old)
+	s.Run(time.Second)
+	for _, server := range []*Server{s1, s3} {
+		server.Start()
+		server.AcceptRisk()
+	}
+	s.fill(1)
+	keeper.Start()
+	s.Run(Promptly)
+	status := s.status()
+	if status.LostHistory != nil || len(status.OtherHistories) != 1 {
+		t.Fatalf("the status is {%v}", status)
+	}
+	s.insist(pb.CallOf(&pb.AcceptLossRequest{IfNoneSince: status.Revision}))
+	if token := s.acquire(s.join("bystander", nil), "lost"); token <= s.lostToken+1000 {
+		t.Errorf("token %d follows %d", token, s.lostToken)
+	}
+	s.await("the other history to be set aside", 10*time.Second, func() bool { return s.Leader() != nil && len(s.Leader().Status().Cluster.GetOtherHistories()) == 0 })
+}
+
 func TestANodeThatKnewNothingOfALostHistoryGetsNoTokenOfIt(t *testing.T) {
 	bug, s := known.Bug(t, "lost-history-goes-unseen"), newForkStory(t, 1)
 	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}

@@ -65,7 +65,7 @@ func (d *desk) soundAlarm(c *pb.Call, seen uint64) {
 }
 
 func (d *desk) acceptLoss(c *requests.Call) {
-	if d.office.LostHistory() == nil {
+	if d.office.LostHistory() == nil && len(d.Peers.PartedAddresses()) == 0 {
 		d.Requests.Answer(c, d.office.LossAnswer())
 		return
 	}

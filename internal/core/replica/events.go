@@ -47,6 +47,9 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 		r.peers.Probed(e)
 		return
 	}
+	if r.peers.FromAnImage(e) {
+		return
+	}
 	if !r.life.Heeds(e) {
 		if r.life.Ended() {
 			r.standDown()

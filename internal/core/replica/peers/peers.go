@@ -56,7 +56,8 @@ type Peer struct {
 	Gossip *wire.Gossip
 	Knows  uint64 // Its newest configuration's number.
 
-	boots []uint64 // Its last few replicas, in the order in which each was first heard.
+	boots    []uint64     // Its last few replicas, in the order in which each was first heard.
+	newestAt mono.Instant // When the last of them was.
 
 	// The last of those that was found to have another history, and when an envelope last went unheeded.
 	PartedBoot  uint64
@@ -188,9 +189,20 @@ func (p *Peer) Belated() bool {
 	return len(p.boots) > 0 && p.Boot != p.boots[len(p.boots)-1] && p.GossipAt.Sub(p.MetAt) < timing.Live
 }
 
+// FromAnImage reports whether an envelope is from a replica that has yet to take part, while another under its id has gone on serving since
+// we first heard both. Each of its envelopes would pass for a restart of that one. An original that no longer hears us has lost its address to it.
+func (t *Table) FromAnImage(e *wire.Envelope) bool {
+	p := t.peers[e.From]
+	if p == nil || e.Boot == p.Boot || e.Gossip.GetStage() != pb.Description_VERIFYING || !slices.Contains(p.boots, e.Boot) {
+		return false
+	}
+	return t.InTouch(p.ID) && p.GossipAt.Sub(p.newestAt) > timing.Live
+}
+
 func (t *Table) meet(p *Peer, boot uint64) {
 	if !slices.Contains(p.boots, boot) {
 		p.boots = append(p.boots[max(0, len(p.boots)+1-maxBoots):], boot)
+		p.newestAt = t.env.Now
 	}
 	p.Boot = boot
 	p.MetAt = t.env.Now

@@ -13,6 +13,12 @@ It needs an acceptance within a ttl of the lost history's last renewal.
 | A restore's embargo, from the acceptance | It stops every failover and etcd's keep-alives for a minute, even if only one node had lied. Programs that acquire just after the command, as they may, are refused. Leases that the kept history has granted already still run beside the lost ones |
 | An embargo only for the shards that the evidence names | The evidence names none. A heartbeat has tokens, which mean nothing in this history, and the node that matters is the one that is cut off |
 | Count from the first bar, or from the servers' start | It is as long when it matters. And an old majority may have served beside the real cluster until a moment ago |
+| An embargo that is lifted for a shard once that is provably safe | It never is before the minute is up, as shown below |
+| An embargo, of which the command waits out as much as its callers' timeouts allow | Not built. It stops failovers for the whole minute too, and callers of the API are still refused |
+
+Take a run in which a node is barred, the loss is accepted, and another node acquires a shard. Now add one thing to the end of the lost history: a node that nobody else has heard of wins that shard for 60 s, and is cut off.
+The servers' disks and every call that reaches them are as before, so they act as before. So any rule that grants any shard within a minute of the loss has two holders in some run, whoever has confirmed that it has let go.
+The same holds just *before* the acceptance, when nodes that are not barred must be served ([lost-history-goes-unseen](bug-lost-history-goes-unseen.md)). So even a whole embargo would leave that run its second holder.
 
 No server can know which shards the lost history granted, or for how long. So either every grant waits a minute, or the gap stays. The runbook has the operator wait.
 

@@ -8,6 +8,8 @@ A census that came to nothing [no longer costs a seat](bug-census-crosses-a-seat
 
 **A reboot beside a copied voter.** a runs, b has rebooted, and c has come back as a copy of its directory, which it has set aside. No fix is possible. These three see the same if b is a snapshot, and the originals of b and c are
 stopped on their first machines, with their witnesses. Started there without a, those two see just what they would if a had died while their processes restarted, and then they must serve. So if a and b served, there could be two clusters.
+`TestACopiedVotersOriginalCannotBeToldFromARestart` plays both pairs of runs, finds their disks and witnesses equal, and loses a write by serving. `6f57596e` did serve here, and [lost writes by it](bug-lost-voter-notes-nothing.md).
+The only other way out is to have the originals wait, and so every majority whose processes restart together beside a dead server, which is far more common.
 
 **A voter whose seat was vacated returns with its data, beside a dead server.** We tried on paper to count a vacant seat's answer as a seated one, since nothing has been decided with it.
 But a could then close a census with c, and b another with an older disk of c, and each would commit without the other. That takes only one bad disk.

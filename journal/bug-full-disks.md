@@ -34,4 +34,4 @@ By hand, on disks of 500 MB: 586 MB over one key and 536 MB over eighty were tak
 a few scattered deletes may make no room. Only a shard's holder can delete its metadata.
 
 `TestAServerOutlastsSomethingElseFillingItsDisk` shows the first. Two cures were weighed, and neither was built. A file of ballast, deleted when room runs out, would be taken at once by whatever is filling the disk.
-Retrying the write is unsound, since after a failed sync nobody knows what the file holds. To start again from the directory is all that is safe, and a supervisor does that. The status now [names such a disk](bug-full-disks-are-healthy.md) while it still has its whole reserve.
+Retrying the write is unsound, since after a failed sync nobody knows what the file holds. To start again from the directory is all that is safe, and a supervisor does that. The process could do it itself, but operators are promised that a full disk stops the server, which says why. The status now [names such a disk](bug-full-disks-are-healthy.md) while it still has its whole reserve.

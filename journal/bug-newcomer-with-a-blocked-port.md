@@ -12,4 +12,4 @@
 
 **Cost.** One connection, and up to 300 ms before a reshape begins if that port is silent.
 
-**What is left.** Silence is not refused (`TestNoServerJoinsWhoseRaftPortIsSilent`). It cannot be told from a cut that will heal, and a change is meant to wait such a cut out. The newcomer gets no vote, the status names its address, and `cluster cancel` ends the change.
+**What is left.** Silence is not refused (`TestNoServerJoinsWhoseRaftPortIsSilent`). It cannot be told from a cut that will heal, and a change is meant to wait such a cut out: fault tests begin one with that port cut, in order to keep a learner. The newcomer gets no vote, the status names its address, and `cluster cancel` ends the change.

@@ -34,5 +34,8 @@ That search now has [three more kinds of cluster](../docs/evidence/testing.md#ho
 rolled back. The voter names it and waits, as it does [for one that is dead or silent](bug-reboot-beside-a-dead-server.md). Mend the link, or stop that server and run `tenure cluster accept-risk`.
 `TestSoundServersServeAfterAPowerCutBesideASickLeader` shows it.
 
+`TestASickLeadersTailCannotBeToldFromAForgottenWrite` in `internal/core/replica` plays the two runs, and finds all three disks equal. The sound servers may serve in one, and lose an acknowledged write by it in the other.
+To sync the commit index before each answer would tell them apart, at the price of a second sync in every write. We did not build that: it helps only while the leader can still be heard, and not beside one that is dead or silent.
+
 We restarted some sound servers of 400 hostile clusters as a minority fell ill, or cut the power of all. In 76 no write succeeded for 25 s or more. With each reboot of those made a crash of the process, all 400 served.
 So what waits is a majority that needs a rebooted disk, which is [as designed](../docs/design/restarts.md).

@@ -53,8 +53,8 @@ type Conn struct {
 	identified context.Context // Done once there is an id, or the Conn is closed.
 
 	mu       sync.Mutex
-	channels map[string]*grpc.ClientConn // Nil once closed.
-	heard    map[string]time.Time        // When each server was turned to, or last described itself.
+	channels map[string]*channel  // Nil once closed.
+	heard    map[string]time.Time // When each server was turned to, or last described itself.
 	id       string
 	config   *pb.Configuration // The newest heard of.
 	term     uint64            // The highest heard of.
@@ -75,7 +75,7 @@ func Dial(cluster Cluster) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{cluster: cluster, file: file, channels: map[string]*grpc.ClientConn{}, heard: map[string]time.Time{}, id: cluster.ID, config: known}
+	c := &Conn{cluster: cluster, file: file, channels: map[string]*channel{}, heard: map[string]time.Time{}, id: cluster.ID, config: known}
 	c.overdue = mailbox.NewBell()
 	c.taste = maphash.MakeSeed()
 	if known != nil {
@@ -117,7 +117,8 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 		return nil, ErrClosed
 	}
 	if c.channels[address] == nil {
-		channel, err := c.cluster.channel(address, grpc.WithContextDialer(c.cluster.connect),
+		opened := &channel{}
+		conn, err := c.cluster.channel(address, opened.dialer(&c.cluster),
 			grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(streamWindow),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: minBackoff, Multiplier: 2, Jitter: 0.3, MaxDelay: maxBackoff},
@@ -126,7 +127,8 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.channels[address] = channel
+		opened.ClientConn = conn
+		c.channels[address] = opened
 		c.heard[address] = time.Now()
 	}
 	return c.channels[address], nil

@@ -3,11 +3,14 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/watch/watchtest"
@@ -110,24 +113,64 @@ func (w thinWire) Read(b []byte) (int, error) {
 	return n, err
 }
 
+func dialThinly(t *testing.T, c *watchtest.Cluster) *client.Conn {
+	return dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := c.Dial(ctx, address)
+		return thinWire{conn}, err
+	}, "s1:1")
+}
+
+// randomShards returns names that do not compress.
+func randomShards(count int) (shards []string) {
+	names := rand.New(rand.NewPCG(1, 1))
+	for range count {
+		shards = append(shards, fmt.Sprintf("in/%x%x%x", names.Uint64(), names.Uint64(), names.Uint64()))
+	}
+	return shards
+}
+
 func TestARouterFillsThoughEachPageIsSecondsOnItsWay(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
-		c, names := watchtest.NewCluster(t), rand.New(rand.NewPCG(1, 1))
-		shards := make([]string, 10_000)
-		for i := range shards {
-			shards[i] = fmt.Sprintf("in/%x%x%x", names.Uint64(), names.Uint64(), names.Uint64())
-		}
-		c.Grant("a", shards...)
+		c := watchtest.NewCluster(t)
+		c.Grant("a", randomShards(10_000)...)
 		time.Sleep(time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
-		router, err := dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := c.Dial(ctx, address)
-			return thinWire{conn}, err
-		}, "s1:1").Router(ctx, "in/")
+		router, err := dialThinly(t, c).Router(ctx, "in/")
 		check(t, err)
 		defer router.Close()
 		wantExact(t, c, router)
+	})
+}
+
+func TestARouterCatchesUpThoughEachPageOfNewsIsSecondsOnItsWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := watchtest.NewCluster(t)
+		router, err := dialThinly(t, c).Router(patient(t), "in/")
+		check(t, err)
+		defer router.Close()
+		c.Grant("a", randomShards(40_000)...) // Sixteen seconds of the wire.
+		wantNewsWithin(t, 40*time.Second, c, []*client.Router{router})
+	})
+}
+
+func TestAWatchGoesOnThoughEachPageIsSecondsOnItsWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := watchtest.NewCluster(t)
+		last := c.Grant(strings.Repeat("a", 200), randomShards(2000)...)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := dialThinly(t, c).Watch(ctx, "in/", 1, func(m *pb.WatchResponse) error {
+			if m.Revision >= last {
+				return io.EOF
+			}
+			return nil
+		})
+		if err != io.EOF {
+			t.Fatal(err)
+		}
 	})
 }

@@ -58,8 +58,6 @@ const (
 	// One whose server leads, or is being removed, tries within this long. A new leader has a ttl until it needs all of its cores, and a newcomer
 	// is a learner for two seconds. Thousands of handshakes take that long, and would otherwise be made with no news coming.
 	leaveWithin = 1500 * time.Millisecond
-	// A list that falls silent is given twice as long for a page the next time, up to this.
-	maxPageTime = 16 * time.Second
 	// See Update.Current.
 	currentFor = time.Second
 	// While the caller is busy, this much is read for its next update.
@@ -124,8 +122,6 @@ type following struct {
 	within  string // The prefix of the map so far, if a certificate has narrowed it.
 	highest uint64 // Of all that it has been given. It is given none lower, unless the cluster has lost that history.
 
-	pageTime time.Duration // How long the next list waits for a page. On a thin link, one that is on its way passes for silence.
-
 	lacks map[string]bool // The servers that have said that the changes after reached are gone.
 
 	// A round asks each server once. It ends when one has served for a while, or all have failed.
@@ -148,10 +144,9 @@ type tap struct {
 	within  string
 	held    []*pb.WatchResponse
 
-	rival    bool          // It was opened to race a list: see rivals.go.
-	rivals   int           // How many have raced its own.
-	pageTime time.Duration // How long it waits for a page.
-	listed   int           // The bytes of its pages so far.
+	rival  bool // It was opened to race a list: see rivals.go.
+	rivals int  // How many have raced its own.
+	listed int  // The bytes of its pages so far.
 }
 
 // A hearing is a tap's next message, or else why it has ended.
@@ -239,9 +234,7 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse, sent time.Time)
 		u.vouched = sent.Add(-time.Duration(message.AgeUs) * time.Microsecond)
 	}
 	listing := u.Anew || f.reached == 0
-	if f.reached = u.Revision; f.reached != 0 {
-		f.pageTime = 0
-	}
+	f.reached = u.Revision
 	f.within = from.within
 	f.highest = max(f.highest, u.Revision)
 	f.relist = false
@@ -288,9 +281,6 @@ func (f *following) lose(h hearing) error {
 	}
 	if !h.again && !gone {
 		return h.err
-	}
-	if h.err == errWatchSilent {
-		f.pageTime = max(f.pageTime, min(2*h.pageTime, maxPageTime))
 	}
 	f.tried[h.address] = true
 	f.gone = f.gone || gone
@@ -393,11 +383,6 @@ func (f *following) open(address string) *tap {
 	ctx, cancel := context.WithCancel(f.ctx)
 	t := &tap{address: address, cancel: cancel, anew: request.AfterRevision == 0}
 	f.taps[address] = t
-	patience := watchSilence
-	if t.anew {
-		patience = max(patience, f.pageTime)
-		t.pageTime = patience
-	}
 	tell := func(h hearing) error {
 		if err := f.ahead.Acquire(ctx, h.weight()); err != nil {
 			return err
@@ -412,7 +397,7 @@ func (f *following) open(address string) *tap {
 	}
 	go func() {
 		postmarks := f.conn.newPostmarks(ctx, address)
-		again, err := f.conn.watchAt(ctx, address, request, patience, func(m *pb.WatchResponse) error {
+		again, err := f.conn.watchAt(ctx, address, request, func(m *pb.WatchResponse) error {
 			return tell(hearing{tap: t, message: m, sent: postmarks.date(m)})
 		})
 		_ = tell(hearing{tap: t, again: again, err: err})
@@ -421,12 +406,12 @@ func (f *following) open(address string) *tap {
 }
 
 // watchAt is readWatch at one server. What that says of the cluster keeps the Conn current, so that it need not ask the leader.
-func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, patience time.Duration, each func(*pb.WatchResponse) error) (again bool, err error) {
+func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
 	server, err := c.Server(address)
 	if err != nil {
 		return false, err
 	}
-	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, patience, func(m *pb.WatchResponse) error {
+	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, func(m *pb.WatchResponse) error {
 		if m.Server != nil {
 			c.weigh(address, m.Server)
 		}

@@ -34,7 +34,7 @@ func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func
 	return c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
 		var opening []*pb.Lease // Held back until it is whole: a stream that breaks starts it over.
 		var served string
-		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after, Within: within}, watchSilence, func(message *pb.WatchResponse) error {
+		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after, Within: within}, func(message *pb.WatchResponse) error {
 			served = cmp.Or(message.Within, served)
 			opening = append(opening, message.Holders...)
 			if message.Revision == 0 {
@@ -50,11 +50,12 @@ func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func
 }
 
 // readWatch reads one stream to its end, and reports whether another might go on.
-func readWatch(ctx context.Context, server grpc.ClientConnInterface, request *pb.WatchRequest, patience time.Duration, each func(*pb.WatchResponse) error) (again bool, err error) {
+func readWatch(ctx context.Context, server grpc.ClientConnInterface, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(patience, func() { cancel(errWatchSilent) })
-	defer silence.Stop()
+	listen := func() func() { return server.(*channel).afterSilence(watchSilence, func() { cancel(errWatchSilent) }) }
+	stop := listen()
+	defer func() { stop() }()
 	defer func() {
 		if again && context.Cause(ctx) == errWatchSilent {
 			err = errWatchSilent
@@ -73,10 +74,10 @@ func readWatch(ctx context.Context, server grpc.ClientConnInterface, request *pb
 		if err != nil {
 			return passing(err), err
 		}
-		silence.Stop()
+		stop()
 		if err := each(message); err != nil {
 			return false, err
 		}
-		silence.Reset(patience)
+		stop = listen()
 	}
 }

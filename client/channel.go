@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// packetBytes is less than any network's full packet, and more than a pulse or a refusal.
+const packetBytes = 1024
+
+// A channel is a Conn's way to one server. gRPC tells only of whole messages, so on a thin link a large one would pass for silence,
+// and be asked for again for ever.
+type channel struct {
+	*grpc.ClientConn
+	packetAt atomic.Pointer[time.Time] // When a full packet last came.
+}
+
+// flowing reports whether a part of what may be a large message has come within so long.
+func (c *channel) flowing(within time.Duration) bool {
+	at := c.packetAt.Load()
+	return at != nil && time.Since(*at) < within
+}
+
+// afterSilence calls then once so long has passed, both from now and from the last full packet, unless it is stopped.
+func (c *channel) afterSilence(long time.Duration, then func()) (stop func()) {
+	var stopped atomic.Bool
+	var look func()
+	look = func() {
+		switch {
+		case stopped.Load():
+		case c.flowing(long):
+			time.AfterFunc(long-time.Since(*c.packetAt.Load()), look)
+		default:
+			then()
+		}
+	}
+	first := time.AfterFunc(long, look)
+	return func() {
+		stopped.Store(true)
+		first.Stop()
+	}
+}
+
+func (c *channel) dialer(cluster *Cluster) grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := cluster.connect(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return gauged{conn, c}, nil
+	})
+}
+
+// A gauged connection tells its channel of each full packet.
+type gauged struct {
+	net.Conn
+	channel *channel
+}
+
+func (g gauged) Read(b []byte) (int, error) {
+	n, err := g.Conn.Read(b)
+	if n >= packetBytes {
+		g.channel.packetAt.Store(new(time.Now()))
+	}
+	return n, err
+}
+
+// flowing is that of the channel to an address, if there is one.
+func (c *Conn) flowing(address string, within time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.channels[address] != nil && c.channels[address].flowing(within)
+}

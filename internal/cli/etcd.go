@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 
@@ -38,6 +39,14 @@ type etcdSource struct {
 	FromPassword string `placeholder:"PASSWORD" help:"That user's password, which is better given as a variable."`
 }
 
+// Validate guesses no port, since --etcd-listen has none by default. gRPC's guess would be 443.
+func (c *etcdImport) Validate() error {
+	if _, port, _ := net.SplitHostPort(c.To); c.To != "" && (port == "" || strings.Contains(c.To, "/")) {
+		return fmt.Errorf("--to is %q; give HOST:PORT, such as 127.0.0.1:2379, and not a URL", c.To)
+	}
+	return nil
+}
+
 func (c *etcdImport) Run(ctx context.Context, p *program) error {
 	source, err := c.From.read(ctx, p, c.Prefix)
 	if err != nil {
@@ -52,6 +61,9 @@ func (c *etcdImport) Run(ctx context.Context, p *program) error {
 	}
 	defer to.Close()
 	plan, err := to.Plan(ctx, source)
+	if err == nil {
+		err = to.CheckIsTenure(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("read Tenure at %s: %w\nCheck --to and --certs, and that the server has --etcd-listen", c.To, err)
 	}
@@ -135,7 +147,7 @@ func (s *etcdSource) read(ctx context.Context, p *program, prefix string) (sourc
 // endpoint returns etcd's HOST:PORT, and nil for plain text.
 func (s *etcdSource) endpoint() (string, *tls.Config, error) {
 	scheme, address, _ := strings.Cut(strings.TrimSuffix(s.From, "/"), "://")
-	switch {
+	switch _, port, _ := net.SplitHostPort(address); {
 	case scheme == "https":
 		security, err := s.security()
 		return address, security, err
@@ -143,6 +155,8 @@ func (s *etcdSource) endpoint() (string, *tls.Config, error) {
 		return "", nil, errors.New("it must begin with http:// or https://")
 	case s.FromCacert != "" || s.FromCert != "":
 		return "", nil, errors.New("certificates need https://")
+	case port == "":
+		return "", nil, errors.New("it has no port; etcd's is usually 2379")
 	}
 	return address, nil, nil
 }

@@ -3,13 +3,16 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -198,4 +201,34 @@ func TestAWatchThatResumesFromARevisionThatBothIssuedIsCompacted(t *testing.T) {
 	if !i.to.isCompactedAt(i.deleteAndImport()) {
 		t.Errorf("the watch goes on, and is never told of the delete")
 	}
+}
+
+// A busyEtcd has one key under the prefix, and others' writes have raised its revision since that was read.
+type busyEtcd struct{ etcd.UnimplementedKVServer }
+
+func (*busyEtcd) Range(context.Context, *etcd.RangeRequest) (*etcd.RangeResponse, error) {
+	return &etcd.RangeResponse{Header: &etcd.ResponseHeader{Revision: 2}, Kvs: []*mvccpb.KeyValue{{Key: []byte("/app/a"), CreateRevision: 2, ModRevision: 2}}}, nil
+}
+
+func (*busyEtcd) Txn(context.Context, *etcd.TxnRequest) (*etcd.TxnResponse, error) {
+	return &etcd.TxnResponse{Header: &etcd.ResponseHeader{Revision: 9}}, nil
+}
+
+func TestAnImportIntoWhatIsNotTenureIsRefused(t *testing.T) {
+	t.Parallel()
+	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
+	etcd.RegisterKVServer(server, &busyEtcd{})
+	go server.Serve(listener)
+	defer server.Stop()
+	address := listener.Addr().String()
+	launch(t, nil, "etcd", "import", "/app/", "--from", "http://"+address, "--to", address).fails("is not Tenure")
+	launch(t, nil, "etcd", "import", "/app/", "--from", "http://"+address, "--to", address, "--dry-run").fails("is not Tenure")
+}
+
+func TestAnImportGuessesNoPort(t *testing.T) {
+	t.Parallel()
+	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer() // It answers nothing, so --to is never dialled.
+	go server.Serve(listener)
+	defer server.Stop()
+	launch(t, nil, "etcd", "import", "/app/", "--from", "http://"+listener.Addr().String(), "--to", "localhost").fails("give HOST:PORT")
 }

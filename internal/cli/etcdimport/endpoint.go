@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,6 +61,19 @@ func (e *Endpoint) LogIn(ctx context.Context, user, password string) error {
 	answer, err := pb.NewAuthClient(e.conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: user, Password: password})
 	e.token = answer.GetToken()
 	return err
+}
+
+// CheckIsTenure tells Tenure from an etcd, in which an import would find all of its keys to be there already.
+// Every version of Tenure refuses this harmless question, and names itself in the refusal.
+func (e *Endpoint) CheckIsTenure(ctx context.Context) error {
+	_, err := pb.NewAuthClient(e.conn).AuthStatus(ctx, &pb.AuthStatusRequest{})
+	switch answer := status.Convert(err); {
+	case err != nil && answer.Code() != codes.Unimplemented:
+		return err
+	case !strings.HasPrefix(answer.Message(), "tenure: "):
+		return errors.New("what answers there is not Tenure, and may be etcd itself")
+	}
+	return nil
 }
 
 // Source reads the keys under a prefix as they were at one moment, less those whose leases have ended since.

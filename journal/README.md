@@ -352,6 +352,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [import-again-reorders-a-lock](bug-import-again-reorders-a-lock.md) | a second import gave a lock two holders | fixed |
 | [import-cannot-be-finished](bug-import-cannot-be-finished.md) | large values stopped every second run | fixed |
 | [import-into-etcd-succeeds](bug-import-into-etcd-succeeds.md) | an import whose `--to` led to etcd reported success | fixed |
+| [setting-accepts-a-loss](bug-setting-accepts-a-loss.md) | a file or a variable gave an operator's word for every move | fixed |
 | [killed-backup-stops-the-timer](bug-killed-backup-stops-the-timer.md) | what root's killed backup left stopped every later one | fixed |
 | [killed-recover-stops-the-server](bug-killed-recover-stops-the-server.md) | what root's `recover` left behind kept the server from starting | fixed |
 | [acceptance-passes-for-a-restore](bug-acceptance-passes-for-a-restore.md) | `accept-loss` made `hold` wait as if an old restore were new | fixed |

@@ -204,7 +204,7 @@ type leaseMove struct {
 	NoWait bool `help:"Return once the move is logged."`
 	// AcceptLoss gains a holder for a shard whose furthest replica is gone. It is off since it gives up confirmed writes. Turn it on when
 	// `tenure lease get` says that nothing else will do. See journal/bug-move-meets-a-vacancy.md.
-	AcceptLoss bool `help:"Give the node the shard even if it is behind, and lose the writes that it lacks."`
+	AcceptLoss bool `env:"-" help:"Give the node the shard even if it is behind, and lose the writes that it lacks."`
 }
 
 // order says whether the move accepts a loss. A cluster of version 8 cannot be told, and takes every move for that.

@@ -41,7 +41,7 @@ type leaseResume struct {
 	Prefix string `arg:"" help:"Exactly as it was paused."`
 	// NoWait gains a failover up to a minute sooner. It is off because that would undo a restart which is still under way. Turn it on if the holder
 	// will not come back. See journal/bug-resume-as-typed-fails-over.md.
-	NoWait bool `help:"End the pause at once, even if holders are about to take their shards back."`
+	NoWait bool `env:"-" help:"End the pause at once, even if holders are about to take their shards back."`
 }
 
 func (c *leaseResume) Run(ctx context.Context, p *program, o *operator.Operator) error {

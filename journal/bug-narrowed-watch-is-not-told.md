@@ -8,6 +8,8 @@
 
 **The fix.** The field has presence. The Go client sends it once it has read a stream, and hands it to its caller with each message.
 
+`lease watch --after` cannot know what an earlier run was given. So it fails unless its certificate gives all of its `--prefix` (`TestATeamWorksWithinItsPrefix` in `verify/e2e`). With no `--prefix` it is resumed as before, since teams' scripts rely on that.
+
 **What is open.** A plain watch that does not say is resumed for whatever its certificate now gives. To refuse it was tried, and kept every team's older program from resuming at all. Its first message does name the prefix. `TestAWatchThatSendsNoWithinIsToldThatItIsNarrowed` in `internal/server/watch` shows it, and is expected to fail.
 
 **The test.** `TestAPlainWatchResumesUnderATeamsCertificate` in `internal/server/watch`. The fix costs two bytes in a request.

@@ -170,6 +170,9 @@ func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) 
 	}
 	opening := c.After == 0
 	err := o.Conn.Watch(ctx, c.Prefix, c.After, func(message *pb.WatchResponse) error {
+		if c.After != 0 && c.Prefix != "" && message.Within != "" { // The watch that is resumed may have had all of the prefix.
+			return fmt.Errorf("the certificate gives only the prefix %q, so changes under %q would be missed; give that as --prefix", message.Within, c.Prefix)
+		}
 		var lines []any
 		if opening {
 			opening = false

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -126,6 +127,9 @@ func TestATeamWorksWithinItsPrefix(t *testing.T) {
 	hold("web-2", "web/2", "web/").prints("msg=leading")
 	hold("kv-3", "kv/3", "kv/").prints("msg=leading")
 	watch.prints("kv/3")
+	after := "--after=" + regexp.MustCompile(`as of revision (\d+)`).FindStringSubmatch(watch.stdout.String())[1]
+	c.tenure("lease", "watch", after, "--prefix", "kv/", "--certs", reader).prints("kv/3")
+	c.tenure("lease", "watch", after, "--prefix", "kv/", "--certs", c.issueFor(certs.Reader, "narrowed", "kv/1")).fails(`only the prefix "kv/1"`)
 	if seen := watch.stdout.String(); strings.Contains(seen, "web") || strings.Contains(seen, "billing") {
 		t.Errorf("the watch shows:\n%s", seen)
 	}

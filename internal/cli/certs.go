@@ -45,7 +45,7 @@ type scope struct {
 	Prefix []string `type:"whole" placeholder:"PREFIX" help:"Keep a node or a reader to the shards that start with this, or the role etcd to such keys. Repeat it for several, since a comma is part of the prefix (default: those of the certificate that is renewed)."`
 	// AllShards gains one certificate for every team's shards. It is off because its owner may then take or read any of them. Turn it on for
 	// monitoring, or in a cluster that one team has to itself. See journal/teams.md.
-	AllShards bool `env:"-" help:"Let a node or a reader reach every shard."`
+	AllShards bool `help:"Let a node or a reader reach every shard."`
 }
 
 func (s scope) stated() bool { return len(s.Prefix) > 0 || s.AllShards }

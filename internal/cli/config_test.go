@@ -9,13 +9,12 @@ import (
 )
 
 func TestNoVariableGivesAnOperatorsWord(t *testing.T) {
-	for _, name := range []string{"ACCEPT_LOSS", "ALL_SHARDS", "NO_WAIT", "OVERWRITE", "OLD_SERVERS_STOPPED"} {
+	for _, name := range []string{"ACCEPT_LOSS", "NO_WAIT", "OVERWRITE", "OLD_SERVERS_STOPPED"} {
 		t.Setenv("TENURE_"+name, "true")
 	}
 	for _, line := range []string{
 		"lease move orders db-2 --accept-loss",
 		"lease resume orders --no-wait",
-		"certs issue node db-1 --all-shards",
 		"etcd import /app/ --from http://a:1 --to b:1 --overwrite",
 		"restore file --data-dir dir --old-servers-stopped",
 	} {

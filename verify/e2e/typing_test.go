@@ -110,7 +110,6 @@ func TestAMistakeInTheConfigurationFileIsRefusedByLine(t *testing.T) {
 		"timeout: 5":                "--timeout.*not a duration",
 		"old-servers-stopped: true": "is not a flag that a file may set",
 		"accept-loss: true":         "is not a flag that a file may set",
-		"all-shards: true":          "is not a flag that a file may set",
 	} {
 		launch(t, nil, "version", "--config", saved(t, text)).fails(cause)
 	}

@@ -689,6 +689,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | open |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
 | [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | open |
+| [census-asks-an-ended-run](bug-census-asks-an-ended-run.md) | a census asked a run that had ended, and a whole majority then waited for a dead server | fixed |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | twelve healed servers elect nobody within 2 s | open |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | open |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | after power cuts in a reshape, a census waited for ever for an entry that only a newcomer had | fixed |

@@ -217,6 +217,17 @@ func TestAMajorityServesThoughItsProcessesRestartInACensus(t *testing.T) {
 	}
 }
 
+// Gossip from before s2's reboot reaches s1 just when s3 needs a seat. If s1 asked that run, its heir would take s2 for an original
+// whose copy may have been counted.
+func TestACensusAsksNoRunThatWasHeardOnlyInOldGossip(t *testing.T) {
+	s := played(t, "run 1s", "hold from=s2 to=s1 kind=gossip for=60ms", "run 100ms", "off s2", "start s2", "run 2s",
+		"drop kind=MsgAppResp", "off s3", "start s3", "run 120ms", "drop from=s2", "run 2ms", "release", "run 5ms", "off s3", "heal",
+		"run 2s", "ask s1 put k v via=session")
+	if !strings.Contains(s.out.String(), "put k v: ok") || s.Err() != nil {
+		t.Errorf("%s(%v)\n%s", &s.out, s.Err(), &s.trace)
+	}
+}
+
 func TestAMajorityServesAfterARebootBesideACopiedVoter(t *testing.T) {
 	bug := known.Bug(t, "census-waits")
 	s := played(t, "run 1s", "off s2 s3", "back-up s3", "restore-files s3", "start s2 s3", "run 2s", "ask s1 put k v")

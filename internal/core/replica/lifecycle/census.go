@@ -324,6 +324,9 @@ func (l *Life) expectedCensus() membership.Census {
 }
 
 func (l *Life) couldAnswer(id uint64) bool {
+	if l.peers.Get(id).Belated() { // Heirs would take a run that has ended for a copy, and doubt the seated one.
+		return false
+	}
 	retired := l.peers.Get(id).Gossip.GetStage() == pb.Description_RETIRED
 	return l.peers.Linked(l.env.ID, id) && l.peers.Silence(id) <= l.peers.Timeout(id) && !l.peers.Outdated(id) && !retired
 }

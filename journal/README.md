@@ -182,6 +182,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | open |
+| [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
+| [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |

@@ -12,6 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/verify/known"
 )
 
 // These run on the real clock, so their ttl leaves room for a busy machine. testdata/python_servers.py has the shortest.
@@ -136,6 +137,14 @@ func TestThePythonClientCopesWithItsProgram(t *testing.T) {
 	for _, story := range []string{"slow_positions", "positions_that_compute", "positions_that_raise", "close_in_a_handler", "no_more_threads", "no_margin", "many_shards",
 		"more_hung_positions_than_threads", "positions_that_queue", "positions_that_overtake", "last_positions_that_queue", "slow_last_position"} {
 		t.Run(story, func(t *testing.T) { newCluster(t).founded().pythonProgram(story).succeeds() })
+	}
+}
+
+func TestAPythonNodeKeepsItsLeaseBesideBusyThreads(t *testing.T) {
+	c, bug := newCluster(t).founded(), known.Bug(t, "python-busy-threads")
+	program := c.pythonProgram("busy_threads")
+	if program.succeeds(); strings.Contains(program.stdout.String(), "lapsed") {
+		bug.Errorf("its lease lapsed")
 	}
 }
 

@@ -20,3 +20,15 @@ func TestHoldStopsAtOnceThoughItsPositionHookHangs(t *testing.T) {
 		bug.Errorf("it stepped down after %v", time.Since(told))
 	}
 }
+
+func TestAMoveDoesNotWaitForADatabaseThatItsDemotionHasStopped(t *testing.T) {
+	c, bug := newCluster(t).steady().founded(), known.Bug(t, "stopped-database-delays-a-move")
+	a := c.holding("a", 0, "--ttl=60s", "--position", `! grep -q 'a demote [0-9]' `+c.dir+`/hooks && echo 1`)
+	a.prints("msg=leading")
+	b := c.holding("b", 1, "--ttl=60s")
+	told := time.Now()
+	c.tenure("lease", "move", "orders", "b").succeeds()
+	if b.prints("msg=leading"); time.Since(told) > 4*time.Second {
+		bug.Errorf("the move took %v", time.Since(told))
+	}
+}

@@ -253,6 +253,24 @@ def no_margin() -> None:
         sys.exit("it has made up a margin")
 
 
+def busy_threads() -> None:
+    node, go = Node(servers, "a", ["s"], len, ttl=2, margin=1), threading.Event()
+
+    def spin() -> None:
+        go.wait()
+        while time.monotonic() < until and node.token("s"):
+            for _ in range(100_000):
+                pass
+        os.write(1, b"lapsed\n" if time.monotonic() < until else b"kept\n")
+        os._exit(0)
+
+    for _ in range(100):
+        threading.Thread(target=spin).start()
+    leads(node, "s")
+    until = time.monotonic() + 20
+    go.set()
+
+
 def many_shards() -> None:
     shards = [f"s/{i}" for i in range(5000)]
     for name in "a", "b":

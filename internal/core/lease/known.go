@@ -63,6 +63,9 @@ func (t *Table) Bound(id ShardID) Bound {
 	return Bound{true, k.maxLag, k.position}
 }
 
+// AsksForBound reports whether any of the shard's candidates does.
+func (t *Table) AsksForBound(id ShardID) bool { return t.askedLag(id) != nil }
+
 func (t *Table) askedLag(id ShardID) (least *uint64) {
 	for _, c := range t.Shard(id).Candidates {
 		if lag := t.bounds.maxLags[candidacy{id, c.Node}]; c.bounded && (least == nil || lag < *least) {

@@ -76,6 +76,7 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 	}
 	if held && news.Promoting != nil && next.Floor > 0 && next.FloorToken != news.Token {
 		next.Final = *news.Promoting
+		next.Untold = news.Untold
 	}
 	next.Mute = next.Mute || held && news.Mute
 	if held && news.Unmeasured != nil {
@@ -128,7 +129,7 @@ func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 		if planned := how == HandedOver && next.FloorToken == uint64(token); !planned && !next.Final && how != NeverLed {
 			next.Floor, next.FloorToken = 0, 0
 		}
-		next.Final, next.Mute = false, false
+		next.Final, next.Mute, next.Untold = false, false, false
 		if released := how != Lost && how != TooLate && how != Ousted; released { // An earlier `tenure hold` declines all through a demotion.
 			next.Unmeasured = ""
 		}

@@ -176,6 +176,7 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 		c.takeSounding(now, ids[i], n.ID, answer)
 		isLast := c.takeReport(now, ids[i], v, n.ID, answer)
 		if v == nil {
+			c.node(n.ID).takePoll(answer)
 			c.noteRecovery(ids[i], n.ID, answer)
 			c.takeEvidence(now, ids[i], n.ID, answer)
 		}

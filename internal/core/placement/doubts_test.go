@@ -73,11 +73,7 @@ func TestADrainedStandbyComesLastWhileNoDoubtCanBeLogged(t *testing.T) {
 
 func TestADrainKeepsOutAFormerHolderOfWhichTheLogKnowsNothing(t *testing.T) {
 	for name, gap := range map[string]func(*fleet){
-		"an upgrade": func(f *fleet) {
-			f.office.GoBy(wire.RulesAt(wire.Oldest))
-			f.office.NoteUpgrade()
-			f.office.GoBy(wire.Rules)
-		},
+		"an upgrade": (*fleet).upgrade,
 		"a restore": func(f *fleet) {
 			f.office = lease.NewTable(&wire.Head{Revision: 100, FirstRevision: 100}).TakeOffice(f.now)
 			f.elect()
@@ -92,6 +88,9 @@ func TestADrainKeepsOutAFormerHolderOfWhichTheLogKnowsNothing(t *testing.T) {
 				gap(f)
 				f.acquire("n2", "a")
 				f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
+				f.answer(tick)
+				f.answer(tick, declines, mute, 50)
+				f.told = nil
 				f.drain("n1")
 				f.expect("n1 canvass a")
 				f.answer(2*time.Second, 1000, holder, 50)

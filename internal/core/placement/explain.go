@@ -142,6 +142,9 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 			"bring back one that is nearer, or accept the loss with `tenure lease move --accept-loss`", bound.MaxLag, bound.Position)
 	case v.obstacle == outrun:
 		return fmt.Sprintf("it is paused, and its last holder is behind %s; let that catch up, or run `tenure lease resume`", c.office.Node(v.awaited).Name)
+	case v.obstacle == emptied:
+		return fmt.Sprintf("it is paused, and its last holder, %s, has come back empty; "+
+			"start another replica, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
 	case v.obstacle == silent:
 		return fmt.Sprintf("it waits for %s, which is live and may be the furthest ahead, but does not answer; "+
 			"mend or stop that node, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
 	"tenure/verify/known"
 )
 
@@ -71,6 +72,7 @@ func TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion(t *testing.T) {
 		f := held(t)
 		f.stop(9)
 		f.goesTo("n2", tick, mute, 9, 1)
+		f.answer(untoldPromotion + 2*probeEvery)
 		end(f)
 		f.goesTo("n3", []time.Duration{tick, tick, 6 * time.Second}[i], mute, mute, 2)
 	}
@@ -108,13 +110,59 @@ func TestAMaxLagHoldsThoughTheHolderHasStoppedGivingItsPosition(t *testing.T) {
 }
 
 func TestAMaxLagHoldsThoughTheHolderIgnoresItsProbes(t *testing.T) {
-	bug := known.Bug(t, "max-lag-is-exceeded")
 	f := bounded(t)
 	f.run(time.Minute) // It goes on writing.
 	f.proveDead("n1")
-	if holder := f.answer(time.Second, mute, 100, 100); holder != "" {
+	f.waits("without giving a position", time.Second, mute, 100, 100)
+}
+
+func TestTheSilenceOfADeadHolderStopsNoFailover(t *testing.T) {
+	f := bounded(t)
+	f.silent = []string{"n1"}
+	f.answer(50 * time.Second)
+	f.expire()
+	f.goesTo("n2", time.Second, mute, 100, 99)
+}
+
+func TestAMaxLagHoldsThoughAHolderThatGaveNoPositionReleases(t *testing.T) {
+	bug := known.Bug(t, "max-lag-is-exceeded")
+	f := bounded(t)
+	f.answer(time.Minute, declines) // It goes on writing.
+	f.release("a")
+	if holder := f.answer(10*time.Second, declines, 100, 100); holder != "" {
 		bug.Errorf("%s is chosen by a position that is a minute old", holder)
 	}
+}
+
+func TestAFloorFromBeforeAnUpgradeIsLoggedAfterIt(t *testing.T) {
+	f := held(t)
+	f.office.GoBy(wire.RulesAt(wire.Oldest))
+	f.elect()
+	f.stop(9)
+	f.waits("position 9", time.Second, mute, 8, 1)
+	f.upgrade()
+	f.answer(time.Second)
+	f.elect()
+	f.waits("position 9", 20*time.Second, mute, 8, 1)
+}
+
+func TestADrainDeposesNoHolderForNobodyAfterAnUpgrade(t *testing.T) {
+	f := held(t)
+	f.upgrade()
+	f.run(tick)
+	f.expect("n2 canvass a", "n3 canvass a")
+	f.answer(2*tick, mute, 8, declines)
+	f.elect()
+	f.drain("n1")
+	if f.answer(10*time.Second, 9, declines, declines); slices.Contains(f.told, "n1 yield 1") {
+		t.Error("the holder is asked to yield, though both standbys are down")
+	}
+}
+
+func (f *fleet) upgrade() {
+	f.office.GoBy(wire.RulesAt(wire.Oldest))
+	f.office.NoteUpgrade()
+	f.office.GoBy(wire.Rules)
 }
 
 func TestAFloorOutlastsADeathUntilTheNextHolderHasLed(t *testing.T) {
@@ -179,8 +227,8 @@ func TestAHolderThatStopsWithoutAPositionHasTimeToRestart(t *testing.T) {
 	f.goesTo("n1", time.Second, 9, 8, 1)
 }
 
-func TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby(t *testing.T) {
-	bug := known.Bug(t, "paused-holder-returns-empty")
+// crashedInAPause is a fleet in which n1 has crashed at position 9 and is back, and n3 has died.
+func crashedInAPause(t *testing.T) *fleet {
 	f := canvassed(t)
 	f.goesTo("n1", tick, 9, 8, 7)
 	f.pause()
@@ -188,18 +236,43 @@ func TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby(t *testing.T) {
 	f.proveDead("n3")
 	f.proveDead("n1")
 	f.restart("n1")
-	if f.answer(30*time.Second, 0, declines, mute) == "n1" {
-		bug.Errorf("an empty replica is chosen")
+	return f
+}
+
+func TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby(t *testing.T) {
+	f := crashedInAPause(t)
+	f.waits("has come back empty", 30*time.Second, 0, declines, mute)
+	f.goesTo("n1", time.Second, 0, 0, mute)
+}
+
+func TestAPausedHolderThatCrashesAndReturnsOnAnOldDiskWaitsForAStandby(t *testing.T) {
+	bug := known.Bug(t, "paused-holder-returns-empty")
+	if crashedInAPause(t).answer(30*time.Second, 1, declines, mute) == "n1" {
+		bug.Errorf("an old copy is chosen")
 	}
 }
 
 func TestAFloorOutlastsASuccessorThatTellsOfNoPromotion(t *testing.T) {
-	bug := known.Bug(t, "old-successor-drops-the-floor")
 	f := held(t)
 	f.stop(9)
 	f.goesTo("n2", tick, mute, 9, 1)
+	f.commit()
+	f.send("n2", &pb.BidRequest_Bid{Position: 9, CanvassedAt: f.explain().Token}) // It was asked just as it was granted the shard.
+	f.answer(5*time.Second, mute, 9)
+	f.elect()
+	f.answer(5*time.Second, mute, 9)
 	f.proveDead("n2") // Before it has led.
-	if f.answer(10*time.Second, mute, mute, 1) != "" {
-		bug.Errorf("n3 is chosen, and lacks what n1 wrote")
+	f.waits("position 9", 10*time.Second, mute, mute, 1)
+}
+
+func TestABoundThatNobodyAsksForOutlastsAPromotion(t *testing.T) {
+	f := bounded(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n3")
+	for _, following := range []bool{true, false} {
+		f.run(probeEvery)
+		f.send("n1", &pb.BidRequest_Bid{Position: 100, Following: following})
+		if f.commit(); (f.explain().MaxLag != nil) != following {
+			t.Errorf("the holder is following: %v, and then %v", following, f.explain())
+		}
 	}
 }

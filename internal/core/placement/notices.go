@@ -42,6 +42,7 @@ type node struct {
 	// session, and the last that is taken to have gone astray.
 	asked, answered, reroutedAfter, strayed noticeID
 
+	poll       poll
 	inquire    walk
 	inquiredAs [3]uint64 // The date of its drain, its incarnation and how many shards it stood for, when that last began.
 

@@ -49,6 +49,7 @@ type Chooser struct {
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool
 	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
+	learns    bool          // Whether the log took what is learned, at the last tick.
 
 	vacancies vacancies
 	// A vacancy that has no bids, and does not sleep, is in one of these: its last canvass has come to nothing, or it is about to ask.
@@ -89,7 +90,7 @@ type wait struct {
 // New returns a Chooser that will find the table's vacancies, moves and bounds over its first few calls.
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
 	c := &Chooser{
-		office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now},
+		office: office, reachable: reachable, unseen: office.LastShard(), learns: office.Learns(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
 		reports: map[lease.ShardID]report{}, soundings: map[lease.ShardID]sounding{},
 		troubles:  troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
@@ -189,6 +190,7 @@ func vacant(s *lease.Shard) bool { return s.Vacant() }
 
 // Tick looks for what no event announces: notices that are lost, and nodes that have fallen silent or come back.
 func (c *Chooser) Tick(now mono.Instant) {
+	c.noteUpgrade()
 	c.window.expire(now, c.office.Backlog())
 	c.repeat(now)
 	c.repeatMoves(now)
@@ -221,7 +223,10 @@ func (c *Chooser) survey(now mono.Instant) {
 	for budget := sliceSize * skipsPerStep; budget > 0 && c.unseen > 0; budget-- {
 		id := c.unseen
 		c.unseen--
-		if s := c.office.Shard(id); (vacant(s) || s.Successor != 0 || c.office.Bounded(s) || c.office.Succession(id) != nil) && c.vacancies.at(id) == nil {
+		switch s, v := c.office.Shard(id), c.vacancies.at(id); {
+		case v != nil:
+			c.logFloor(now, v)
+		case vacant(s), s.Successor != 0, c.office.Bounded(s), c.office.Succession(id) != nil:
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
 		}
@@ -247,6 +252,7 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		if record.Drained {
 			c.inquireAfterDrained(record)
 		}
+		c.pollNode(now, record)
 	}
 }
 

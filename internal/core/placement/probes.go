@@ -16,15 +16,14 @@ const (
 	probeEvery = time.Second
 	// That is 25,000 a second. With more such shards than that, each is probed less often.
 	probesPerTick = 128
-	// A holder that has given positions, and then declines so many probes, may have got anywhere. Silence does not count, since
-	// a dead holder's lease may be kept for it.
+	// A holder that has given positions, and then declines or ignores so many probes, may have got anywhere.
 	maxMissed = 15
 )
 
 // probes has the shards that are led and have a max_lag, and no other.
 type probes struct {
 	unanswered map[lease.ShardID]bool // It has each of those. A holder cannot fill the log with answers that nobody asked for.
-	missed     map[lease.ShardID]int  // How many probes in a row the holder has declined.
+	missed     map[lease.ShardID]int  // How many probes in a row the holder has declined or ignored.
 	rounds     queue[wait]            // Each of them, once.
 }
 
@@ -50,6 +49,9 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 			delete(c.probes.missed, id)
 			continue
 		}
+		if s := c.office.Shard(id); c.probes.unanswered[id] && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
+			c.countMiss(id, c.reports[id].reign != led)
+		}
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 		c.probe(now, id)
 	}
@@ -74,25 +76,24 @@ func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.B
 	if !c.probes.unanswered[id] || !c.fromHolder(s, n, answer) {
 		return false
 	}
+	c.probes.unanswered[id] = false
 	if answer.Decline {
-		c.countDecline(id, answer.Following)
+		c.countMiss(id, answer.Following)
 		return false
 	}
-	c.probes.unanswered[id] = false
 	delete(c.probes.missed, id)
 	if c.office.Succession(id).GetUnmeasured() != "" {
 		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(false)})
 	}
-	return true
+	return !answer.Following || c.office.AsksForBound(id) // Otherwise the position would end the bound, and the promotion may yet fail.
 }
 
-// countDecline takes the holder's answer to a probe.
-func (c *Chooser) countDecline(id lease.ShardID, following bool) {
+// countMiss takes a probe that has brought no position.
+func (c *Chooser) countMiss(id lease.ShardID, following bool) {
 	s := c.office.Shard(id)
 	if r := c.reports[id]; following || r.position == 0 || r.stopped {
 		return
 	}
-	c.probes.unanswered[id] = false
 	c.probes.missed[id]++
 	if c.probes.missed[id] >= maxMissed && c.office.Succession(id).GetUnmeasured() == "" {
 		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(true)})

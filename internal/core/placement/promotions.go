@@ -11,7 +11,11 @@ import (
 // A shard takes no writes while its holder is being promoted, and a promotion may hang for minutes. So a holder that tells of its
 // promotions is asked about each, and the shard counts as unled for as long as one is overdue.
 
-const promotionOverdue = 10 * time.Second
+const (
+	promotionOverdue = 10 * time.Second
+	// A holder that does not tell is taken to lead after this long, which is the default for a promotion under `tenure hold`.
+	untoldPromotion = time.Minute
+)
 
 type promotions struct {
 	dueAt   map[lease.ShardID]mono.Instant
@@ -22,13 +26,13 @@ type promotions struct {
 // notePromotion takes a shard that has just been granted.
 func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID) {
 	s := c.office.Shard(id)
-	if !c.node(s.Holder).tells {
-		return
-	}
+	tells := c.node(s.Holder).tells
 	if c.office.Succession(id).GetFloor() > 0 { // It must outlast a death in the promotion.
-		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Promoting: new(true)})
+		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Promoting: new(true), Untold: !tells})
 	}
-	c.awaitPromotion(now, id)
+	if tells {
+		c.awaitPromotion(now, id)
+	}
 }
 
 // floorAwaitsPromotion reports whether an earlier holder's floor binds until the present one is known to lead.
@@ -48,7 +52,12 @@ func (c *Chooser) followPromotions(now mono.Instant) {
 	p := &c.promotions
 	for id := range due(&p.rounds, now, probesPerTick) {
 		state := inDoubt
-		if now >= p.dueAt[id] || c.floorAwaitsPromotion(id) {
+		switch took := now.Sub(p.dueAt[id]) + promotionOverdue; {
+		case c.office.Succession(id).GetUntold():
+			if took >= untoldPromotion {
+				state = led
+			}
+		case took >= promotionOverdue, c.floorAwaitsPromotion(id):
 			state = c.askReign(now, id, 0)
 		}
 		if state == led {

@@ -48,7 +48,9 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, v *vacancy, n l
 		r.reign = max(r.reign, promoting)
 		if !answer.Following && r.reign != led {
 			r.reign = led
-			c.noteLed(id)
+			if !c.office.Succession(id).GetUntold() {
+				c.noteLed(id)
+			}
 		}
 		if !answer.Decline {
 			r.position = answer.Position
@@ -58,7 +60,9 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, v *vacancy, n l
 			due = true
 			r.logAfter = now.Add(probeEvery)
 		}
-		if due && r.position > 0 {
+		// A canvass that follows the grant has the token for its date too. A floor of its own would not outlast this holder's death.
+		inherited := r.reign != led || c.floorAwaitsPromotion(id) && r.position == c.office.Succession(id).Floor
+		if due && r.position > 0 && !inherited {
 			c.learn(id, &wire.Learned_Shard{Token: uint64(r.token), Floor: r.position})
 		}
 		c.reports[id] = r

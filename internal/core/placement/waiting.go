@@ -18,6 +18,7 @@ const (
 	noOffers
 	lagging    // Every offer is beyond the max_lag.
 	outrun     // The node for which a pause keeps the shard is behind another.
+	emptied    // That node has come back with nothing, and no other has said what it has.
 	silent     // A live candidate does not answer.
 	declining  // One has only just begun to decline.
 	owed       // Every offer is below the floor.
@@ -118,6 +119,9 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 				return restarting, candidate.Node
 			}
 		}
+	}
+	if c.office.PinnedTo(s) == best.node && best.position == 0 && !s.Continuous && len(offers) == 1 && len(s.Candidates)+len(s.Kept()) > 1 {
+		return emptied, best.node
 	}
 	// A holder that has just stopped without giving a position may only be restarting.
 	stopped := slices.ContainsFunc(s.Kept(), func(kept lease.Candidate) bool { return kept.Node == s.LastHolder })

@@ -42,7 +42,7 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 		}
 	}
 	positioned := false
-	if err := scan(r, shardPrefix, "", func(s *wire.Shard) bool { positioned = s.Known != nil; return !positioned }); err != nil || !positioned {
+	if err := scan(r, shardPrefix, "", func(s *wire.Shard) bool { positioned = outlivingPosition(s) != nil; return !positioned }); err != nil || !positioned {
 		return err
 	}
 	config, err := Config(r)
@@ -50,10 +50,18 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 		return err
 	}
 	return scan(r, shardPrefix, "", func(s *wire.Shard) bool {
-		if s.Known == nil {
-			return true
-		}
-		outliving := &wire.Shard{Name: s.Name, Retired: s.Retired, Known: &wire.Known{Position: s.Known.Position, MaxLag: s.Known.MaxLag}}
-		return visit([]byte(shardPrefix+s.Name), wire.Encode(outliving))
+		outliving := &wire.Shard{Name: s.Name, Retired: s.Retired, Known: outlivingPosition(s)}
+		return outliving.Known == nil || visit([]byte(shardPrefix+s.Name), wire.Encode(outliving))
 	})
+}
+
+// outlivingPosition may return nil. A floor that binds becomes a position with no lag, since only that keeps a shard that has no node.
+func outlivingPosition(s *wire.Shard) *wire.Known {
+	switch floor := s.Succession.GetFloor(); {
+	case s.Known != nil:
+		return &wire.Known{Position: s.Known.Position, MaxLag: s.Known.MaxLag}
+	case floor > 0 && (s.Token == 0 || s.Succession.Final):
+		return &wire.Known{Position: floor}
+	}
+	return nil
 }

@@ -93,3 +93,15 @@ func TestWhatEachKindOfRecordSurvives(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloorSurvivesARestoreAsABound(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		s := newServer(t)
+		s.order(&wire.Command{Kind: &wire.Command_Learned{Learned: &wire.Learned{Shards: []*wire.Learned_Shard{{Name: "a", Token: s.token, Floor: 100, Final: stopped}}}}})
+		s.restart()
+		s.restore()
+		if bound := s.Leases.Bound(s.Leases.ShardNamed("a")); bound.Allows(99) == stopped || !bound.Allows(100) {
+			t.Errorf("the holder had stopped: %v, and the bound is %+v", stopped, bound)
+		}
+	}
+}

@@ -11,6 +11,8 @@
 **Fix.** When a holder that has given positions declines 15 probes in a row, and does not say that it is following, the log marks the shard. If it then dies, no other is chosen until that node gives a position or an operator accepts the loss.
 `hold` now abandons a hung position hook when it steps down, so that its declines say that it is following.
 
-**What is left.** We first counted silence too, and kept the mark after a release. That [stopped ordinary failovers](bug-unmeasured-though-it-never-led.md), since a watchdog that keeps a lease is silent, and an earlier `hold` declines all through a demotion. So a holder that ignores its probes, or releases, still gets round the bound. An election starts the count again. `TestAMaxLagHoldsThoughTheHolderIgnoresItsProbes` is expected to fail.
+**A second fix.** We first counted all silence too, and kept the mark after a release. That [stopped ordinary failovers](bug-unmeasured-though-it-never-led.md). Silence now counts only from a live holder that has led and given a position. `TestAMaxLagHoldsThoughTheHolderIgnoresItsProbes` shows it.
+
+**What is left.** A release still ends the mark, since an earlier `hold` declines all through a long demotion, and then sends just what such a holder does. An election starts the count again. `TestAMaxLagHoldsThoughAHolderThatGaveNoPositionReleases` is expected to fail.
 
 **Test.** `TestAMaxLagHoldsThoughTheHolderHasStoppedGivingItsPosition` and `TestAGapInAHoldersPositionsStopsNoFailoverIfItHidesNoWrites`, in `internal/core/placement`.

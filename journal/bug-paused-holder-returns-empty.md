@@ -14,4 +14,6 @@
 
 **A second fix.** A tester found that the empty holder still won if every standby was stopped or down. Its last position is now a [floor](floors-and-doubts.md), for itself too. `TestAPausedHolderThatReturnsEmptyWaitsThoughEveryStandbyIsDown` shows it.
 
-**What is left.** A holder that crashes gives no last position, so with no `max_lag` the furthest live replica wins, as it would with no pause. To know more, every paused holder would have to be probed, which a `hold` of e5991674 may not survive. `TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby` is expected to fail.
+**A third fix.** One that crashes and returns at position 0 waits until another replica has answered. `TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby` shows it. To have every returning holder wait would let one dead standby turn each paused reboot into an outage.
+
+**What is left.** A holder that crashes gives no last position, so with no `max_lag` the furthest live replica wins, as it would with no pause. To know more, every paused holder would have to be probed, which a `hold` of e5991674 may not survive. `TestAPausedHolderThatCrashesAndReturnsOnAnOldDiskWaitsForAStandby` is expected to fail.

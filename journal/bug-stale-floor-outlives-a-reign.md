@@ -6,6 +6,6 @@
 
 **Cause.** A planned release kept the floor, whichever lease that was of.
 
-**Fix.** It keeps only its own.
+**Fix.** It keeps only its own, except [in the first minute](bug-old-successor-drops-the-floor.md) of a holder that tells of no promotion.
 
 **Test.** `TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion` in `internal/core/placement`.

@@ -152,3 +152,4 @@ These are their author's own account of the changes that came with [floors and d
 | `TestNothingEndsAtAHistoryThatWasGivenUp`, which is not in e5991674 | **Weaker** in the same way |
 | the trial `abandoned-primary-returns`, and four tests of doubts, none of them in e5991674 | Where a doubted replica was passed over with no second word, they now require [a wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait) and its reason. As before, that replica must not be chosen |
 | `TestAFormerHolderThatHasJustRejoinedMaySucceedAHolderThatStops` | It plays the rolling restart that it was written for, and no longer a crash. After a crash the shard waits |
+| `TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion`, which is not in e5991674 | **Weaker**: its holder now leads for a minute first. Without that it demanded [a loss](bug-old-successor-drops-the-floor.md) |

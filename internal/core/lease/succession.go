@@ -50,6 +50,9 @@ func (o *Office) Flooring(bids []*pb.BidRequest_Bid) bool {
 	return len(o.flooring) > 0 && slices.ContainsFunc(bids, func(b *pb.BidRequest_Bid) bool { return o.flooring[Token(b.CanvassedAt)] > 0 })
 }
 
+// Ending reports whether the end of the shard's lease is on its way through the log.
+func (o *Office) Ending(s *Shard) bool { return o.ends(s.Token) }
+
 // learned applies the command.
 func (t *Table) learned(m *wire.Learned) {
 	for _, name := range m.Positioned {

@@ -276,3 +276,12 @@ func TestABoundThatNobodyAsksForOutlastsAPromotion(t *testing.T) {
 		}
 	}
 }
+
+func TestAPositionThatCrossesAFailureIsNoFloor(t *testing.T) {
+	f := held(t)
+	token := f.explain().Token
+	f.office.Propose(command(pb.CallOf(&pb.ReleaseRequest{Shard: "a", Token: token, Node: "n1", Incarnation: f.incarnation("n1")})))
+	f.send("n1", &pb.BidRequest_Bid{Position: 9, CanvassedAt: token})
+	f.commit()
+	f.goesTo("n2", 3*time.Second, declines, 8, 1)
+}

@@ -62,7 +62,7 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, v *vacancy, n l
 		}
 		// A canvass that follows the grant has the token for its date too. A floor of its own would not outlast this holder's death.
 		inherited := r.reign != led || c.floorAwaitsPromotion(id) && r.position == c.office.Succession(id).Floor
-		if due && r.position > 0 && !inherited {
+		if due && r.position > 0 && !inherited && !c.office.Ending(s) { // Behind a release, only the vacancy shows whether that was planned.
 			c.learn(id, &wire.Learned_Shard{Token: uint64(r.token), Floor: r.position})
 		}
 		c.reports[id] = r

@@ -61,7 +61,8 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, v *vacancy, n l
 			r.logAfter = now.Add(probeEvery)
 		}
 		// A canvass that follows the grant has the token for its date too. A floor of its own would not outlast this holder's death.
-		inherited := r.reign != led || c.floorAwaitsPromotion(id) && r.position == c.office.Succession(id).Floor
+		logged := c.office.Succession(id)
+		inherited := r.reign != led || logged.GetUntold() && logged.Final && r.position == logged.Floor
 		if due && r.position > 0 && !inherited && !c.office.Ending(s) { // Behind a release, only the vacancy shows whether that was planned.
 			c.learn(id, &wire.Learned_Shard{Token: uint64(r.token), Floor: r.position})
 		}

@@ -141,6 +141,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [cost-of-version-9](cost-of-version-9.md) | what the first fixes of version 9 cost | a record |  |
 | [changed-tests](changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
+| [planted-bugs-of-version-9](planted-bugs-of-version-9.md) | why six planted bugs were no longer found | sharper stories |  |
 | [audit-of-upkeep](audit-of-upkeep.md) | the audit tries healing and upgrades behind a flag; two failures that came by chance | stands |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |
 | [suspicions](suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |

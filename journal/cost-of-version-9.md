@@ -1,6 +1,6 @@
 # What the fixes of version 9 cost
 
-We ran `e5991674` and `1ab10195` in turn, three times each, on 32 quiet cores of an AMD EPYC. The latter has the first fixes of version 9, and not the floors, the heirs or the leader's check of each certificate. Those have not been timed this way.
+We ran `e5991674` and `1ab10195` in turn, three times each, on 32 quiet cores of an AMD EPYC. The latter has the first fixes of version 9, and not the floors, the heirs or the leader's check of each certificate.
 
 | | `e5991674` | `1ab10195` |
 |---|---|---|
@@ -10,3 +10,15 @@ We ran `e5991674` and `1ab10195` in turn, three times each, on 32 quiet cores of
 
 No run lost a lease. All passed but the third `fast-failover` of `e5991674`, whose limit is 1.5 s.
 The median failover is 0.16 s longer. We take that for the price of [a new leader's counting each lease afresh](bug-resumed-server-forgets-renewals.md), but did not time that change alone.
+
+## With the floors, the heirs and the check of certificates
+
+The same comparison, with `6091f358`:
+
+| | `e5991674` | `6091f358` |
+|---|---|---|
+| `main-job.yaml`, longest wait in ms | 474, 182, 180 | 213, 174, 167 |
+| `fast-failover.yaml`, riding, longest time unled in s | 1.678, 1.749, 1.197 | 1.415, 1.366, 1.409 |
+| CPU of both workloads, the lab's included, in s | 5,887, 4,944, 5,050 | 5,145, 5,141, 4,874 |
+
+No run lost a lease. `e5991674` missed the limit of `fast-failover` twice, each time as the leader's zone was lost. In its first round the machine's cores waited 422 s for their host, against under 10 s in the others, so that round says little.

@@ -368,6 +368,7 @@ func TestAMoveEndsWithAHolderThatDidNotYield(t *testing.T) {
 		end  func(*fleet)
 		want string
 	}{"expired": {expire, "n2"}, "dead": {die, "n2"}, "late": {revoke(true), "n2"}, "revoked by the operator": {revoke(false), "n2"},
+		"expired, with the loss accepted": {func(f *fleet) { f.moveAccepting("n3", true); expire(f) }, "n2"},
 		"revoked, with the loss accepted": {func(f *fleet) { f.moveAccepting("n3", true); revoke(false)(f) }, "n3"}} {
 		t.Run(name, func(t *testing.T) {
 			f := held(t)

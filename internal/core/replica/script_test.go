@@ -131,9 +131,11 @@ func (s *script) play(c command) {
 	case "ready": // What /readyz says.
 		ready := slices.DeleteFunc(slices.Clone(s.Servers), func(server *world.Server) bool { return !server.Up() || !server.Status().Ready })
 		s.say("ready: %v", ready)
-	case "applied": // The last entry that each server has.
+	case "applied": // [SERVER...]: the last entry that each has applied.
 		for _, server := range s.Servers {
-			s.say("%s: %d", server.Name, server.Status().Description.AppliedIndex)
+			if len(c.words) == 0 || c.has(server.Name) {
+				s.say("%s: %d", server.Name, server.Status().Description.AppliedIndex)
+			}
 		}
 	case "history":
 		for _, change := range s.Changes() {

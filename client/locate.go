@@ -79,6 +79,7 @@ type sighting struct {
 	address string   // Empty for the source.
 	member  bool     // A member of the cluster is there.
 	leads   bool     // It believes that it leads, in the highest term heard of.
+	astray  bool     // What answered is no member, or not the one that should be there.
 	hearsay []string // What the source named.
 	outside bool     // It is the source's, or of an address that only the source has named.
 	spoilt  bool     // The connection's certificate was refused.
@@ -274,6 +275,12 @@ func (c *Conn) visit(ctx context.Context, address string) sighting {
 		return sighting{address: address, err: err}
 	}
 	seen := c.describe(ctx, address, server)
+	if seen.astray && !seen.leads { // The name may have moved on, and gRPC keeps a connection for as long as anything answers.
+		if afresh := c.visitOnce(ctx, address); afresh.member && !afresh.astray {
+			c.hangUp(address, server)
+			return afresh
+		}
+	}
 	if seen.member {
 		c.mu.Lock()
 		c.heard[address] = time.Now()
@@ -298,10 +305,11 @@ func (c *Conn) visitOnce(ctx context.Context, address string) sighting {
 func (c *Conn) describe(ctx context.Context, address string, server grpc.ClientConnInterface) sighting {
 	d, err := pb.NewClusterServiceClient(server).Describe(ctx, &pb.DescribeRequest{})
 	if err != nil {
-		return sighting{address: address, spoilt: spoilt(err), err: fmt.Errorf("%s: %v", address, err)}
+		return sighting{address: address, astray: !passing(err), spoilt: spoilt(err), err: fmt.Errorf("%s: %v", address, err)}
 	}
 	seen := c.weigh(address, d)
 	seen.address = address
+	seen.astray = seen.astray || !seen.member
 	return seen
 }
 
@@ -327,7 +335,8 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	if d.Term == c.term && d.Leader != "" {
 		c.leaderName = d.Leader
 	}
-	return sighting{member: true, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
+	astray := lists(c.config, address) && c.config.Server(d.Server.GetId()).Address != address
+	return sighting{member: true, astray: astray, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
 }
 
 func inNoCluster(address string, d *pb.Description) error {

@@ -24,6 +24,11 @@ class Server(NamedTuple):
     place: Place
     ip: str
 
+    @property
+    def address(self) -> tuple[str, int]:
+        """Is the same under whatever name."""
+        return self.ip, self.place.port
+
     def __str__(self) -> str:
         return str(self.place) if self.ip == self.place.host else f"{self.place} ({self.ip})"
 
@@ -37,6 +42,8 @@ def places_of(servers: str | Iterable[str], scheme: str) -> list[Place]:
 
 def place_of(server: str, scheme: str) -> Place:
     """Takes the URL of a server's HTTP port, or its address as `tenure --servers` would."""
+    if ":" in server and is_ip(server):
+        server = f"[{server}]"
     try:
         url = urlsplit(server if "://" in server else f"//{server}")
         port = (url.port or 7402) if url.scheme else (url.port or 7400) + 2
@@ -51,6 +58,14 @@ def place_of(server: str, scheme: str) -> Place:
     return Place(host, port)
 
 
+def is_ip(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
 class Name:
     """A host's last known addresses. One look-up at a time replaces them, from its own thread."""
 
@@ -58,10 +73,9 @@ class Name:
         self.ips: list[str] = []
         self.failure = ""
         self._host, self._due = host, float("inf")
-        try:
-            ipaddress.ip_address(host)
+        if is_ip(host):
             self.ips = [host]
-        except ValueError:
+        else:
             self._due = 0
             self.refresh()
 

@@ -36,6 +36,8 @@ class Cluster:
         self.url = f"{credentials.scheme}://{given[0]}"  # The last to answer.
         self.last_failure = "nothing has answered"
         self._members: list[Place] = []
+        self._listed: set[tuple[str, int]] = set()  # The addresses that members have, or have had.
+        self._answered: set[Server] = set()
         self._config = 0
         self._stamp = ""
         self._standing: dict[Server, float] = collections.defaultdict(random.SystemRandom().random)  # When it last answered, or minus when it did not.
@@ -111,8 +113,15 @@ class Cluster:
 
     def _choose(self, tries: collections.Counter[Server], barred_until: dict[Server, float]) -> Server | None:
         free = [server for server in self.servers() if now() >= barred_until.get(server, 0)]
-        free.sort(key=lambda server: (tries[server], server.place not in self._members, -self._standing[server]))
-        return free[0] if free else None
+        self._listed.update(server.address for server in self.names.servers(self._members))
+        return min(free, key=lambda server: (tries[server], self._rank(server), -self._standing[server])) if free else None
+
+    def _rank(self, server: Server) -> int:
+        """Members come before addresses that may have been replaced. But a forwarded port may be the only way in, so it comes before those that have failed."""
+        if server.place in self._members:
+            return 0 if self._standing[server] >= 0 else 2
+        forwarded = server in self._answered and server.address not in self._listed
+        return 1 if forwarded else 3
 
     def _prefer(self, server: Server, to: list[Server]) -> None:
         self._standing.update(dict.fromkeys(to, -now()))
@@ -135,6 +144,7 @@ class Cluster:
             if isinstance(failure, Distrusted):
                 self._credentials.rejected(context, self.last_failure)
             raise
+        self._answered.add(server)
         if path.startswith("node/"):
             self._credentials.accepted(context)
         return answer

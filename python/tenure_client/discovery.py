@@ -55,7 +55,9 @@ class Claims:
         return BRIEF_DOUBT if most(self._given(), self._claiming({cluster_id}) + self._newest_members(cluster_id)) else TIMEOUT
 
     def all_distrust(self) -> bool:
-        return {server.place for server, failure in self.failures.items() if isinstance(failure, Distrusted)} >= set(self._cluster.given)
+        """One address of a name may have gone to a stranger, so it does not speak for the others."""
+        given = self._given()
+        return {server.place for server in given} == set(self._cluster.given) and all(isinstance(self.failures.get(server), Distrusted) for server in given)
 
     def __str__(self) -> str:
         return "; ".join(f"cluster {one} is at {', '.join(map(str, self._claiming({one})))}" for one in self.clusters())
@@ -76,8 +78,8 @@ class Claims:
 
 def most(servers: list[Server], among: list[Server]) -> bool:
     """Reports whether over half of the servers are among the others, under whatever name."""
-    addresses = {(server.ip, server.place.port) for server in among}
-    return 2 * sum((server.ip, server.place.port) in addresses for server in servers) > len(servers)
+    addresses = {server.address for server in among}
+    return 2 * sum(server.address in addresses for server in servers) > len(servers)
 
 
 async def identify(cluster: Cluster, wanted: str) -> None:

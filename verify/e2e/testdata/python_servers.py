@@ -3,6 +3,7 @@ import asyncio
 
 from python_world import World, play
 from tenure_client import Refused
+from tenure_client.addresses import Place, places_of
 
 ELECTION = 0.2
 
@@ -37,6 +38,33 @@ async def every_server_is_replaced(w: World, ill: str) -> None:
         await w.keeps(node, 1)
         w.ills = dict.fromkeys(old, ill) | {w.in_use(): "dead"}
         w.elected_at = w.clock.time + ELECTION
+
+
+async def it_has_only_a_forwarded_port(w: World, size: int, at_first: str) -> None:
+    w.members = list(range(1, size + 1))
+    w.ills = dict.fromkeys(w.members, at_first)
+    node = w.node("s9.test")
+    await asyncio.sleep(3)
+    w.ills = dict.fromkeys(w.members, "silent")
+    await asyncio.sleep(1)
+    w.calls.clear()
+    await w.keeps(node, 10)
+    assert {n for _, n, _, _, _ in w.calls} == {9}, "it goes on waiting at addresses that it cannot reach"
+    w.ills = {9: "silent"}
+    await w.keeps(node, 3)
+
+
+async def a_stranger_has_one_address_of_a_name_in_an_outage(w: World) -> None:
+    w.records, w.ills = {"all.test": [1, 2, 9]}, {1: "dead", 2: "dead", 9: "distrustful"}
+    node = w.node("all.test")
+    await asyncio.sleep(3)
+    w.ills = {9: "distrustful"}
+    await asyncio.sleep(1)
+    await w.keeps(node, 1)
+    w.ills = dict.fromkeys([1, 2, 9], "distrustful")
+    node = w.node("all.test")
+    await asyncio.sleep(1)
+    assert isinstance(node.error, Refused) and node.error.reason == "UNAUTHENTICATED", node.error
 
 
 async def a_retired_server_points_the_way(w: World) -> None:
@@ -126,6 +154,12 @@ for fault in "silent", "dead", "spare", "a web service":
         play(a_minority_fails_with_the_leader, servers, fault)
     play(every_server_is_replaced, fault)
     play(one_name_has_a_bad_first_address, fault)
+for servers in 3, 5, 7:
+    play(it_has_only_a_forwarded_port, servers, "silent")
+    play(it_has_only_a_forwarded_port, servers, "well")
+play(a_stranger_has_one_address_of_a_name_in_an_outage)
+for host in "::1", "2001:db8::7400":
+    assert places_of(f"{host},[{host}],[{host}]:7400", "http") == [Place(host, 7402)]
 for fault in "a web service", "a web service that refuses", "foreign":
     play(only_a_stranger_answers, fault)
 for each in (it_leaves_a_server_that_has_failed, a_retired_server_points_the_way, a_name_points_the_way, the_name_server_dies, the_servers_disagree,

@@ -77,6 +77,8 @@ class World:
             return Reply(200, headers, b'{"status": "ok"}')
         if ill == "a web service that refuses":
             return Reply(403, {}, b'{"reason": "FORBIDDEN"}')
+        if ill == "distrustful":
+            return Reply(401, {}, b"")
         if ill == "spare":
             return Reply(200, {}, b'{"stage": "SPARE"}') if path == "cluster/describe" else Reply(503, {}, b'{"reason": "NOT_LEADER"}')
         if path == "cluster/describe":

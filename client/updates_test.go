@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/watch/watchtest"
@@ -178,6 +180,22 @@ func TestARouterListsAgainJustWhenItsReachChanges(t *testing.T) {
 			if routes, _ := routers[0].Routes(); len(routes) != step.shards || listed != step.lists || routers[0].Age() > time.Second {
 				t.Fatalf("it has %d shards, want %d, at an age of %v; it has listed again: %t", len(routes), step.shards, routers[0].Age(), listed)
 			}
+		}
+	})
+}
+
+func TestAWatchEndsWhenItsReachIsNarrowed(t *testing.T) {
+	withRouters(t, 0, func(t *testing.T, c *watchtest.Cluster, _ []*client.Router) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := dialHubs(t, c).Watch(ctx, "in/", 0, func(*pb.WatchResponse) error {
+			if c.Fence.Swap(new("in/ours")) == nil {
+				c.Servers[0].Restart()
+			}
+			return nil
+		})
+		if !errors.Is(err, client.ErrRevisionGone) {
+			t.Fatalf("it ended with %v", err)
 		}
 	})
 }

@@ -12,4 +12,4 @@
 
 **What is open.** A plain watch that does not say is resumed for whatever its certificate now gives. To refuse it was tried, and kept every team's older program from resuming at all. Its first message does name the prefix. `TestAWatchThatSendsNoWithinIsToldThatItIsNarrowed` in `internal/server/watch` shows it, and is expected to fail.
 
-**The test.** `TestAPlainWatchResumesUnderATeamsCertificate` in `internal/server/watch`. The fix costs two bytes in a request.
+**The tests.** `TestAPlainWatchResumesUnderATeamsCertificate` in `internal/server/watch`, and `TestAWatchEndsWhenItsReachIsNarrowed` in `client`. The fix costs two bytes in a request.

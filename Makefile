@@ -114,11 +114,9 @@ sim: build
 	bin/tenure-lab sim --runs $(SEEDS)
 
 # A fleet against simulated servers that are short of CPU. A seed takes about 2 s of one core.
-# Seed 26 is expected to break one rule, and TestCalmReturnsInTimeAfterAStarvedFollowerHasLed holds it to the others.
 SQUEEZES ?= 40
 squeeze: build
-	bin/tenure-lab squeeze --runs $$(($(SQUEEZES) < 25 ? $(SQUEEZES) : 25))
-	test $(SQUEEZES) -le 26 || bin/tenure-lab squeeze --seed 27 --runs $$(($(SQUEEZES) - 26))
+	bin/tenure-lab squeeze --runs $(SQUEEZES)
 
 # Clusters in which a minority is ill for good: about seven minutes on two cores.
 CLUSTERS ?= 10000

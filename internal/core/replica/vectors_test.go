@@ -8,6 +8,7 @@ import (
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -55,6 +56,18 @@ func (r *relayTo) send() (renewed int) {
 		}
 	}
 	return renewed
+}
+
+// A unary caller has been refused by then, whatever the loop does.
+func TestOnlyASessionsHeartbeatOutlastsALongWaitForTheLoop(t *testing.T) {
+	for _, unary := range []bool{false, true} {
+		r := newRelayTo(t)
+		r.leader.Submit(r.now, replica.Request{Session: 1, Call: r.heartbeat, Arrived: r.now.Add(-timing.Promise), Unary: unary})
+		r.leader.Tick(r.now)
+		if replies := r.leader.Flush(r.now).Replies; (len(replies) > 0) != unary {
+			t.Errorf("before a majority has confirmed the leader, a heartbeat (unary: %v) has the replies %v", unary, replies)
+		}
+	}
 }
 
 func TestAVectorRenewsOnlyWhatACallWould(t *testing.T) {

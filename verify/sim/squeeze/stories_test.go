@@ -32,6 +32,18 @@ func TestNodesGoRoundAStarvedFollower(t *testing.T) {
 	}
 }
 
+// The first seconds of a squeeze leave the leader a queue that is older than a call's time. Leases still lapse until that has gone.
+func TestAStarvedLeaderWorksOffAQueueThatIsOlderThanTheTimeout(t *testing.T) {
+	t.Parallel()
+	r := play(t, Draw(701, Aim))
+	shards := r.Nodes * r.leasesEach()
+	for _, s := range r.Seconds[r.squeezeEnd()-5 : r.squeezeEnd()] {
+		if s.Unled > shards/5 {
+			t.Errorf("at %v, %d of %d shards are unled", s.At, s.Unled, shards)
+		}
+	}
+}
+
 func TestStarvedServersThatLoseTheirLeaderLoseNoLease(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "squeezes-lose-leases")

@@ -67,9 +67,10 @@ func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 }
 
 // Renew puts on a stream at once, in one call, the unfinished renewals that others owe, and those that are new. It reports
-// whether there was any. Those that are waiting for a stream go on waiting: only a renewal's first answer counts, so a later copy would be wasted.
+// whether there was any. A heartbeat that is waiting for a stream goes on waiting: only its first answer counts, so a later copy would be wasted.
+// Tokens do not, since they might next leave when this call had been answered, and their leases would have to outlast both.
 func (t *Table) Renew(now mono.Instant, s *Stream) (sent bool) {
-	ops := t.renewalsFor(s, func(op *Op) bool { return op.on != 0 || op.Started == now })
+	ops := t.renewalsFor(s, func(op *Op) bool { return op.on != 0 || op.Started == now || op.Copies == 0 && len(op.tokens()) > 0 })
 	t.sendMerged(now, s, &parcel{}, ops)
 	return len(ops) > 0
 }

@@ -159,14 +159,15 @@ func (r *Router) silentAt(s *session) mono.Instant {
 	return at
 }
 
-func (s *session) deadAt() mono.Instant {
+// deadAt is when a session is hung up. A starved server is late even to ask for a gap, and has no time for a handshake, so another's word counts too.
+func (r *Router) deadAt(s *session) mono.Instant {
 	switch {
 	case s.view == nil:
 		return s.dialed.Add(OpenTimeout)
 	case s.idle():
 		return mono.Never
 	}
-	usual := max(s.usual(calls.Leases), s.usual(calls.Data))
+	usual := max(s.usual(calls.Leases), s.usual(calls.Data), r.widestGap())
 	at := s.stream.QuietSince().Add(deadSilence + deadRoundTrips*usual)
 	if s.stream.Credit().Gap() > 0 { // It may have time for renewals alone, and would have none for a handshake.
 		return at
@@ -175,8 +176,13 @@ func (s *session) deadAt() mono.Instant {
 }
 
 // squeezed reports whether any server asks for a gap, in which case calls are late for want of CPU, and handshakes would hurt.
-func (r *Router) squeezed() bool {
-	return r.count(func(s *session) bool { return s.stream.Credit().Gap() > 0 }) > 0
+func (r *Router) squeezed() bool { return r.widestGap() > 0 }
+
+func (r *Router) widestGap() (gap time.Duration) {
+	for _, s := range r.open {
+		gap = max(gap, s.stream.Credit().Gap())
+	}
+	return gap
 }
 
 // beginTerm has every session start level with the best, since the last leader's links may have been to blame.
@@ -215,7 +221,9 @@ func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	l, ping := c.Ping()
 	reason := refusal.GetReason()
 	unled := reason == pb.Reason_NOT_LEADER || reason == pb.Reason_NO_QUORUM
-	if unled || ping && reason.Transient() {
+	if ping && l == calls.Leases && reason.Transient() { // A renewal that was kept for longer than its hint has stayed away already.
+		s.retryAt = max(s.retryAt, c.Sent.Add(calls.Hint(refusal)))
+	} else if unled || ping && reason.Transient() {
 		s.retryAt = now.Add(calls.Hint(refusal))
 	}
 	if unled || reason == pb.Reason_OUTCOME_UNKNOWN {

@@ -120,7 +120,7 @@ func (r *Router) Route(now mono.Instant) {
 // judge finds which sessions are dead, which are sound, and which are beaten.
 func (r *Router) judge(now mono.Instant) {
 	for _, s := range slices.Backward(r.open) {
-		if now >= s.deadAt() {
+		if now >= r.deadAt(s) {
 			r.fail(now, s, errSilent)
 		}
 	}
@@ -251,7 +251,7 @@ func (r *Router) setAlarm(now mono.Instant) {
 		}
 	}
 	for _, s := range r.open {
-		set(s.deadAt())
+		set(r.deadAt(s))
 		if s.idle() {
 			continue
 		}

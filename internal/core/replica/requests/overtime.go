@@ -130,7 +130,7 @@ func (t *Table) outOfPatience(since mono.Instant) bool {
 func (t *Table) dismiss(c *Call) {
 	switch {
 	case c.Answered():
-	case t.overdue(t.env.Since(c.Arrived)):
+	case t.overdue(t.env.Since(c.timedFrom())):
 		t.expire(c)
 	case t.keeps(c) && (c.identified() || c.InDoubt && !c.applied):
 		t.send(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, GoesOn).After(t.Policy.RetryHint()).Answer())
@@ -242,7 +242,7 @@ func (t *Table) tickOvertime() {
 		t.route(queue.Shift(&o.staggered).call)
 	}
 	t.expireOverdue(&o.byAge)
-	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.outOfPatience(t.byAge[0].Arrived)) {
+	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.outOfPatience(t.byAge[0].timedFrom())) {
 		c := queue.Shift(&t.byAge)
 		if t.dismiss(c); !c.Answered() {
 			o.enter(c)

@@ -92,7 +92,7 @@ func (t *Table) forward(c *Call) {
 	}
 	var arrived int64
 	if t.relay.aheadIn == t.role.Term {
-		arrived = int64(c.Arrived.Add(t.relay.ahead))
+		arrived = int64(c.timedFrom().Add(t.relay.ahead))
 	}
 	if c.Kind.Class == pb.Renewals {
 		t.forwardRenewal(e, c, arrived)

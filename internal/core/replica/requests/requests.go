@@ -51,6 +51,8 @@ type Call struct {
 	// It came with a majority's word that we lead. See consensus.Node.Seconded.
 	Seconded bool
 
+	excused time.Duration // Of its age. See timedFrom.
+
 	forLeader bool // See reads.go.
 	inCrowd   bool // See crowd.go.
 
@@ -87,6 +89,10 @@ func (c *Call) Renews() uint64 {
 	_, incarnation := c.Actor()
 	return incarnation
 }
+
+// timedFrom is when the call's time began to run. A session's heartbeat is excused its wait for our loop. To refuse it for that would cost
+// as much as to serve it, and its node would join the same queue again, so a queue that once stood at the timeout would renew nothing.
+func (c *Call) timedFrom() mono.Instant { return c.Arrived.Add(c.excused) }
 
 // mayResend reports whether a relay may send another copy of a call that is in doubt. The caller sent only
 // one, so it is not enough for the call to be idempotent.
@@ -161,6 +167,9 @@ func (t *Table) Submit(req Request) {
 
 func (t *Table) admit(c *Call, arrived mono.Instant) {
 	c.Arrived = min(arrived, t.env.Now)
+	if c.from.via == 0 && !c.Unary && c.GetHeartbeat() != nil {
+		c.excused = t.env.Since(c.Arrived)
+	}
 	c.Kind = c.Call.Kind()
 	refusal := t.refuseEntry(c)
 	t.open[c.Kind.Class] += c.Kind.Weight // Until it is answered, even with a refusal.
@@ -289,7 +298,7 @@ func (t *Table) Timeout() time.Duration {
 // of its time left, or a queue that stood at about the timeout would have every one carried out, and none answered. The wait for
 // our election was no such queue, and a refusal would only cost its caller a hint and another round trip.
 func (t *Table) tooOld(c *Call) bool {
-	waited := t.env.Since(c.Arrived)
+	waited := t.env.Since(c.timedFrom())
 	if c.Kind.Class == pb.Metadata {
 		waited += min(waited, t.env.Since(t.load.ledAt)) / 2
 	}
@@ -314,7 +323,7 @@ func (t *Table) Tick() {
 }
 
 func (t *Table) expireOverdue(byAge *[]*Call) {
-	overdue := func(c *Call) bool { return !c.retried() && t.overdue(t.env.Since(c.Arrived)) }
+	overdue := func(c *Call) bool { return !c.retried() && t.overdue(t.env.Since(c.timedFrom())) }
 	for len(*byAge) > 0 && ((*byAge)[0].Answered() || overdue((*byAge)[0])) {
 		if c := queue.Shift(byAge); !c.Answered() {
 			t.expire(c)

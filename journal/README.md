@@ -248,6 +248,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
 | [lossy-leader-stays](bug-lossy-leader-stays.md) | calls wait for a lossy leader, and long round trips have relayed writes refused | open |
 | [too-many-heartbeats](bug-too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
+| [first-start-stalls](bug-first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 
 ### Fixed
@@ -417,6 +418,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [second-acceptance-repeats-tokens](bug-second-acceptance-repeats-tokens.md) | two acceptances leapt to the same revision | fixed |
 | [silent-watch-stops-failover](bug-silent-watch-stops-failover.md) | Patroni's standby was never promoted | fixed |
 | [small-page-is-refused](bug-small-page-is-refused.md) | a page of under 1 KB was called too large | fixed |
+| [slow-rejoin](bug-slow-rejoin.md) | now and then the lab's nodes took seconds to rejoin | fixed |
 | [start-fills-two-gigabytes](bug-start-fills-two-gigabytes.md) | about one start in a hundred took 4 GB of memory | fixed |
 | [stray-word-is-a-shard](bug-stray-word-is-a-shard.md) | a word that was meant for a flag became a shard | fixed |
 | [stuck-repair-stops-healing](bug-stuck-repair-stops-healing.md) | a repair that could not end kept a dead voter from being replaced | fixed |

@@ -12,4 +12,4 @@
 - To allow a leader for the logs of a majority, and for only the quickest store that is no further behind than its own. The seed passed, but by luck: the server with that store was not elected, and the other two
   took turns every 0.7 s while they caught up. A leader that is deposed for a successor that never comes breaks the argument that elections end, so this was not kept.
 
-**Test.** `TestCalmReturnsInTimeAfterAStarvedFollowerHasLed` in `verify/sim/squeeze` plays that seed, which has passed since [the scheduler](scheduler.md), and seed 155, which has not. It is expected to break this rule, and must keep every other. `make squeeze` plays the other seeds at the same limits as before.
+**Test.** `TestCalmReturnsInTimeAfterAStarvedFollowerHasLed` in `verify/sim/squeeze` plays that seed, which has passed since [the scheduler](scheduler.md), and seed 155, which has not. It is expected to break this rule, and must keep every other. `make squeeze` used to leave seed 26 out, and now holds it to every rule.

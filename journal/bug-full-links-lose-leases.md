@@ -27,4 +27,4 @@ In the second, renewals had nearly recovered 7 s after the fault, which they had
 | `b56ff466` | 29,303 of the 2 million shards were held, and no more for 36 s, so the lab gave up. Nodes logged that a server did not answer |
 
 Both verdicts say `lost_leases=0`, because nothing was measured. The test fails outright on such a run. To show this bug, the links should narrow only once the fleet has started.
-That a fleet's first start can stall on such links has not been traced.
+[The stall of the first start](bug-first-start-stalls.md) has a page of its own.

@@ -80,3 +80,36 @@ We then ran whole builds, each with its own fleet, on eight cores of the same bu
 | `0faa6d88` | 13,250; 19,951; 20,663; 19,939 |
 | `69ddf734` | 19,973; 19,956 |
 | that, with [a longer limit on silence](bug-stuttering-majority.md) | 0; 0; and in turn with the first, 21,792; 8,487; 2,571; 0 |
+
+## A queue that stood at the timeout
+
+A model that tested `6091f358` took the seeds among the first 1,000 that afford 6 to 12 heartbeats, but for those that squeeze one follower, or servers of two cores with no election. It followed single nodes, and counted what each server refused.
+
+**Cause.** The first second of a deep squeeze leaves a queue that is older than a call's 1.5 s. The loop refused each such heartbeat as it took it in, at the cost of serving it, and its node joined the same queue again. So the queue never shortened.
+In seed 701 the leader refused 14,680 of the 17,200 heartbeats that had queued from its own sessions, at a mean age of 2.3 s, and half of all shards stayed unled until the squeeze ended.
+
+**Fix.** A session's heartbeat is not charged for its wait for the loop (`Call.timedFrom`). Three rules of the node were mended too. A hedge left waiting tokens behind, and then kept them from its session.
+A renewal that had been kept for 1.5 s still waited out the whole of its hint. And a silent session was hung up after 2.5 s though another server asked for a gap, which cost a starved server a handshake.
+
+| seeds that lose leases, and their lapses | 63 of seeds 1 to 500 | 58 of seeds 501 to 1,000 |
+|---|--:|--:|
+| before | 11; 1,484 | 13; 13,942 |
+| the node's three, and hedges that wait out two gaps | not run | 12; 14,066 |
+| those, and a node that has been renewed late stays away for up to a heartbeat | not run | 10; 10,611 |
+| **the node's three, and the server's** | 8; 473 | 12; 2,586 |
+
+So the server's rule is what counts. Beside it the node's three lessened the lapses of eight chosen seeds by about a third, in a trial that also had the last rule below.
+
+| also tried | why not |
+|---|---|
+| a heartbeat may wait for up to 5 s in any queue, the leader's included | the copies that nodes send at the onset then all stay. Seed 367 lost 1,318 leases, for 332 |
+| a node stays away for as long as its renewal took | the best of the node's rules, with 6 of the 63. But the leader suspects a node that misses two heartbeats |
+| hedges wait out two gaps | it cured the seeds on which we chose it, and hardly any other. A third server is dialed later |
+| while a renewal is late, the next names all leases | no clear gain, as before |
+| the inbox drops relayed renewals by their whole age | a small gain, and it would drop all that come by a link with a round trip of a second |
+
+**Cost.** A heartbeat may be open for its wait in the inbox and 1.5 s more. That passes 2 s only if the loop is half a second behind.
+
+**Tests.** `TestAStarvedLeaderWorksOffAQueueThatIsOlderThanTheTimeout` in `verify/sim/squeeze`, `TestOnlyASessionsHeartbeatOutlastsALongWaitForTheLoop` in `internal/core/replica`, and `starved_test.go` in `internal/core/holder`.
+
+**What is left.** Nearly as many seeds lose some leases, 61 among them. Those that we followed do so at the onset or in an election. None of this has been tried on real servers that are starved.

@@ -223,7 +223,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
-| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
+| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | fixed |
 | [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | partly fixed |
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
@@ -237,7 +237,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
 | [writes-stay-with-a-deposed-leader](bug-writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | fixed |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | fixed |
-| [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
+| [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | partly fixed |
 | [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
@@ -475,7 +475,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
 | [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | fixed |
 | [short-gap-hides-freezes](bug-short-gap-hides-freezes.md) | servers that are frozen in turn may not elect on a crowded machine | fixed |
-| [frozen-in-turn](bug-frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | fixed |
+| [frozen-in-turn](bug-frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | partly fixed |
 | [one-lease-costs-the-others](bug-one-lease-costs-the-others.md) | revoking or releasing one lease held up its node's other renewals | fixed |
 | [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | fixed |
 | [displaced-guard](bug-displaced-guard.md) | a Guard whose directory had been replaced lowered another's token | fixed |

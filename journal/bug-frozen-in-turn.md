@@ -1,6 +1,6 @@
 # frozen-in-turn: real servers that were frozen for over a second, and never ran together, did not elect
 
-**Fixed.** The leader was lost, and each of the other two ran for 1.5 s while its fellow was frozen. Neither led after a minute. In the simulator such servers came to elect.
+**Partly fixed.** The leader was lost, and each of the other two ran for 1.5 s while its fellow was frozen. Neither led after a minute. In the simulator such servers came to elect.
 Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **Cause.** A link between real servers hung up after a second of silence, and a new one needed both ends to run.
@@ -11,3 +11,6 @@ so one throttled server does not slow everybody's recovery from a cut.
 **Test.** `TestServersThatAreFrozenInTurnElect` in `verify/e2e`. They elect in about 20 s, of which twelve go on learning the pauses.
 
 **Cost.** A server that is regularly frozen for over a third of a second replaces a cut link later.
+
+**What is left.** That is longer than a lease. `TestServersThatAreFrozenInTurnElectWithinALease` in `verify/sim/hostile` takes 24 s, and is expected to fail. No rule could meet 2 s: each message waits up to 1.5 s for its receiver's turn,
+so a pre-vote, a vote and a commit take 9 s. The rest is spent on learning, and nothing has been tried against it.

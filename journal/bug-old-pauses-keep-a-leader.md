@@ -13,4 +13,8 @@ and a lease with the default ttl lapses.
 
 **Cost.** If a quota's pauses stop for a moment and then come back, the first of them is not expected, and may cost an election.
 
-**What is left.** Until the next pause is overdue, nobody can tell that they have ended, and a leader with a hung disk is still allowed for them. `TestPausesThatMayGoOnKeepNoLeaderWithAHungDisk` is expected to fail.
+**The second fix.** Until the next pause was overdue, a leader with a hung disk was still allowed for them. But a follower's pause explains only a wait for that follower. A leader whose own disk keeps it waiting for half a second
+and four of its usual syncs is now compared with the others' disks alone (`Health.excuses`). `TestPausesThatMayGoOnKeepNoLeaderWithAHungDisk` failed without that. The cost is that such a leader may give way to a server that runs in slices.
+
+**What is left.** If the leader has itself been paused a dozen times, its loss cannot be told from its next pause until that would have ended.
+A leader that loses its entries is still allowed for the pauses of a follower that it needs. `TestPausesThatMayGoOnKeepNoLeaderThatLosesItsEntries` shows that, and is expected to fail.

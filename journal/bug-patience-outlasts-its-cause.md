@@ -15,8 +15,11 @@ The tests are `TestADeadLeaderIsReplacedInTimeJustAfterAnOutage` and `TestASickL
 now gets none if it is plainly to blame: its own silence or disk exceeds the plain limit, or [probes](bug-large-writes-never-reach-the-leader.md) show that its links lose large packets and another's do not (`View.toBlame`).
 The tests are `TestAStarvedLeaderIsReplacedJustAfterARunOfPauses` and `TestASickLeaderIsReplacedInTimeJustAfterAnOutage`. On real servers that was not enough: the leader was excused as saturated, or was back and forgiven before its successors had left the bench (`TestALeaderThatIsPlainlyToBlameIsReplacedAsIfNothingHadDoubled`). The cost is that a leader's pauses of over half a second are no longer learnt, unless a majority has them too.
 
-**What is left.** A leader that fails for a reason that shows nowhere else, before a calm stretch has passed, has the whole of the doubled limit. A link that passes probes and loses entries is such a reason.
-`TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeJustAfterAnOutage` shows it.
+**The third fix.** Where probes showed the outage's cause, they also show its end. Accusations of servers whose links lost large packets are now forgotten as soon as a leader is in office and no server is choked (`backoff.widen`).
+The others stay, so the argument for an election's end stands. `TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeJustAfterAnOutage` failed without that. Links that turn narrow again are learnt again, by elections.
+
+**What is left.** If the outage's cause showed nowhere either, a leader that fails before a calm stretch has passed has the whole of the doubled limit. A link that passes probes and loses entries is such a cause.
+`TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeAfterAllHaveLostThem` shows it.
 
 No cure was found for that. To the followers, such a leader looks just like one whose entry is still on its way over a narrow link, and a limit that never outgrew that would elect nobody there.
 A calm stretch of one second was tried, and began runs of terms in 6 hostile clusters of 6,000.

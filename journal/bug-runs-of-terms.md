@@ -1,6 +1,6 @@
 # runs-of-terms: a sick server was elected again and again beside a slow voter
 
-**Partly fixed.** Found by the hostile search, in five clusters of some 36,000 seeds from 3,000,000 at `dcd5e6f`. Each had 13 or 14 terms. No data was lost.
+**Fixed.** Found by the hostile search, in five clusters of some 36,000 seeds from 3,000,000 at `dcd5e6f`. Each had 13 or 14 terms. No data was lost.
 
 **How it showed.** Of three servers, the leader lost large packets or was slow, and another's syncs took about a second. The failing leader took office every 0.4 s or so, in every second term, and was at once accused again.
 
@@ -23,8 +23,19 @@ just failed to lead, or has been in touch for under half a second, counts as no 
 **Wrong guesses.** That the sick server won with a quick vote that only it could get: it won by its log. To step down on hearing of a candidate would have stopped renewals a sync sooner. To begin the watch again at every fall of the limit left a
 leader with a hung disk in office for good, beside a follower that ran in slices (seed 3716). To begin it again only once did nothing for a server that kept coming back. To yield only on giving a pre-vote was a round trip late on long links (seed 4226).
 
-**What is left.** Two of three servers that are frozen for a second or more at a time went through 13 terms, and served between them (seed 4005765). A pause is believed to be a habit only at the fourth, and each before that costs an election.
-`TestServersThatAreFrozenForSecondsSettleOnALeader` is expected to fail. That seed came to pass, with 6 terms, when changes elsewhere redrew the world's choices, which was no fix: the same troubles in 200 worlds took 2 to 13 terms, and one broke the limit of 12. The test now searches such worlds.
+**A fourth cause.** Two of three servers that are frozen for a second or more at a time went through 13 terms, and served between them (seed 4005765).
+That seed came to pass, with 6 terms, when changes elsewhere redrew the world's choices, which was no fix: the same troubles in 200 worlds took 2 to 13 terms, and one broke the limit of 12.
+
+We had blamed the first three pauses, which nobody yet expects. A trace had most of the terms later. The limit on silence allowed for pauses from the fourth, but the limit on work only from the twelfth, so in between
+each leader was deposed for waiting for followers that everybody knew to be frozen. That limit now allows for two such pauses from the fourth on (`Health.excuses`).
+
+| terms, in the same 60 worlds | median | most | worlds with 8 or more |
+|---|--:|--:|--:|
+| before | 5 | 10 | 13 |
+| after | 3 | 7 | 0 |
+
+None of the 1,378 worlds that the expected failure searched now has more than 8, which one has. `TestServersThatAreFrozenForSecondsSettleOnALeader` plays 40, and also counts those with 8 terms.
+The cost is that a leader which loses its entries has two pauses longer, beside a needed follower that has been paused four to eleven times. To allow that to a silent leader too was a wrong guess: one that was lost after six pauses of 2 s was waited for for 3.1 s.
 
 The third fix also brought a fault, which seed 6037665 showed. A follower whose *store* has hung still votes, and so passed for slow: a leader whose own store had hung then stayed for good, if a sound server had just been accused.
 Gossip now says how much of a server's delay is only its store's, and that part makes no follower the slowest (`TestAFollowersHungStoreKeepsNoLeaderForGood`). One whose log has filled up behind its store, or that runs an earlier version, is given up after 5 s. [The evidence](../docs/evidence/testing.md) has the last large search.

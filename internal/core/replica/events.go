@@ -246,7 +246,13 @@ func (r *Replica) AtDoor(address string, heardThrough mono.Instant) {
 func (r *Replica) HasNodes() bool { return r.state != nil && r.state.Leases.NodeCount() > 0 }
 
 // Fetched takes entries read from the log, or none if they have been trimmed.
-func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) { r.raft.Fetched(from, entries) }
+// A leader that has yet to take office has nothing else to do until a majority has them.
+func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) {
+	r.raft.Fetched(from, entries)
+	if r.lead != nil && !r.lead.InOffice() {
+		r.raft.SendFrom(from)
+	}
+}
 
 // Trimmed notes that the log on disk now starts after base. The host may trim, within its own limit in
 // bytes, whatever the state has synced and Status does not name as needed.

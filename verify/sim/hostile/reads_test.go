@@ -10,9 +10,9 @@ import (
 	"tenure/verify/sim/world"
 )
 
-// hungInARead returns a cluster whose leader has begun one read of its log that will not end, for a follower that has been away.
-func hungInARead(t *testing.T, servers int) (c *cluster, leader *world.Server, current []*world.Server) {
-	c = &cluster{World: world.New(1), plan: rand.New(rand.NewPCG(1, 1))}
+// uncached returns a serving cluster whose servers must read their logs for any follower that is behind.
+func uncached(t *testing.T, servers int) *cluster {
+	c := &cluster{World: world.New(1), plan: rand.New(rand.NewPCG(1, 1))}
 	c.InOrder, c.Latency = true, world.Range{Min: ms / 10, Max: ms / 2}
 	c.Replica.LogCache, c.KeepEntries, c.LimitEntries = 1, 100_000, 100_000
 	c.Found(names(c.spares(servers))...)
@@ -25,6 +25,27 @@ func hungInARead(t *testing.T, servers int) (c *cluster, leader *world.Server, c
 			t.Error(err)
 		}
 	})
+	return c
+}
+
+// No page of the log may wait for the voter's next answer.
+func TestANeededVoterIsSentTheLogAsFastAsItIsRead(t *testing.T) {
+	t.Parallel()
+	c := uncached(t, 3)
+	leader := c.Leader()
+	away := c.fallsIll(c.Servers[slices.IndexFunc(c.Servers, func(s *world.Server) bool { return s != leader })])
+	join(away, c.Servers, world.Link{Cut: true})
+	c.Run(3 * time.Minute)
+	away[0].SlowSyncs(exactly(100 * ms))
+	join(away, c.Servers, world.Link{})
+	if outage := c.outageWithout(leader); outage > world.Promptly {
+		t.Errorf("no write for %v", outage)
+	}
+}
+
+// hungInARead returns a cluster whose leader has begun one read of its log that will not end, for a follower that has been away.
+func hungInARead(t *testing.T, servers int) (c *cluster, leader *world.Server, current []*world.Server) {
+	c = uncached(t, servers)
 	leader = c.Leader()
 	followers := slices.DeleteFunc(slices.Clone(c.Servers), func(s *world.Server) bool { return s == leader })
 	away := c.fallsIll(followers[0])[0]

@@ -271,9 +271,11 @@ func TestAVoterThatThawsLeavesTheLeaderThatWaitedForIt(t *testing.T) {
 }
 
 // mended returns a cluster in which nothing could commit for 20 s, so that every leader failed, and which has just begun to serve again.
-func mended(t *testing.T) *cluster {
+func mended(t *testing.T) *cluster { return mendedAfter(t, choked) }
+
+func mendedAfter(t *testing.T, ill world.Link) *cluster {
 	c := serving(t, 1, 3)
-	join(c.Servers, c.Servers, choked)
+	join(c.Servers, c.Servers, ill)
 	c.Run(20 * time.Second)
 	join(c.Servers, c.Servers, world.Link{})
 	if !c.RunUntil(world.Promptly, func() bool { return c.Now()-c.servedAt < writeEvery }) {
@@ -306,8 +308,17 @@ func TestASickLeaderIsReplacedInTimeTenSecondsAfterAnOutage(t *testing.T) {
 // Probes cross this link, so nothing tells the followers that the fault is the leader's.
 func TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "patience-outlasts-its-cause")
 	c := mended(t)
+	join(c.fallsIll(c.Leader()), c.sound, entryless)
+	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+		t.Errorf("no write for %v", outage)
+	}
+}
+
+// Nothing shows that this outage has ended, since nothing showed its cause.
+func TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeAfterAllHaveLostThem(t *testing.T) {
+	t.Parallel()
+	bug, c := known.Bug(t, "patience-outlasts-its-cause"), mendedAfter(t, entryless)
 	join(c.fallsIll(c.Leader()), c.sound, entryless)
 	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
 		bug.Errorf("no write for %v", outage)
@@ -614,25 +625,42 @@ func TestClustersWithVerySlowDisksComeToServeBesideSickServers(t *testing.T) {
 // Two of three servers are frozen for a second or more at a time, and the third's links are long.
 func TestServersThatAreFrozenForSecondsSettleOnALeader(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "runs-of-terms")
-	// About one world in 200 has too many terms. This begins with the last that did.
-	for luck := uint64(122); luck < 1500 && !bug.Shown(); luck++ {
-		if r := runWith(4005765, luck, nil, false)[0]; r.Err != nil {
-			bug.Errorf("in world %d: %v", luck, r.Err)
+	// A run that breaks the search's rule is too rare to wait for, so this also counts those that are two thirds as long.
+	const most = 2 * termsPerServer
+	var long []uint64
+	for luck := uint64(122); luck < 162; luck++ {
+		r := runWith(4005765, luck, nil, false)[0]
+		if r.Err != nil {
+			t.Errorf("in world %d: %v", luck, r.Err)
 		}
+		if r.Terms >= most {
+			long = append(long, luck)
+		}
+	}
+	if len(long) > 2 {
+		t.Errorf("the worlds %v have %d terms or more", long, most)
 	}
 }
 
-// A follower is paused a dozen times for 2 s. After some calm, the leader's disk hangs.
+// keepPausing pauses some servers a dozen times for 2 s.
+func (c *cluster) keepPausing(between time.Duration, servers ...*world.Server) {
+	for range 12 {
+		for _, s := range servers {
+			s.Pause()
+		}
+		c.Run(2 * time.Second)
+		for _, s := range servers {
+			s.Resume()
+		}
+		c.Run(between)
+	}
+}
+
+// A follower keeps being paused. After some calm, the leader's disk hangs.
 func afterPauses(t *testing.T, between, calm time.Duration) (outage time.Duration) {
 	c := serving(t, 1, 3)
 	leader := c.fallsIll(c.Leader())[0]
-	for range 12 {
-		c.sound[0].Pause()
-		c.Run(2 * time.Second)
-		c.sound[0].Resume()
-		c.Run(between)
-	}
+	c.keepPausing(between, c.sound[0])
 	c.Run(calm)
 	leader.Stall(world.Log)
 	return c.outageWithin(5 * time.Second)
@@ -650,8 +678,44 @@ func TestPausesThatHaveEndedKeepNoLeaderWithAHungDisk(t *testing.T) {
 // The next pause is not yet overdue.
 func TestPausesThatMayGoOnKeepNoLeaderWithAHungDisk(t *testing.T) {
 	t.Parallel()
-	if bug, outage := known.Bug(t, "old-pauses-keep-a-leader"), afterPauses(t, 3*time.Second, 0); outage > world.Promptly {
+	if outage := afterPauses(t, 3*time.Second, 0); outage > world.Promptly {
+		t.Errorf("no write for %v", outage)
+	}
+}
+
+// Nothing shows that it is not waiting for the paused followers.
+func TestPausesThatMayGoOnKeepNoLeaderThatLosesItsEntries(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "old-pauses-keep-a-leader")
+	c := serving(t, 1, 5)
+	leader := c.fallsIll(c.Leader())
+	c.keepPausing(3*time.Second, c.fallsIll(c.sound[0], c.sound[1])...) // No call goes to those, where it would meet held-open-in-slices.
+	c.fallsIll(c.sound[0])[0].PowerOff()
+	join(leader, c.Servers, entryless)
+	if outage := c.outageWithin(5 * time.Second); outage > world.Promptly {
 		bug.Errorf("no write for %v", outage)
+	}
+}
+
+// The two never run together, so each round trip takes both of their turns.
+func TestServersThatAreFrozenInTurnElectWithinALease(t *testing.T) {
+	t.Parallel()
+	const turn, ttl = 1500 * ms, 10 * time.Second
+	bug, c := known.Bug(t, "frozen-in-turn"), serving(t, 1, 3)
+	c.fallsIll(c.Leader())[0].PowerOff()
+	frozen, running := c.sound[0], c.sound[1]
+	frozen.Pause()
+	c.every(turn, func() {
+		running.Pause()
+		frozen.Resume()
+		frozen, running = running, frozen
+	})
+	began := c.Now()
+	if !c.RunUntil(time.Minute, func() bool { return c.Leader() != nil }) {
+		t.Fatal("nobody leads")
+	}
+	if took := c.Now() - began; took > ttl {
+		bug.Errorf("the election took %v", took)
 	}
 }
 

@@ -57,6 +57,21 @@ func (n *Node) StepDown() {
 // Unreachable notes that entries for a server were dropped, so that Raft probes instead of sending more.
 func (n *Node) Unreachable(id uint64) { n.raft.ReportUnreachable(id) }
 
+// SendFrom sends on to each follower that is next due the entry at an index, until its window is full or the log must be read again. The
+// library sends only when it hears from a follower, and then one message for a heartbeat's answer. An answer with no context confirms nothing.
+func (n *Node) SendFrom(index uint64) {
+	for _, s := range n.peers.Applied().Servers {
+		p := n.Progress(s.Id)
+		if s.Id == n.env.ID || p.Next != index || p.State != tracker.StateReplicate {
+			continue
+		}
+		for before := uint64(0); p.Next > before; p = n.Progress(s.Id) {
+			before = p.Next
+			_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(s.Id), To: new(n.env.ID), Term: new(n.role.Term)})
+		}
+	}
+}
+
 // Progress is how far a server's log is known to match ours. Next is zero if Raft does not know the server.
 func (n *Node) Progress(id uint64) tracker.Progress {
 	found := tracker.Progress{State: tracker.StateReplicate}

@@ -22,6 +22,7 @@ const (
 type backoff struct {
 	strikes int    // The accusations that count.
 	spared  int    // How many of them ill servers could explain.
+	choked  int    // How many were of servers whose links lost large packets.
 	term    uint64 // Of the last leader that was struck.
 	// How long the present calm has lasted, and the longest wait in it.
 	calm, longest time.Duration
@@ -41,8 +42,17 @@ func (b *backoff) strike(accused Health, config *pb.Configuration) {
 	if b.strikes == 0 {
 		b.spared = mayBeIll(config)
 	}
-	b.strikes = min(b.strikes+1, b.spared+maxDoublings)
+	if b.doublings() == maxDoublings {
+		return
+	}
+	b.strikes++
+	if accused.Choked {
+		b.choked++
+	}
 }
+
+// widen is for when all links pass large packets again. What was learnt from links that did not is then of no use.
+func (b *backoff) widen() { b.strikes, b.choked = b.strikes-b.choked, 0 }
 
 // relax takes a wait and the limit on it, and reports whether a calm stretch has ended. The limit then falls to what that needed.
 func (b *backoff) relax(wait, limit, ran, stall time.Duration) (ended bool) {
@@ -60,6 +70,7 @@ func (b *backoff) relax(wait, limit, ran, stall time.Duration) (ended bool) {
 	if b.doublings() == 0 {
 		b.strikes = 0
 	}
+	b.choked = min(b.choked, b.strikes)
 	b.calm, b.longest = 0, 0
 	return true
 }

@@ -61,6 +61,10 @@ type Health struct {
 	Refuses bool
 	// How long its disk, and its own pauses, would keep a write waiting, and the part of that which is so only if it leads.
 	Delay, StoreDelay time.Duration
+	// How much of a delay its pauses could explain.
+	Frozen time.Duration
+	// Its disk keeps it waiting for far longer than it usually does.
+	Faltering bool
 	// How much longer its work may wait, because its process is saturated.
 	Saturation time.Duration
 	// Its links to a majority lose large packets.
@@ -418,7 +422,7 @@ func (j *Judge) disksFor(v View, leader Health) time.Duration {
 	var slowest time.Duration
 	for _, h := range v.Servers {
 		if h.InTouch && !h.Refuses && h.Delay < hungAfter && h.ID != leader.ID && v.Known.Server(h.ID).GetRole() == pb.Voter {
-			slowest = max(slowest, h.Delay-h.StoreDelay)
+			slowest = max(slowest, h.excuses(leader)-h.StoreDelay)
 		}
 	}
 	quickest := func(withChoked bool) time.Duration {
@@ -427,9 +431,9 @@ func (j *Judge) disksFor(v View, leader Health) time.Duration {
 			case !h.InTouch, h.Choked && !withChoked:
 				return membership.Forever
 			case id != leader.ID && (j.accounts[id].accusedIn != 0 || v.Now.Sub(j.awayAt[id]) <= v.Stall):
-				return max(h.Delay, slowest)
+				return max(h.excuses(leader), slowest)
 			default:
-				return h.Delay
+				return h.excuses(leader)
 			}
 		})
 	}
@@ -441,6 +445,18 @@ func (j *Judge) disksFor(v View, leader Health) time.Duration {
 		return membership.Forever
 	}
 	return latency.SlowerBy * delay
+}
+
+// excuses is how much of a leader's wait a server may be the cause of. Pauses are no part of its Delay until they have long recurred,
+// and are meanwhile allowed for with no margin.
+func (h Health) excuses(leader Health) time.Duration {
+	switch {
+	case leader.InOffice && leader.Faltering: // It is waiting for its own disk, and not for anybody to wake.
+		return max(0, h.Delay-h.Frozen)
+	case leader.Silence > timing.Stall: // It may be lost.
+		return h.Delay
+	}
+	return max(h.Delay, h.Frozen/latency.SlowerBy)
 }
 
 // debit charges the server that we back for the time that has passed. To have gathered its pre-votes is progress.
@@ -502,6 +518,9 @@ func (j *Judge) relax(v View, backed Health, ran time.Duration) {
 		silence = membership.QuorumWait(v.Applied, func(id uint64) time.Duration { return v.health(id).Silence })
 	}
 	j.silence.relax(silence, backed.Timeout, ran, v.Stall)
+	if backed.InOffice && !slices.ContainsFunc(v.Servers, func(h Health) bool { return h.Choked }) {
+		j.idleness.widen()
+	}
 	if j.idleness.relax(j.accounts[backed.ID].owed, j.patience(v), ran, v.Stall) {
 		maps.DeleteFunc(j.accounts, func(id uint64, _ account) bool { return id != backed.ID })
 	}

@@ -102,7 +102,7 @@ func (e *Elector) own(wait time.Duration) Health {
 		ID: id, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
 		Delay: e.disks.Delay(id), Saturation: e.peers.Saturation(id), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
 		DoneAsOf: e.env.Now.Add(-wait), Choked: e.peers.Choked(id), Refuses: e.disks.Stuck(), StoreDelay: e.disks.StoreDelay(id),
-		Unseated: !e.raft.Counts(id), ShutsOut: e.peers.ShutOut(id) != 0,
+		Unseated: !e.raft.Counts(id), ShutsOut: e.peers.ShutOut(id) != 0, Frozen: e.disks.Frozen(id), Faltering: e.disks.Faltering(id),
 	}
 }
 
@@ -126,6 +126,7 @@ func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 		Saturation: e.peers.Saturation(p.ID), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
 		Admits: time.Duration(g.GetWaitNanos()), InOffice: g.GetLeaderTerm() != 0, Choked: e.peers.Choked(p.ID), Refuses: g.GetRefuses(),
 		StoreDelay: e.disks.StoreDelay(p.ID), Unseated: !counts, Hears: g.GetHears(), ShutsOut: e.peers.ShutOut(p.ID) != 0,
+		Frozen: e.disks.Frozen(p.ID), Faltering: e.disks.Faltering(p.ID),
 	}
 	if g.GetHeardBoot() == e.env.Boot {
 		h.PreVote = g.GetPreVote()

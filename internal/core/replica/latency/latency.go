@@ -129,6 +129,19 @@ func (g *Gauge) UsualSync(id uint64) time.Duration {
 	return time.Duration(g.peers.Get(id).Gossip.GetSyncNanos())
 }
 
+// Frozen is how much of a server's Delay its pauses could explain.
+func (g *Gauge) Frozen(id uint64) time.Duration {
+	if id == g.env.ID {
+		return 2 * g.OwnPause()
+	}
+	return 2 * time.Duration(g.peers.Get(id).Gossip.GetPauseNanos())
+}
+
+// Faltering reports whether a server's disk keeps it waiting for longer than its own past explains.
+func (g *Gauge) Faltering(id uint64) bool {
+	return g.Delay(id) > tolerable(max(g.UsualSync(id), g.Frozen(id)))
+}
+
 // LongestPause is for how long the most throttled server is frozen between its slices.
 func (g *Gauge) LongestPause() time.Duration {
 	longest := g.pauses.likely(g.env.Now)

@@ -89,7 +89,7 @@ func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 		b := &v.bids[i]
 		b.sure = b.doubted && b.stage == offered && c.inHistory(now, v, b)
 		b.disputed = b.doubted && b.stage == offered && !b.sure && c.disputes(now, v, b)
-		b.abandoned = b.disputed && (ended && v.furthestUndoubted() == end || c.disowned(v, b))
+		b.abandoned = b.disputed && (ended && v.furthestUndoubted() == end || c.disowned(now, v, b))
 	}
 }
 
@@ -137,7 +137,12 @@ func (c *Chooser) disputes(now mono.Instant, v *vacancy, b *bid) bool {
 	return b.position > parted && (c.requiredPosition(now, v) > parted || unbounded || slices.ContainsFunc(v.bids, rival))
 }
 
-// disowned reports whether an operator has drained a replica that stood still ahead of the holder. While that cannot be logged, the drain is enough.
-func (c *Chooser) disowned(v *vacancy, b *bid) bool {
-	return c.office.Node(b.node).Drained && (b.position == c.doubt(v.shard, b.node).AbandonedAt || !c.office.Learns())
+// disowned reports whether a replica stood still ahead of the holder, and an operator has drained it or the best of the others is just at the floor.
+// The floor is all that a new leader has of the last holder's word. While nothing can be logged, the drain is enough.
+func (c *Chooser) disowned(now mono.Instant, v *vacancy, b *bid) bool {
+	drained, floor := c.office.Node(b.node).Drained, c.floor(now, v)
+	if !c.office.Learns() {
+		return drained
+	}
+	return b.position == c.doubt(v.shard, b.node).AbandonedAt && (drained || floor > 0 && v.furthestUndoubted() == floor)
 }

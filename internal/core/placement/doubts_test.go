@@ -30,6 +30,7 @@ func TestNothingEndsAtAHistoryThatWasGivenUp(t *testing.T) {
 	}{
 		"a death":                                {func(f *fleet) { f.proveDead("n2") }, mute, true},
 		"a stop":                                 {func(f *fleet) { f.stop(50) }, mute, false},
+		"a stop and an election":                 {func(f *fleet) { f.stop(50); f.elect() }, mute, false},
 		"a drain":                                {func(f *fleet) { f.drain("n2"); f.answer(2*tick, 1000, 50, 50); f.release("a") }, 50, false},
 		"a move whose holder is slow to come up": {func(f *fleet) { f.move("n3"); f.release("a") }, declines, true},
 	} {

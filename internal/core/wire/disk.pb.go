@@ -2658,7 +2658,9 @@ type Succession struct {
 	// The replicas that have been seen to follow, in a cluster whose log may lack some doubts.
 	Vouched []string `protobuf:"bytes,7,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	// The floor is final for a holder that will not say when it leads.
-	Untold        bool `protobuf:"varint,8,opt,name=untold,proto3" json:"untold,omitempty"`
+	Untold bool `protobuf:"varint,8,opt,name=untold,proto3" json:"untold,omitempty"`
+	// The present lease has been revoked for its holder's lateness.
+	Late          bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2745,6 +2747,13 @@ func (x *Succession) GetVouched() []string {
 func (x *Succession) GetUntold() bool {
 	if x != nil {
 		return x.Untold
+	}
+	return false
+}
+
+func (x *Succession) GetLate() bool {
+	if x != nil {
+		return x.Late
 	}
 	return false
 }
@@ -3976,7 +3985,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xeb\x01\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xff\x01\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x1f\n" +
@@ -3989,7 +3998,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06doubts\x18\x05 \x03(\v2\x12.tenure.wire.DoubtR\x06doubts\x12\x12\n" +
 	"\x04mute\x18\x06 \x01(\bR\x04mute\x12\x18\n" +
 	"\avouched\x18\a \x03(\tR\avouched\x12\x16\n" +
-	"\x06untold\x18\b \x01(\bR\x06untold\"n\n" +
+	"\x06untold\x18\b \x01(\bR\x06untold\x12\x12\n" +
+	"\x04late\x18\t \x01(\bR\x04late\"n\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +

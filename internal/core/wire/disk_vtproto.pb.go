@@ -3070,6 +3070,16 @@ func (m *Succession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Late {
+		i--
+		if m.Late {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Untold {
 		i--
 		if m.Untold {
@@ -4914,6 +4924,9 @@ func (m *Succession) SizeVT() (n int) {
 		}
 	}
 	if m.Untold {
+		n += 2
+	}
+	if m.Late {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -11903,6 +11916,26 @@ func (m *Succession) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Untold = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Late", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Late = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -697,6 +697,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | open |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
 | [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | open |
+| [late-is-called-revoked](bug-late-is-called-revoked.md) | a restarted server blamed an operator for a lease that was revoked for lateness | fixed |
 | [census-asks-an-ended-run](bug-census-asks-an-ended-run.md) | a census asked a run that had ended, and a whole majority then waited for a dead server | fixed |
 | [upgraded-drain-deposes-a-primary](bug-upgraded-drain-deposes-a-primary.md) | after an upgrade, a drain demoted a primary whose only standby was down | fixed |
 | [upgrade-drops-the-floor](bug-upgrade-drops-the-floor.md) | a floor from before an upgrade was lost at the next election | fixed |

@@ -43,6 +43,9 @@ func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 		if m.Late {
 			s.Successor = 0 // As when the holder dies.
 		}
+		if m.Late && t.rules >= wire.RulesOf9 {
+			t.editSuccession(id, func(next *wire.Succession) { next.Late = true })
+		}
 	}
 	t.survey(n)
 }

@@ -132,7 +132,7 @@ func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 		if planned := how == HandedOver && next.FloorToken == uint64(token); !planned && !next.Final && how != NeverLed {
 			next.Floor, next.FloorToken = 0, 0
 		}
-		next.Final, next.Mute, next.Untold = false, false, false
+		next.Final, next.Mute, next.Untold, next.Late = false, false, false, false
 		if released := how != Lost && how != TooLate && how != Ousted; released { // An earlier `tenure hold` declines all through a demotion.
 			next.Unmeasured = ""
 		}

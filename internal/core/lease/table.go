@@ -116,7 +116,7 @@ type Shard struct {
 	pinned      bool  // To its last holder.
 	handedOver  bool  // The move to its Successor accepts no loss. It means nothing without one.
 	succession  bool  // It has one.
-	late        bool  // It was revoked for its holder's lateness. Not replicated.
+	late        bool  // It was revoked for its holder's lateness. Before version 9 that is not stored.
 	kept        uint8 // Candidacies. See kept.go.
 
 	Ending     Ending
@@ -245,6 +245,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	}
 	s.request = record.RequestId
 	s.deserted = record.Deserted
+	s.late = record.Succession.GetLate()
 	if record.Revoked {
 		t.markRevoked(n, s)
 	}

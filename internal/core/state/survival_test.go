@@ -105,3 +105,16 @@ func TestAFloorSurvivesARestoreAsABound(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartDoesNotTakeLatenessForAnOperatorsRevocation(t *testing.T) {
+	for late, want := range map[bool]lease.Ending{true: lease.TooLate, false: lease.Ousted} {
+		s := newServer(t)
+		s.do(pb.CallOf(&pb.StandRequest{Node: "n1", Incarnation: s.incarnation, Candidacies: []*pb.Candidacy{{Shard: "a"}}}))
+		s.order(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: "n1", Tokens: []uint64{s.token}, Late: late}}})
+		s.restart()
+		s.order(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: "n1", Tokens: []uint64{s.token}}}})
+		if got := s.Leases.Shard(s.Leases.ShardNamed("a")).Ending; got != want {
+			t.Errorf("the lease has ended as %v, want %v", got, want)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -26,8 +25,6 @@ import (
 
 // It gains a check, with real processes, of the first grants after a restore. It is off because it waits for a minute. Turn it on after a
 // change to restores. See journal/restores.md.
-var waitOutEmbargo = flag.Bool("embargo", false, "wait the minute until a restored cluster grants again")
-
 // restoredFrom founds another cluster on a backup.
 func restoredFrom(t *testing.T, file string) *cluster { return anotherCluster(t).restored(file) }
 
@@ -79,7 +76,7 @@ func TestABackupOfARunningClusterFoundsANewOne(t *testing.T) {
 	node := c.join(client.Config{Name: "n", TTL: time.Minute})
 	next, err := node.Acquire(within(t, patience), "m")
 	refusedWith(t, pb.Reason_RESERVED)(next, err)
-	if !*waitOutEmbargo {
+	if testing.Short() {
 		return
 	}
 	for ; err != nil && time.Since(began) < pb.MaxTTL+patience; time.Sleep(100 * time.Millisecond) {

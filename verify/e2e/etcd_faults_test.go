@@ -111,7 +111,7 @@ func TestARestoredClusterGivesNobodyEtcdsLocksUntilTheOldLeasesHaveEnded(t *test
 	refused(stream.Recv())
 	e.put("/plain", "", 0)
 	equal(t, e.list("/").Count, int64(2))
-	if !*waitOutEmbargo {
+	if testing.Short() {
 		return
 	}
 	for _, err := grant(); err != nil && time.Since(began) < pb.MaxTTL+2*patience; _, err = grant() {

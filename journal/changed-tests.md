@@ -104,10 +104,10 @@ Several are changes to a fault test's limit or workload. Most of those follow [t
 | the audit's pollers and drained intruder | **Weaker.** They bid 0, where they bid at random. The old checks were outdated, but the workload was eased and the checks were not taught the new rule. The audit no longer meets a poller that is behind in a move, or a drained intruder that is ahead |
 | the simulator's `drawPosition` | **Weaker**, say two readers. A node that is asked again within a second bids the highest position, during faults too, so none stays behind. The trial `handover-to-a-laggard` covers that by true positions, under far fewer faults |
 | the model of `FindLeases` | **Weaker.** It lets any paused shard be listed as unled. For a vacant one that nobody stands for it takes the answer's own `holder_expected`, and does not check that the shard is kept for anybody |
-| `TestARestoredKeyspaceGoesBackInNoNumber` | **Weaker** †, and not mended. The old one required a bug. That a restored lease can be kept alive, and that the refusals end, is now checked only with `-embargo`, which no target of the Makefile passes |
+| `TestARestoredKeyspaceGoesBackInNoNumber` | It was weaker †, and is mended. The old one required a bug. That a restored lease can be kept alive, and that the refusals end, was checked only under a flag that nothing passed. CI now waits that minute out |
 | `TestNoCallWorksThroughTheWholeTable` | **Weaker** †, and not mended. It fills in the soundings by hand, so it does not bound the work of sounding out in a drain |
 | `count_outlives_its_leader`, `count_outlives_a_zone`, `TestOneElectionProlongsNoDeadNodesLease` | **Weaker** †. They were right. Two are deleted and one is [expected to fail](bug-election-before-suspicion.md), as the cost of [a fix](bug-resumed-server-forgets-renewals.md). The cases of safety are kept |
-| `learner_does_not_desert` | **Slightly weaker**, say two readers. The faults are the same, but the term is read at the phase `left`, before the change has settled. Nothing checks that the later change of leader is a handover |
+| `learner_does_not_desert` | It was slightly weaker, said two readers, and is mended. The faults are the same, but the term is read at the phase `left`, before the change has settled. The one later change of leader must be a handover |
 | `patroni-move` | **Weaker in part** †. It has more faults, but has lost `--no-pause`, which showed that it can fail, and the standby that was left running on etcd |
 | `loser_waits_longer_on_a_slow_network` | Eased from 40 to 30 ms †. It was not in `e5991674`. The case of 40 ms is kept, and is expected to fail |
 | `python_node.py`, `TestThePythonClientTakesHalfARefusalForNoAnswer` | Nearly as strict †. Losses have the same rates but are now per copy, so hedging hides more of them. An error's text is no longer checked |

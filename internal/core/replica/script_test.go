@@ -128,6 +128,10 @@ func (s *script) play(c command) {
 		for _, name := range c.words {
 			s.say("%s has answered %d", name, len(answerNote(name).FindAllString(s.trace.String(), -1)))
 		}
+	case "handovers": // Each that a leader has begun.
+		for _, found := range handoverNote.FindAllStringSubmatch(s.trace.String(), -1) {
+			s.say("%s %s", found[1], found[2])
+		}
 	case "ready": // What /readyz says.
 		ready := slices.DeleteFunc(slices.Clone(s.Servers), func(server *world.Server) bool { return !server.Up() || !server.Status().Ready })
 		s.say("ready: %v", ready)
@@ -301,6 +305,8 @@ func (s *script) condition(c command) func() bool {
 	s.t.Fatalf("there is no condition %q", c.words[0])
 	return nil
 }
+
+var handoverNote = regexp.MustCompile(`(\w+) +transferring leadership \[(.*)\]`)
 
 func answerNote(name string) *regexp.Regexp {
 	return regexp.MustCompile(" " + name + " +answered a census")

@@ -68,7 +68,8 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	in := bufio.NewReaderSize(conn, sessionBuffer)
 	buf := make([]byte, 0, sessionBuffer)
 	delivery, err := n.cfg.Cluster.readFirstDelivery(in, buf)
-	for ; err == nil; delivery, err = readDelivery(in, buf) {
+	var parts io.Reader = partReader{in, func() { n.step(func(now Instant) { n.core.Receiving(now, dial.Session) }) }}
+	for ; err == nil; delivery, err = readDelivery(parts, buf) {
 		expired := takeUnauthenticated(delivery)
 		n.step(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
 		if expired != nil {
@@ -76,6 +77,20 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 		}
 	}
 	return err
+}
+
+// A partReader tells of each read that leaves much of a frame still to come.
+type partReader struct {
+	io.Reader
+	tell func()
+}
+
+func (r partReader) Read(rest []byte) (int, error) {
+	n, err := r.Reader.Read(rest)
+	if n > 0 && len(rest)-n > sessionBuffer {
+		r.tell()
+	}
+	return n, err
 }
 
 // claimBySession is how a node polls a server, whose first message in a session has its view.
@@ -141,7 +156,7 @@ func (c *Cluster) greet(ctx context.Context, address string, conn net.Conn) (_ n
 	return conn, err
 }
 
-func readDelivery(in *bufio.Reader, buf []byte) (*pb.Delivery, error) {
+func readDelivery(in io.Reader, buf []byte) (*pb.Delivery, error) {
 	payload, err := frame.Read(in, buf)
 	if err != nil {
 		return nil, err

@@ -284,6 +284,9 @@ func (n *Node) Reached(now mono.Instant, id SessionID) { n.routing.Reached(now, 
 // Broke reports that a session has ended, or could not be opened.
 func (n *Node) Broke(now mono.Instant, id SessionID, why error) { n.routing.Broke(now, id, why) }
 
+// Receiving reports that more of a large message has come from a session, though not yet all.
+func (n *Node) Receiving(now mono.Instant, id SessionID) { n.routing.Receiving(now, id) }
+
 // Delivered reports a message from a session.
 func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 	usable := n.routing.Delivered(now, id, d)

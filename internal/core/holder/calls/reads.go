@@ -19,9 +19,17 @@ const maxReadBytes = 6 << 20
 type readWindow struct {
 	open     int // Those that have passed the gate.
 	expected int // Of each: a moving mean, which one large value among small ones soon leaves.
+	// A read that is given up makes room, but its answer still comes. So on a narrow link all could come too late.
+	backedUp bool
 }
 
-func (w *readWindow) hasRoom() bool { return w.fitsBeside(w.open) }
+// watch holds reads back, once a stream is far behind with large answers, until it has brought them all. Another may then be tried.
+func (w *readWindow) watch(now mono.Instant, s *Stream) {
+	behind := !s.Idle() && now.Sub(s.OwedSince()) > timing.HeldBack
+	w.backedUp = now < s.BusyUntil && (w.backedUp || behind)
+}
+
+func (w *readWindow) hasRoom() bool { return !w.backedUp && w.fitsBeside(w.open) }
 
 func (w *readWindow) fitsBeside(reads int) bool { return reads*w.expected < maxReadBytes }
 

@@ -61,6 +61,9 @@ type Stream struct {
 
 	quietSince mono.Instant
 	credit     *pb.Credit
+
+	// BusyUntil is in the future while large answers are arriving, behind which all others wait.
+	BusyUntil mono.Instant
 }
 
 // Idle reports whether the stream owes nothing.
@@ -145,6 +148,7 @@ func (t *Table) Waiting(c Class) bool { return t.ready[c].len() > 0 }
 func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 	if s := streamFor(writing); s != nil {
 		t.credit = s.credit
+		t.reads.watch(now, s)
 	}
 	t.refuseBacklog(now)
 	t.admit(now, false)

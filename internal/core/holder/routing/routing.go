@@ -50,7 +50,7 @@ type Heart interface {
 	Beat(now mono.Instant) (started bool)
 }
 
-// A Router has a node's sessions. Its carriers are among the open ones, and both are nil if none of those is sound.
+// A Router has a node's sessions. Its carriers are among the open ones, and are nil if none of those is sound, or busy with large answers.
 type Router struct {
 	cfg      Config
 	patience time.Duration
@@ -137,6 +137,11 @@ func (r *Router) judge(now mono.Instant) {
 
 // steer gives a lane to the session that ranks highest, and with it the calls that beaten ones owe.
 func (r *Router) steer(now mono.Instant, l calls.Lane) {
+	if s := r.carrier[l]; l == calls.Data && s != nil && s.usable() && !s.refusing && now < s.stream.BusyUntil {
+		// The narrow link may be the node's own. Its reads would then fill the other session too, and leave renewals no way.
+		r.alarm.Set(s.stream.BusyUntil)
+		return
+	}
 	var best *session
 	for _, s := range r.open {
 		if s.sound && (best == nil || r.rank(s, l) > r.rank(best, l)) {

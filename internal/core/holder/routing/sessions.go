@@ -73,6 +73,14 @@ func (r *Router) session(id calls.SessionID) *session {
 	return nil
 }
 
+// Receiving takes a part of a large message. The rest is expected for long enough that TCP can repair a loss.
+func (r *Router) Receiving(now mono.Instant, id calls.SessionID) {
+	if s := r.session(id); s != nil {
+		s.stream.Heard(now)
+		s.stream.BusyUntil = now.Add(dialPatience)
+	}
+}
+
 // Delivered takes a message from a session, and reports whether its answers and notices are to be used.
 // Give each answer to Match.
 func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery) bool {
@@ -92,6 +100,7 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 		return false
 	}
 	s.stream.Credited(d.Credit)
+	s.stream.BusyUntil = min(s.stream.BusyUntil, now.Add(r.limit(r.renewals.usual())))
 	s.crowded = d.Crowded
 	if led {
 		s.stream.Heard(now)

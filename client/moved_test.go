@@ -80,3 +80,24 @@ func TestAConnFollowsANameThoughItsOldAddressStillAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestAWillBeginsWithTheForwardedPortThatItsNodeUses(t *testing.T) {
+	c := newCluster(t)
+	const forwarded = "forwarded.test:7400"
+	way := client.Cluster{Servers: []string{forwarded}, Log: quiet, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		if address != forwarded {
+			return nil, net.ErrClosed
+		}
+		return c.way().Dialer(ctx, c.founders[0])
+	}}
+	node := c.join(t, client.Config{Name: "a", Cluster: way})
+	for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) { // In an election it may use none.
+		servers := node.Will().Servers
+		if servers[0] == forwarded && len(servers) == 1+len(c.founders) {
+			return
+		}
+		if ctx.Err() != nil {
+			t.Fatalf("its will has %v", servers)
+		}
+	}
+}

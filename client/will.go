@@ -34,7 +34,7 @@ type Will struct {
 	// Margin is how long the process's work can outlast it.
 	Margin time.Duration
 
-	// These are as in a [Cluster].
+	// These are as in a [Cluster]. The servers are tried in order.
 	ClusterID string
 	Servers   []string
 	Certs     string
@@ -52,6 +52,10 @@ func (n *Node) Will() Will {
 	}
 	for _, server := range n.servers.GetServers() {
 		w.Servers = append(w.Servers, server.Address)
+	}
+	rand.Shuffle(len(w.Servers), func(i, j int) { w.Servers[i], w.Servers[j] = w.Servers[j], w.Servers[i] })
+	if used := n.core.RenewsAt(); used != "" && !lists(n.servers, used) { // A forwarded port may be the only way in.
+		w.Servers = append([]string{used}, w.Servers...)
 	}
 	return w
 }
@@ -87,18 +91,17 @@ func (w Will) deregister(ctx context.Context, request *pb.DeregisterRequest) err
 	return cluster.relay(ctx, pb.CallOf(request))
 }
 
-// relay has servers pass a call to the leader, in turn from one at random, until it has a final answer. The call must
+// relay has servers pass a call to the leader, in turn, until it has a final answer. The call must
 // be safe to repeat. A Conn would first ask every server who leads, and when a rack's processes die together, it is
 // their handshakes that take the time.
 func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 	outcomes := make(chan error)
-	first := rand.IntN(len(c.Servers))
 	patience := hedgeAfter
 	var trouble error
 	for tries := 0; ctx.Err() == nil; tries++ {
 		go func() {
 			select {
-			case outcomes <- c.relayThrough(ctx, c.Servers[(first+tries)%len(c.Servers)], call):
+			case outcomes <- c.relayThrough(ctx, c.Servers[tries%len(c.Servers)], call):
 			case <-ctx.Done():
 			}
 		}()

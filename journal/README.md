@@ -404,6 +404,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [python-behind-one-address](bug-python-behind-one-address.md) | a Python node behind a forwarded port was passed over | fixed |
 | [python-refuses-bare-ipv6](bug-python-refuses-bare-ipv6.md) | an IPv6 address needed brackets | fixed |
 | [conn-keeps-an-old-address](bug-conn-keeps-an-old-address.md) | a Conn never reached a server whose old IP address still answered | fixed |
+| [coroner-behind-one-address](bug-coroner-behind-one-address.md) | a will had no address that its node could reach | fixed |
 | [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md) | large reads on a narrow link filled both of a node's sessions | fixed |
 | [ready-without-a-link](bug-ready-without-a-link.md) | every `/readyz` said yes while the leader was needed | fixed |
 | [remove-takes-in-a-stranger](bug-remove-takes-in-a-stranger.md) | removing two voters gave a vote to a spare that nobody had named | fixed |

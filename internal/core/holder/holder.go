@@ -122,6 +122,12 @@ func (n *Node) Incarnation() Incarnation { return n.calls.Incarnation() }
 // Stamp names the history that the node has been told of, for its next process. It may be empty, and must not be changed.
 func (n *Node) Stamp() []byte { return n.calls.Stamp() }
 
+// RenewsAt returns the address to which renewals go, which is empty if no session is sound.
+func (n *Node) RenewsAt() string {
+	carrier, _ := n.routing.Carriers()
+	return carrier.Address
+}
+
 // Err is nil until the Node has ended. After that it does nothing more.
 func (n *Node) Err() error { return n.err }
 

@@ -186,6 +186,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
 | [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
+| [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
@@ -440,8 +441,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [router-sleeps-through-its-age](bug-router-sleeps-through-its-age.md) | a router's table did not age while its machine was suspended | fixed |
 | [shared-state-file-goes-back](bug-shared-state-file-goes-back.md) | a state file that was shared could go back to an older list of servers | fixed |
 | [tilde-in-discovery](bug-tilde-in-discovery.md) | `discovery: file:~/list` looked in a folder named `~` | fixed |
-| [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | a step of the upgrade |
-| [pg-failover-in-an-upgrade](bug-pg-failover-in-an-upgrade.md) | a PostgreSQL standby of an earlier version does not follow one that was upgraded and then promoted | a step of the upgrade |
 | [hold-kills-its-parent](bug-hold-kills-its-parent.md) | the fuse killed the shell that had started `hold` | fixed |
 | [hung-hook-stops-publishing](bug-hung-hook-stops-publishing.md) | one hung `--on-change` stopped `cluster publish` for good | fixed |
 | [watchdog-reads-a-bad-certificate](bug-watchdog-reads-a-bad-certificate.md) | a watchdog could not release while the certificate was half replaced | fixed |
@@ -668,6 +667,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [vouch-for-an-earlier-copy](bug-vouch-for-an-earlier-copy.md) | the documented move, typed a second time, vouched for the first copy and deleted the original | fixed |
 | [vouched-servers-wait](bug-vouched-servers-wait.md) | the status promised that a bare majority of vouched servers carries on | fixed |
 | [old-server-captures-a-node](bug-old-server-captures-a-node.md) | after a restore, a client with no id stays with an old server that answers first | partly fixed |
+| [pg-failover-in-an-upgrade](bug-pg-failover-in-an-upgrade.md) | a PostgreSQL standby of an earlier version does not follow one that was upgraded and then promoted | open |
 | [pg-backup-excuses](bug-pg-backup-excuses.md) | while a backup ran, a PostgreSQL primary that could not commit never gave way | fixed |
 | [pg-stuck-replay](bug-pg-stuck-replay.md) | a PostgreSQL standby whose replay was stuck won the lease, and kept it for a minute | fixed |
 | [pg-reboot-beside-an-empty-node](bug-pg-reboot-beside-an-empty-node.md) | after a reboot, no PostgreSQL node is promoted while another is empty | open |

@@ -1,6 +1,6 @@
 # old-hold-cannot-restart: the `hold` and the Go client of e249da6 cannot register twice under one name
 
-**Not fixed, and now a step of the upgrade:** only programs of e5991674 are promised to keep working. A model that tested e5991674 found it, in 6 of 6 runs. The `hold` of 6f57596e restarted.
+**Open,** until those nodes are upgraded. A model that tested e5991674 found it, in 6 of 6 runs. The `hold` of 6f57596e restarted.
 
 **The cause.** They send no `if_none_since`, and since format 8 a registration with none can only create a name.
 
@@ -9,4 +9,4 @@ A server could date it by when its session was opened, but only TLS shows that t
 
 **What was done.** The changelog and the page on upgrading said that such nodes need no change. They now say to upgrade them first.
 
-**The test** was an expected failure, which asked for such a registration to be accepted. The refusal is meant, so it was removed.
+**The test.** `TestANodeThatGivesNoDateCanRestart` is expected to fail.

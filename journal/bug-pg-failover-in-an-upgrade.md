@@ -1,6 +1,6 @@
 # pg-failover-in-an-upgrade: a standby of an earlier version does not follow one that was upgraded and then promoted
 
-**Not fixed, and now a step of the upgrade:** the fault is in programs from before e5991674, whose own standbys follow a new primary. Found by a tester who had not written the code, with the real programs of `ea29f3c` and `e249da6`. No row is lost.
+**Open.** Found by a tester who had not written the code, with the real programs of `ea29f3c` and `e249da6`. No row is lost.
 
 **How it showed.** One standby had been upgraded, and the primary was killed while the other was half a second behind. The upgraded one was promoted. Nothing committed until the lost machine had returned.
 
@@ -14,4 +14,4 @@ That code is in the old programs, and the new primary's settings are what its sa
 | drain the upgraded standby | no help: it was promoted all the same, and nothing committed in 25 s |
 | upgrade the other standby when it has happened | commits resumed, and no row was lost. The changelog now says to do this |
 
-**The test** was an expected failure, which held the present setting against the rule of `ea29f3c`. No change could make it pass, so it was removed.
+**Test.** `TestAStandbyThatHasYetToBeUpgradedFollowsAPrimaryThatHasBeen` in `examples/postgres` is expected to fail. It holds the present setting against the rule of `ea29f3c`, and runs no old program.

@@ -14,7 +14,7 @@ function fail(test) {
 stack-- > 0 || /^[ \t]/ && !/^ *--- / { keep(current, $0); next }
 { current = "" }
 /^FAIL\t/ && all[NR - 1] != "FAIL" { keep("verdicts", all[NR - 2]); keep("verdicts", all[NR - 1]) } # The process ended by itself.
-/FAIL|BROKEN|broke a promise/ { keep("verdicts", $0) }
+/FAIL|BROKEN|broke a promise|^seed [0-9]+: / { keep("verdicts", $0) }
 
 END {
 	for (i = 1; i <= lines["verdicts"] && i <= 10; i++) print said["verdicts", i]

@@ -707,3 +707,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | twelve healed servers elect nobody within 2 s | open |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | open |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | after power cuts in a reshape, a census waited for ever for an entry that only a newcomer had | fixed |
+| [election-prolongs-dead-sessions](bug-election-prolongs-dead-sessions.md) | a node kept dead connections to every voter for ten seconds | fixed |

@@ -44,6 +44,10 @@ func (e *estimate) add(now mono.Instant, took time.Duration) {
 	e.at = now
 }
 
+func (e *estimate) lowerTo(other estimate) {
+	*e = estimate{min(e.average, other.average), min(e.last, other.last), min(e.beforeLast, other.beforeLast), other.at}
+}
+
 func (e *estimate) lately() time.Duration { return min(e.last, e.beforeLast) }
 func (e *estimate) usual() time.Duration  { return max(e.average, e.lately()) }
 
@@ -185,13 +189,14 @@ func (r *Router) widestGap() (gap time.Duration) {
 	return gap
 }
 
-// beginTerm has every session start level with the best, since the last leader's links may have been to blame.
+// beginTerm has no session start behind the best, since the last leader's links may have been to blame. It makes none seem
+// slower than it was, or a dead one would be waited for many times as long.
 func (r *Router) beginTerm(now mono.Instant) {
 	r.termBegan = now
 	for _, s := range r.open {
 		for l, best := range r.carrier {
 			if best != nil && s.ways[l].beaten {
-				s.ways[l].pings = best.ways[l].pings
+				s.ways[l].pings.lowerTo(best.ways[l].pings)
 			}
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -61,7 +61,7 @@ func (o *Operator) outcome(ctx context.Context, change *pb.Change) (*pb.Change, 
 // OvertakeReshapes keeps any reshape that is on its way from beginning, by a cancel that finds nothing. One may just have begun, so it
 // returns the status after that.
 func (o *Operator) OvertakeReshapes(ctx context.Context) (*pb.StatusResponse, error) {
-	const noChange = math.MaxUint64 // So a late copy cancels none.
+	noChange := 1<<63 | rand.Uint64() // So a late copy cancels none, and no other command's answer passes for ours.
 	if _, err := o.Cluster.Cancel(ctx, &pb.CancelRequest{Change: noChange}); err != nil && pb.RefusalOf(err).GetReason() != pb.Reason_NOT_FOUND {
 		return nil, err
 	}

@@ -97,3 +97,36 @@ func TestALateReshapeUndoesNoneThatJoinedAChangeAtItsEnd(t *testing.T) {
 		t.Errorf("the refusal is %v", refusal)
 	}
 }
+
+func TestACopyOfATransferToTheSittingLeaderOutdatesNoNewerOne(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	leader, other := s.Leader(), s.followers()[0]
+	first := s.datedTransfer(leader)
+	s.ask(leader, first)
+	newer := s.datedTransfer(other)
+	if answer := s.ask(leader, first); answer.GetTransfer().GetLeader() != leader.Name {
+		t.Errorf("the answer to the copy is {%v}", answer)
+	}
+	if answer := s.ask(leader, newer); answer.GetTransfer().GetLeader() != other.Name {
+		t.Errorf("the answer to the newer transfer is {%v}", answer)
+	}
+}
+
+func TestACancelThatFindsNothingIsAnsweredOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	for _, server := range s.Servers {
+		server.SlowSyncs(Range{2 * time.Second, 2 * time.Second})
+	}
+	var answer *pb.Answer
+	for range 20 {
+		answer = nil
+		s.Servers[0].Call(pb.CallOf(&pb.CancelRequest{Change: 1 << 63}), func(a *pb.Answer) { answer = a })
+		s.await("an answer", time.Minute, func() bool { return answer != nil })
+		if answer.GetRefusal().GetReason() == pb.Reason_NOT_FOUND {
+			return
+		}
+	}
+	t.Errorf("the last answer is {%v}", answer)
+}

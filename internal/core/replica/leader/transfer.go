@@ -164,7 +164,7 @@ func (t *transferrer) decide(c *requests.Call, office *lease.Office) *pb.Answer 
 	late, tooOld := office.Judge(c.Call, "the choice of leader", t.keptAt, false)
 	switch {
 	case only == t.Env.ID:
-		return t.stay(c, office)
+		return t.stay(c, office, late)
 	case late && c.InDoubt:
 		return nil
 	case late:
@@ -182,13 +182,14 @@ func (t *transferrer) decide(c *requests.Call, office *lease.Office) *pb.Answer 
 }
 
 // stay serves a request for us to lead. One that has a date overtakes the transfers of this term that are on their way, so it
-// moves the revision past their dates before it is answered.
-func (t *transferrer) stay(c *requests.Call, office *lease.Office) *pb.Answer {
-	if c.Date() != nil && !c.InDoubt {
-		c.InDoubt = true
+// moves the revision past their dates before it is answered. One that is itself late would only overtake newer ones.
+func (t *transferrer) stay(c *requests.Call, office *lease.Office, late bool) *pb.Answer {
+	term := c.GetTransfer().IfTerm
+	if c.Date() != nil && !c.InDoubt && !late && (term == 0 || term == t.Raft.Role().Term) {
 		t.keptAt = office.Revision() + 1
 		office.Propose(&wire.Command{Kind: &wire.Command_Step{Step: &wire.Step{Kind: wire.Step_BARRIER}}}) // Of no configuration, and so void.
 	}
+	c.InDoubt = c.InDoubt || c.Date() != nil
 	if c.InDoubt && (office.Revision() < t.keptAt || t.underWay()) {
 		return nil
 	}

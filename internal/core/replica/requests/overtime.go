@@ -105,7 +105,7 @@ func (c *Call) retried() bool { return c.attendedAt != 0 && c.unattended == nil 
 // mayGoOn reports whether a retry could use the call's answer. A grant's time counts from when it was asked for, and its
 // retry is answered from the state, with no commit.
 func (c *Call) mayGoOn() bool {
-	return c.Kind.Is(pb.Logged) && c.GetAcquire() == nil && c.GetAccept() == nil
+	return c.Kind.Is(pb.Logged) && c.GetAcquire() == nil && c.GetAccept() == nil || c.GetCancel().GetChange() != 0
 }
 
 // identified reports whether an equal request is a copy of this one. If not it may be a new wish, which must not be

@@ -598,6 +598,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [all-disks-turn-slow](bug-all-disks-turn-slow.md) | an election took 17 syncs if every disk turned slow as it began | fixed |
 | [late-transfer-outdates-a-newer](bug-late-transfer-outdates-a-newer.md) | a copy of a transfer to the sitting leader had a newer transfer refused | fixed |
 | [cancel-gives-up-on-slow-disks](bug-cancel-gives-up-on-slow-disks.md) | `cluster cancel` with nothing in flight gave up when syncs took 2 s | fixed |
+| [acceptance-misreports](bug-acceptance-misreports.md) | `accept-loss` passed for complete when it was not | fixed |
 | [late-reshape-or-transfer](bug-late-reshape-or-transfer.md) | a delayed reshape or transfer undid a later call that had found nothing to do | fixed |
 | [reshape-takes-effect-twice](bug-reshape-takes-effect-twice.md) | one command whose answer was lost began two changes | fixed |
 | [switch-off-a-voter](bug-switch-off-a-voter.md) | a reshape could call a server that stayed "safe to switch off" | fixed |

@@ -111,7 +111,7 @@ func statusSummary(s *pb.StatusResponse) string {
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, s.Change.Describe(), words(s.Change.Phase))
 	}
-	return summary + describeVersions(s) + describeHealing(s) + describeLoss(s.LostHistory) + describeOtherHistories(s.OtherHistories)
+	return summary + describeVersions(s) + describeHealing(s) + describeLoss(s.LostHistory) + describeOtherHistories(s)
 }
 
 // stateOf puts the leader's view of a server into words.

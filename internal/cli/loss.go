@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/wire"
 )
 
 const lossAdvice = `Acknowledged writes may be missing, and tokens may be issued twice. If servers were put back to an earlier disk or image, stop them
@@ -33,18 +35,29 @@ func describeLoss(lost *pb.LostHistory) string {
 	return text.String() + lossAdvice
 }
 
-func describeOtherHistories(addresses []string) string {
+func describeOtherHistories(status *pb.StatusResponse) string {
+	addresses := status.OtherHistories
 	if len(addresses) == 0 {
 		return ""
 	}
 	return "\nHISTORY IS LOST: the cluster lacks what was committed at " + strings.Join(addresses, ", ") + ".\n" +
 		"To keep that, and give up what was written since, stop every server and run `tenure recover` there.\n" +
-		"To give it up, run `tenure cluster accept-loss`. If you only empty such a server, its tokens are issued again.\n"
+		"To give it up, run `tenure cluster accept-loss`. If you only empty such a server, its tokens are issued again.\n" + afterAcceptance(status)
+}
+
+// afterAcceptance is empty unless an acceptance leaves work for the operator.
+func afterAcceptance(status *pb.StatusResponse) string {
+	if len(status.OtherHistories) == 0 || wire.RulesAt(status.Version) >= wire.RulesOf9 {
+		return ""
+	}
+	return "At this cluster's version, accepting the loss does not end the alarm. After it, stop the server at " + strings.Join(status.OtherHistories, " and at ") +
+		",\nempty its directory and start it. Then run `tenure cluster upgrade`: until then etcd's revisions may repeat.\n"
 }
 
 type clusterAcceptLoss struct{}
 
 func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	began := time.Now()
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
@@ -56,6 +69,9 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	if err != nil {
 		return err
 	}
+	if !tookEffect(status, accepted, time.Since(began)) {
+		return errors.New("the leader no longer saw a loss, and accepted none; keep the server that has the other history running, and ask again")
+	}
 	if err := o.AwaitEpoch(ctx, status); err != nil {
 		return fmt.Errorf("the loss is accepted, but keep the servers of the lost history away until `tenure cluster status` shows a new configuration: %w", err)
 	}
@@ -63,5 +79,10 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	if status.LostHistory != nil {
 		text = count(status.LostHistory.Barred, "node") + " may register again, and " + text
 	}
-	return p.print(accepted, text)
+	return p.print(accepted, strings.TrimSpace(text+"\n"+afterAcceptance(status)))
+}
+
+// tookEffect tells an acceptance from a call that found nothing to accept. Only a leap moves the revision by more than one in a microsecond.
+func tookEffect(before *pb.StatusResponse, accepted *pb.AcceptLossResponse, took time.Duration) bool {
+	return accepted.Nodes > 0 || accepted.Revision > before.Revision+uint64(took.Microseconds())
 }

@@ -45,9 +45,9 @@ func TestALargeWriteOnThinLinksSucceedsByRetrying(t *testing.T) {
 	}
 }
 
-func TestMostRelayedWritesSucceedWithRoundTripsNearASecond(t *testing.T) {
-	t.Parallel()
-	bug, c := known.Bug(t, "lossy-leader-stays"), idle(t, 1, 3)
+// farApart returns a cluster with round trips of 0.9 s, and a way to send a write through a follower.
+func farApart(t *testing.T, servers int) (c *cluster, put func(id uint64) *pb.Refusal) {
+	c = idle(t, 1, servers)
 	c.Run(time.Second)
 	relay := func(call *pb.Call) (answer *pb.Answer) {
 		c.Servers[slices.IndexFunc(c.Servers, func(s *world.Server) bool { return s != c.Leader() })].Relay(call, func(a *pb.Answer) { answer = a })
@@ -62,12 +62,44 @@ func TestMostRelayedWritesSucceedWithRoundTripsNearASecond(t *testing.T) {
 	if c.Run(20 * time.Second); !c.RunUntil(10*time.Second, func() bool { return c.Leader() != nil }) {
 		t.Fatal("nobody leads")
 	}
+	return c, func(id uint64) *pb.Refusal {
+		refusal := relay(pb.CallOf(&pb.PutRequest{Shard: "s", Token: token, Node: "n", Incarnation: incarnation, Key: "k", RequestId: id})).GetRefusal()
+		if refusal != nil && !refusal.Reason.Transient() {
+			t.Fatal(refusal)
+		}
+		return refusal
+	}
+}
+
+func TestARelayedWriteSucceedsByOneRetryWithRoundTripsNearASecond(t *testing.T) {
+	t.Parallel()
+	for _, servers := range []int{3, 5} {
+		c, put := farApart(t, servers)
+		for id := uint64(1); id <= 10; id++ {
+			began := c.Now()
+			refusal := put(id)
+			if took := c.Now() - began; took > world.Promptly {
+				t.Errorf("%d servers: write %d is kept open for %v", servers, id, took)
+			}
+			if refusal != nil {
+				c.Run(refusal.RetryAfter.AsDuration())
+				refusal = put(id)
+			}
+			if refusal != nil {
+				t.Errorf("%d servers: the retry of write %d: %v", servers, id, refusal)
+			}
+		}
+	}
+}
+
+func TestMostRelayedWritesSucceedWithRoundTripsNearASecond(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "lossy-leader-stays")
+	_, put := farApart(t, 3)
 	refused := 0
 	for id := range uint64(10) {
-		if refusal := relay(pb.CallOf(&pb.PutRequest{Shard: "s", Token: token, Node: "n", Incarnation: incarnation, Key: "k", RequestId: id + 1})).GetRefusal(); refusal != nil {
-			if refused++; !refusal.Reason.Transient() {
-				t.Fatal(refusal)
-			}
+		if put(id+1) != nil {
+			refused++
 		}
 	}
 	if refused > 5 {

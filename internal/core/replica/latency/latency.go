@@ -182,7 +182,7 @@ func (g *Gauge) quickest(takes func(id uint64) time.Duration) time.Duration {
 }
 
 // UsualCommit is how long a write usually waits for disks: the leader's, and those of a majority that it
-// reaches. It is zero if there is no such majority, since there is then no use in waiting.
+// reaches. It is zero if there is no such majority, since there is then no use in waiting. What a follower is told includes their round trip.
 func (g *Gauge) UsualCommit() time.Duration {
 	switch leader := g.raft.Role().Leader; {
 	case leader == g.env.ID:
@@ -219,8 +219,5 @@ func (g *Gauge) Tell(gossip *wire.Gossip) {
 	if g.raft != nil {
 		gossip.SyncNanos = int64(g.UsualSync(g.env.ID))
 		gossip.PauseNanos = int64(g.pauses.likely(g.env.Now))
-	}
-	if g.raft.Leads() {
-		gossip.UsualCommitNanos = int64(g.UsualCommit())
 	}
 }

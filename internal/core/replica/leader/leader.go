@@ -257,6 +257,7 @@ func (t *Term) Changed(changes lease.Changes) { t.desk.chooser.Changed(t.State.L
 // Tell adds to gossip what only a leader knows.
 func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.WaitNanos = int64(t.Wait())
+	g.UsualCommitNanos = int64(t.Requests.UnqueuedCommit())
 	progress := t.Raft.Progress(p.ID)
 	if t.InOffice() {
 		g.LeaderTerm = t.number

@@ -67,8 +67,11 @@ func (t *Table) tickLoad() {
 	l.Lagging = l.governor.Credit().Gap() > 0
 }
 
-// UnqueuedCommit is how long a commit takes that waits for nothing but disks and distance.
+// UnqueuedCommit is how long a commit takes that waits for nothing but disks and distance. A follower has that from its leader.
 func (t *Table) UnqueuedCommit() time.Duration {
+	if t.local == nil {
+		return t.disks.UsualCommit()
+	}
 	return t.disks.UsualCommit() + t.load.governor.RoundTrip()
 }
 

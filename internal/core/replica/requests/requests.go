@@ -286,11 +286,11 @@ func (t *Table) Reroute() {
 	}
 }
 
-// Timeout is how long a call may stay open. It stretches only when disks or servers are usually too slow for the promise. Refusing each write just
+// Timeout is how long a call may stay open. It stretches only when disks, links or servers are usually too slow for the promise. Refusing each write just
 // before it commits would then let none ever be confirmed. Its caller does not wait for all of it (overtime.go).
 func (t *Table) Timeout() time.Duration {
 	// A commit is taken to miss up to three slices of a server that is throttled. Those are allowed for once, and not for each commit.
-	commit, paused := t.disks.UsualCommit(), 3*t.disks.LongestPause()
+	commit, paused := t.UnqueuedCommit(), 3*t.disks.LongestPause()
 	return max(timing.CallTimeout, min(3*commit, timing.CallTimeout+paused+3*max(0, commit-paused)))
 }
 

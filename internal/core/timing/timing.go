@@ -62,6 +62,12 @@ const (
 	RetrySpread  = 200 * time.Millisecond
 )
 
+// Carriage is how much longer so many bytes may take to pass between two servers than the limits above allow for. They have room for a
+// quarter of a mebibyte on a link that carries one in a second.
+func Carriage(bytes int) time.Duration {
+	return time.Duration(max(0, bytes-256<<10)) * time.Second >> 20
+}
+
 // ReplicaWait is how long a vacant shard waits for a replica that declines it and may be the furthest, or for one to catch up after
 // planned work. That is time for a database to restart as a standby.
 const ReplicaWait = 5 * time.Second

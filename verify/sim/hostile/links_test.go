@@ -12,11 +12,8 @@ import (
 	"tenure/verify/sim/world"
 )
 
-// The value needs a second to reach the leader, and another to leave it.
-func TestALargeWriteOnThinLinksSucceedsByRetrying(t *testing.T) {
-	t.Parallel()
-	bug := known.Bug(t, "large-write-on-thin-links")
-	c := idle(t, 1, 3)
+// putLarge sends the largest value through a follower once the trouble has begun, and retries it for a time. It returns the last refusal.
+func (c *cluster) putLarge(t *testing.T, within time.Duration, trouble func()) *pb.Refusal {
 	c.Run(time.Second)
 	follower := c.Servers[slices.IndexFunc(c.Servers, func(s *world.Server) bool { return s != c.Leader() })]
 	ask := func(call *pb.Call) (answer *pb.Answer) {
@@ -30,17 +27,55 @@ func TestALargeWriteOnThinLinksSucceedsByRetrying(t *testing.T) {
 	acquire := &pb.AcquireRequest{Shard: "s", Node: "n", Incarnation: incarnation, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
 	token := ask(pb.CallOf(acquire)).GetAcquire().GetToken()
 
-	join(c.Servers, c.Servers, world.Link{BytesPerSecond: 1e6})
+	c.troubleBegins()
+	trouble()
 	put := pb.CallOf(&pb.PutRequest{Shard: "s", Token: token, Node: "n", Incarnation: incarnation, Key: "k", Value: make([]byte, pb.MaxValueBytes), RequestId: 1})
 	for began := c.Now(); ; c.Run(100 * ms) {
 		switch refusal := ask(put).GetRefusal(); {
 		case refusal == nil:
-			return
+			return nil
 		case !refusal.Reason.Transient():
 			t.Fatal(refusal)
-		case c.Now() > began+10*time.Second:
-			bug.Errorf("after 10 s of retries: %v", refusal)
-			return
+		case c.Now() > began+within:
+			return refusal
+		}
+	}
+}
+
+func (c *cluster) putLargeOnThinLinks(t *testing.T, bytesPerSecond int) *pb.Refusal {
+	return c.putLarge(t, 10*time.Second, func() { join(c.Servers, c.Servers, world.Link{BytesPerSecond: bytesPerSecond}) })
+}
+
+// On the thinnest, the value needs a second to reach the leader, and another to leave it.
+func TestALargeWriteOnThinLinksSucceedsByRetrying(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int{2e6, 15e5, 1e6} {
+		c := idle(t, 1, 3)
+		if refusal := c.putLargeOnThinLinks(t, rate); refusal != nil {
+			t.Errorf("at %d bytes a second, after 10 s of retries: %v", rate, refusal)
+		}
+		if c.term() != c.termBefore {
+			t.Errorf("at %d bytes a second, %d terms have begun", rate, c.term()-c.termBefore)
+		}
+	}
+}
+
+func TestALargeWriteOnVeryThinLinksSucceedsByRetrying(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "large-write-on-thin-links")
+	if refusal := idle(t, 1, 3).putLargeOnThinLinks(t, 5e5); refusal != nil {
+		bug.Errorf("after 10 s of retries: %v", refusal)
+	}
+}
+
+func TestALargeWriteKeepsNoSickLeaderBeyondThePromise(t *testing.T) {
+	t.Parallel()
+	for _, link := range []world.Link{choked, entryless} {
+		c := idle(t, 1, 3)
+		refusal := c.putLarge(t, world.Promptly, func() { join(c.fallsIll(c.Leader()), c.sound, link) })
+		took := c.Now() - c.servedAt
+		if t.Logf("%+v: %v", link, took); refusal != nil || took > world.Promptly {
+			t.Errorf("%+v: after %v the refusal is %v", link, took, refusal)
 		}
 	}
 }

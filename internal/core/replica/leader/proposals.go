@@ -12,6 +12,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -59,13 +60,14 @@ func (p *proposals) wait() time.Duration {
 	return p.Env.Since(p.entries[0].proposedAt)
 }
 
-// uncommittedFor is how long the oldest entry has waited for a majority.
+// uncommittedFor is how long the oldest entry has waited for a majority, beyond what its size explains.
 func (p *proposals) uncommittedFor() time.Duration {
 	committed := p.Raft.Hard().GetCommit() - p.State.Applied.Index
 	if committed >= uint64(len(p.entries)) {
 		return 0
 	}
-	return p.Env.Since(p.entries[committed].proposedAt)
+	oldest := p.entries[committed]
+	return max(0, p.Env.Since(oldest.proposedAt)-timing.Carriage(oldest.bytes))
 }
 
 // add queues a call for the log, in the form given.

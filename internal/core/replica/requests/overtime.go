@@ -37,7 +37,7 @@ type outcome struct {
 }
 
 // GoesOn is the message for a caller whose call is left unattended.
-const GoesOn = "the call is waiting for slow disks; send it here again, with its request id, to learn its outcome"
+const GoesOn = "the call is waiting for slow disks or links; send it here again, with its request id, to learn its outcome"
 
 // An answer waits this long for a retry. That is several times the longest hint, which HTTP rounds up to a second.
 const unclaimedFor = 10 * time.Second
@@ -130,7 +130,7 @@ func (t *Table) outOfPatience(since mono.Instant) bool {
 func (t *Table) dismiss(c *Call) {
 	switch {
 	case c.Answered():
-	case t.overdue(t.env.Since(c.timedFrom())):
+	case t.outOfTime(c):
 		t.expire(c)
 	case t.keeps(c) && (c.identified() || c.InDoubt && !c.applied):
 		t.send(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, GoesOn).After(t.Policy.RetryHint()).Answer())

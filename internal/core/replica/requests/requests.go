@@ -94,6 +94,9 @@ func (c *Call) Renews() uint64 {
 // as much as to serve it, and its node would join the same queue again, so a queue that once stood at the timeout would renew nothing.
 func (c *Call) timedFrom() mono.Instant { return c.Arrived.Add(c.excused) }
 
+// carriage is the time that a large value is allowed for each link between servers. It was in no queue meanwhile, so a leader excuses that too.
+func (c *Call) carriage() time.Duration { return timing.Carriage(len(c.GetPut().GetValue())) }
+
 // mayResend reports whether a relay may send another copy of a call that is in doubt. The caller sent only
 // one, so it is not enough for the call to be idempotent.
 func (c *Call) mayResend() bool { return c.Kind.Repeat == pb.AtMostOnce }
@@ -171,6 +174,9 @@ func (t *Table) admit(c *Call, arrived mono.Instant) {
 		c.excused = t.env.Since(c.Arrived)
 	}
 	c.Kind = c.Call.Kind()
+	if c.from.via != 0 {
+		c.excused = min(t.env.Since(c.Arrived), c.carriage())
+	}
 	refusal := t.refuseEntry(c)
 	t.open[c.Kind.Class] += c.Kind.Weight // Until it is answered, even with a refusal.
 	if refusal != nil {
@@ -309,6 +315,15 @@ func (t *Table) overdue(waited time.Duration) bool {
 	return waited >= timing.CallTimeout && waited >= t.Timeout()
 }
 
+// outOfTime allows for the links that a call has to cross once it has been passed on: from a relay to the leader, and from that to its followers.
+func (t *Table) outOfTime(c *Call) bool {
+	waited := t.env.Since(c.timedFrom())
+	if c.InDoubt {
+		waited -= 2 * c.carriage()
+	}
+	return t.overdue(waited)
+}
+
 // Tick refuses the calls that have waited for too long.
 func (t *Table) Tick() {
 	t.expireOverdue(&t.byAge)
@@ -323,7 +338,7 @@ func (t *Table) Tick() {
 }
 
 func (t *Table) expireOverdue(byAge *[]*Call) {
-	overdue := func(c *Call) bool { return !c.retried() && t.overdue(t.env.Since(c.timedFrom())) }
+	overdue := func(c *Call) bool { return !c.retried() && t.outOfTime(c) }
 	for len(*byAge) > 0 && ((*byAge)[0].Answered() || overdue((*byAge)[0])) {
 		if c := queue.Shift(byAge); !c.Answered() {
 			t.expire(c)

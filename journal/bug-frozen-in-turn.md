@@ -13,4 +13,8 @@ so one throttled server does not slow everybody's recovery from a cut.
 **Cost.** A server that is regularly frozen for over a third of a second replaces a cut link later.
 
 **What is left.** That is longer than a lease. `TestServersThatAreFrozenInTurnElectWithinALease` in `verify/sim/hostile` takes 24 s, and is expected to fail. No rule could meet 2 s: each message waits up to 1.5 s for its receiver's turn,
-so a pre-vote, a vote and a commit take 9 s. The rest is spent on learning, and nothing has been tried against it.
+so a pre-vote, a vote and a commit take 9 s. The rest is spent on learning.
+
+**What has been tried.** Four changes, in that test: believing a pause after two of them and not four; after one; raising the limit on silence to 1.6 s at its first doubling; and never stepping down for want of a majority.
+Each took 13.5 s, and so did the last three together, with no cap on that limit. That is nine turns, and the lease lasts for under seven. None was kept, since none saves a lease, and each is slower to give up a leader
+([old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md)). A cure would need an election with fewer crossings.

@@ -33,3 +33,8 @@ The troubles of four seeds that had failed (1036, 4000036, 4003420 and 4009072) 
 
 So this is rarer and not cured; those five were not traced. Over the first 5,000 seeds, the worst zoned cluster went from 2.09 to 1.72 s, and the worst rebooted one from 1.18 to 1.61 s.
 Each server judges lapses by itself, so two can back different servers until one is accused.
+
+**A shorter trial failed.** A leader that had yet to take office was allowed the greater of its patience, and half of that plus the disks' time, and not their sum. Nine seeds of the four that lose their entries had taken 2.06 to 2.08 s.
+Four then took 1.81 to 1.86 s, and five 2.37 to 2.38 s. The worse ones were not traced. To overlap the votes' syncs [failed too](bug-election-outlasts-a-lease.md).
+
+Three of seven take 2.29 s if the first is [allowed for a large write](bug-large-write-on-thin-links.md).

@@ -15,3 +15,6 @@ Either way nothing was written until the read ended.
 
 **What is left.** If no other server that runs has the entries, and the follower is needed, writes wait for the read. `TestWritesGoOnThoughTheOnlyLogWithWhatAVoterLacksHangsInARead` shows it. A second read would cure that in the simulator
 alone: on a real disk it waits for the same page. A snapshot in its place takes longer than the promise, and comes from the same disk. Just after an outage, such a leader also has [the doubled limit](bug-patience-outlasts-its-cause.md).
+
+No rule of elections can cure that case. A commit needs the lagging voter, which can take no entry before those that it lacks. It may not lead, since they are committed. Their only copies are on a dead server and behind the read that hangs.
+To keep them in memory would only move the fault to a voter that is further behind.

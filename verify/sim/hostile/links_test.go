@@ -74,14 +74,14 @@ func TestALargeWriteKeepsNoSickLeaderBeyondThePromise(t *testing.T) {
 		c := idle(t, 1, 3)
 		refusal := c.putLarge(t, world.Promptly, func() { join(c.fallsIll(c.Leader()), c.sound, link) })
 		took := c.Now() - c.servedAt
-		if t.Logf("%+v: %v", link, took); refusal != nil || took > world.Promptly {
+		if refusal != nil || took > world.Promptly {
 			t.Errorf("%+v: after %v the refusal is %v", link, took, refusal)
 		}
 	}
 }
 
-// farApart returns a cluster with round trips of 0.9 s, and a way to send a write through a follower.
-func farApart(t *testing.T, servers int) (c *cluster, put func(id uint64) *pb.Refusal) {
+// farApart returns a cluster with long round trips, and a way to send a write through a follower.
+func farApart(t *testing.T, servers int, roundTrip time.Duration) (c *cluster, put func(id uint64) *pb.Refusal) {
 	c = idle(t, 1, servers)
 	c.Run(time.Second)
 	relay := func(call *pb.Call) (answer *pb.Answer) {
@@ -93,7 +93,7 @@ func farApart(t *testing.T, servers int) (c *cluster, put func(id uint64) *pb.Re
 	}
 	incarnation := relay(pb.CallOf(&pb.RegisterRequest{Node: "n"})).GetRegister().GetIncarnation()
 	token := relay(pb.CallOf(&pb.AcquireRequest{Shard: "s", Node: "n", Incarnation: incarnation, Ttl: durationpb.New(pb.MaxTTL)})).GetAcquire().GetToken()
-	join(c.Servers, c.Servers, world.Link{Delay: exactly(450 * ms)})
+	join(c.Servers, c.Servers, world.Link{Delay: exactly(roundTrip / 2)})
 	if c.Run(20 * time.Second); !c.RunUntil(10*time.Second, func() bool { return c.Leader() != nil }) {
 		t.Fatal("nobody leads")
 	}
@@ -109,7 +109,7 @@ func farApart(t *testing.T, servers int) (c *cluster, put func(id uint64) *pb.Re
 func TestARelayedWriteSucceedsByOneRetryWithRoundTripsNearASecond(t *testing.T) {
 	t.Parallel()
 	for _, servers := range []int{3, 5} {
-		c, put := farApart(t, servers)
+		c, put := farApart(t, servers, 900*ms)
 		for id := uint64(1); id <= 10; id++ {
 			began := c.Now()
 			refusal := put(id)
@@ -130,7 +130,7 @@ func TestARelayedWriteSucceedsByOneRetryWithRoundTripsNearASecond(t *testing.T) 
 func TestMostRelayedWritesSucceedWithRoundTripsNearASecond(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "lossy-leader-stays")
-	_, put := farApart(t, 3)
+	_, put := farApart(t, 3, 950*ms)
 	refused := 0
 	for id := range uint64(10) {
 		if put(id+1) != nil {
@@ -138,6 +138,6 @@ func TestMostRelayedWritesSucceedWithRoundTripsNearASecond(t *testing.T) {
 		}
 	}
 	if refused > 5 {
-		bug.Errorf("%d writes of 10 are refused, though each needs only 1.8 s", refused)
+		bug.Errorf("%d writes of 10 are refused, though each needs only 1.9 s", refused)
 	}
 }

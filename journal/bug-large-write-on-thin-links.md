@@ -14,7 +14,7 @@ Small writes were served again within a second of the last retry.
 **Cause.** Three limits took no account of size. A leader is accused once its oldest entry has waited for half a second. A relayed write is dropped if it is a second old when it arrives (`Table.tooOld`).
 And a call ends after 1.5 s unless *disks* are slow, so that each retry sends the whole value again, behind the last.
 
-**Fix.** All three now allow a second a mebibyte for what is over 256 KiB (`timing.Carriage`). A leader takes that off its oldest entry's wait, and off the age of a relayed put. A put that has been passed on
+**Fix.** All three now allow a second a mebibyte for what is over 256 KiB (`timing.Carriage`). A leader takes that off its oldest entry's wait, and off the age of a relayed put. At its relay such a put
 goes on for twice that much longer, so that a retry takes its place and sends nothing again. Nothing changes for smaller entries.
 
 | links between servers | at the leader | at a follower |

@@ -57,6 +57,19 @@ With 35% lost, the follower on a fifth of its CPU and `--packets 10000`, one run
 At such losses a dial can take over 5 s. We suppose that an open connection is then too slow for a poll to return within a call's 1.5 s. Gossip, votes and polls need no order and are repeated anyway, so datagrams might carry them. That was not built.
 Nor was anything that spares a starved server the fleet's handshakes.
 
+Three more changes were tried in the test's story, each in twenty clusters with four leases of 10 s.
+
+| lapses; clusters with any | stalls of up to 1.5 s | 2 s | 3 s |
+|---|---|---|---|
+| as it is | 0; 0 | 28; 9 | 58; 17 |
+| no cap on the limit on silence | 0; 0 | 28; 9 | 59; 17 |
+| that limit goes to 1.6 s at its first doubling | 4; 1 | 16; 6 | 42; 14 |
+| no leader steps down for want of a majority | 0; 0 | 10; 5 | 26; 12 |
+| all three | 4; 1 | 17; 6 | 44; 14 |
+
+None is a cure, and none was kept. The third is the best lead, but stepping down is what removes a leader that is heard and cannot hear, and nothing was built in its place.
+At 3 s no limit can keep every lease: a pre-vote, a request for a vote, the vote, and a poll's two ways are five crossings, which can take 15 s.
+
 ## Wrong guesses
 
 - **That links hang up too soon.** More patience was worse.

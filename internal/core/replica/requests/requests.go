@@ -315,10 +315,10 @@ func (t *Table) overdue(waited time.Duration) bool {
 	return waited >= timing.CallTimeout && waited >= t.Timeout()
 }
 
-// outOfTime allows for the links that a call has to cross once it has been passed on: from a relay to the leader, and from that to its followers.
+// outOfTime allows for the links that a call has to cross once we have relayed it: to the leader, and from that to its followers.
 func (t *Table) outOfTime(c *Call) bool {
 	waited := t.env.Since(c.timedFrom())
-	if c.InDoubt {
+	if c.InDoubt && t.local == nil {
 		waited -= 2 * c.carriage()
 	}
 	return t.overdue(waited)

@@ -406,7 +406,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [python-refuses-bare-ipv6](bug-python-refuses-bare-ipv6.md) | an IPv6 address needed brackets | fixed |
 | [conn-keeps-an-old-address](bug-conn-keeps-an-old-address.md) | a Conn never reached a server whose old IP address still answered | fixed |
 | [coroner-behind-one-address](bug-coroner-behind-one-address.md) | a will had no address that its node could reach | fixed |
-| [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md) | large reads on a narrow link filled both of a node's sessions | fixed |
+| [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md) | large reads on a narrow link filled both of a node's sessions | narrowed |
 | [ready-without-a-link](bug-ready-without-a-link.md) | every `/readyz` said yes while the leader was needed | fixed |
 | [remove-takes-in-a-stranger](bug-remove-takes-in-a-stranger.md) | removing two voters gave a vote to a spare that nobody had named | fixed |
 | [repair-skips-the-checks](bug-repair-skips-the-checks.md) | the leader took a server unasked that `cluster replace` refused | fixed |
@@ -711,3 +711,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | open |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | after power cuts in a reshape, a census waited for ever for an entry that only a newcomer had | fixed |
 | [election-prolongs-dead-sessions](bug-election-prolongs-dead-sessions.md) | a node kept dead connections to every voter for ten seconds | fixed |
+| [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | one large read kept a node's writes at a server with a bad link | fixed |

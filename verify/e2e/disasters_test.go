@@ -23,8 +23,6 @@ import (
 	"tenure/internal/certs"
 )
 
-// It gains a check, with real processes, of the first grants after a restore. It is off because it waits for a minute. Turn it on after a
-// change to restores. See journal/restores.md.
 // restoredFrom founds another cluster on a backup.
 func restoredFrom(t *testing.T, file string) *cluster { return anotherCluster(t).restored(file) }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 // A narrowLink brings the answers of some servers. Their sessions share it evenly, and each keeps its order.
@@ -36,7 +37,7 @@ func (n *narrowLink) carryForAMillisecond(w *world, value *pb.Answer_GetMeta) {
 }
 
 // read has some callers read the largest value for ten seconds, and counts the answers that come in time. The node's lease must last.
-func (n *narrowLink) read(t *testing.T, w *world, readers int) (served int) {
+func (n *narrowLink) read(t interface{ Errorf(string, ...any) }, w *world, readers int) (served int) {
 	w.hold("a", 7)
 	n.brought = map[*link]int{}
 	for _, server := range n.servers {
@@ -83,10 +84,38 @@ func TestANodesOwnReadsOnANarrowLinkCostItNoLease(t *testing.T) {
 	}
 }
 
+func TestANodesOwnReadsOnAVeryNarrowLinkCostItNoLease(t *testing.T) {
+	own := narrowLink{servers: []string{"s1", "s2", "s3"}, mbits: 2}
+	own.read(known.Bug(t, "own-reads-cost-the-lease"), warmedUp(t, 1, Config{TTL: time.Second}), 3)
+}
+
 func TestLargeReadsLeaveAServerWhoseLinkIsNarrow(t *testing.T) {
 	w := warmedUp(t, 1, Config{TTL: time.Second})
 	its := narrowLink{servers: []string{w.follower()}, mbits: 20}
 	if served := its.read(t, w, 8); served < 1000 {
 		t.Errorf("only %d reads were served", served)
+	}
+}
+
+func TestALargeReadThatTricklesKeepsNoWriteFromAnotherServer(t *testing.T) {
+	w := warmedUp(t, 1, Config{TTL: time.Second})
+	w.hold("a", 7)
+	bad := narrowLink{servers: []string{w.follower()}, mbits: 2, brought: map[*link]int{}}
+	w.states[bad.servers[0]] = holding
+	w.node.Submit(w.now, get("big"))
+	w.advance(time.Millisecond)
+	write := put("k", 8)
+	w.node.Submit(w.now, write)
+	for range 1500 {
+		bad.carryForAMillisecond(w, &pb.Answer_GetMeta{})
+		w.advance(time.Millisecond)
+		for _, server := range w.config.Servers {
+			if server.Name != bad.servers[0] {
+				w.answer(server.Name, "put", &pb.Answer{})
+			}
+		}
+	}
+	if len(bad.brought) == 0 || !write.Done() || write.Err != nil {
+		t.Errorf("after 1.5 s, %d sessions have trickled, and the write is %+v", len(bad.brought), write)
 	}
 }

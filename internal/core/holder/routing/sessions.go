@@ -1,11 +1,13 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 type session struct {
@@ -20,6 +22,7 @@ type session struct {
 	measured   bool       // Its place has a distance from it.
 
 	ways       [calls.Lanes]way
+	partsSince mono.Instant // When a large message began to arrive, until it is whole.
 	reroutedAt mono.Instant // When its server last told of a new term.
 	// It reaches a leader, however slowly, for all that we know. Another would cost a busy cluster a handshake.
 	sound     bool
@@ -73,11 +76,13 @@ func (r *Router) session(id calls.SessionID) *session {
 	return nil
 }
 
-// Receiving takes a part of a large message. The rest is expected for long enough that TCP can repair a loss.
+// Receiving takes a part of a large message. The rest is expected for long enough that TCP can repair a loss. But calls wait
+// behind one message for only so long, since it may be the server's link that is bad.
 func (r *Router) Receiving(now mono.Instant, id calls.SessionID) {
 	if s := r.session(id); s != nil {
 		s.stream.Heard(now)
-		s.stream.BusyUntil = now.Add(dialPatience)
+		s.partsSince = cmp.Or(s.partsSince, now)
+		s.stream.BusyUntil = min(now.Add(dialPatience), s.partsSince.Add(timing.HeldBack))
 	}
 }
 
@@ -100,6 +105,7 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 		return false
 	}
 	s.stream.Credited(d.Credit)
+	s.partsSince = 0
 	s.stream.BusyUntil = min(s.stream.BusyUntil, now.Add(r.limit(r.renewals.usual())))
 	s.crowded = d.Crowded
 	if led {

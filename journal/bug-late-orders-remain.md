@@ -17,6 +17,6 @@ A retirement that deletes is outdated by whatever outdates a move of the shard, 
 
 **Test.** `dates_test.go` in `internal/core/state`.
 
-**What is left.** A shard with no holder and no candidate is not in the table, so only its keys date it, and a call reads only 4,096 of them between its shards. One date for all such shards would refuse every retirement in a fleet that acquires and releases all the time.
-Untried: the dry run could page through all the keys, as that of an undo does.
+**What is left.** A shard with no holder and no candidate is not in the table, so only its keys date it. A call once read only a page of them. It now reads them all, which costs a second pass over what it deletes, and a third in `tenure lease retire` (`TestALateRetirementFindsALaterWriteBehindManyOthers` in `verify/e2e`).
+A whole lease that falls between that check and the entry is still missed, and `TestARetirementSparesAShardThatIsUsedAndLeftAfterItsCheck` is expected to fail. One date for all such shards would refuse every retirement in a fleet that acquires and releases all the time.
 Reshapes and transfers are [fixed](bug-late-reshape-or-transfer.md).

@@ -44,7 +44,7 @@ func (s leaseService) Retire(ctx context.Context, r *pb.RetireRequest) (*pb.Reti
 	case r.Undo:
 		return s.unretire(ctx, r)
 	case r.DryRun:
-		return s.tryRetire(ctx, r)
+		return s.checkRetire(ctx, r)
 	case r.After != "" && !r.KeepMetadata:
 		return s.erase(ctx, r)
 	}
@@ -71,18 +71,24 @@ func (s leaseService) unretire(ctx context.Context, r *pb.RetireRequest) (*pb.Re
 		}
 		r.IfNoneSince = &status.Revision
 	}
-	rest := proto.CloneOf(r)
-	rest.After = ""
-	page, err := s.tryRetire(ctx, rest)
-	for page.GetNext() != "" {
-		rest.Shards, rest.After = rest.Shards[page.Done:], page.Next
-		page, err = s.tryRetire(ctx, rest)
-	}
+	r.After = ""
+	page, err := s.checkRetire(ctx, r)
 	mayBeCopy := dated && pb.RefusalOf(err).GetReason() == pb.Reason_NOT_FOUND // Only the log knows.
 	if r.DryRun || err != nil && !mayBeCopy {
 		return page, err
 	}
 	return unary(ctx, s.server, pb.CallOf(r), func(*pb.Answer) *pb.RetireResponse { return &pb.RetireResponse{Done: uint32(len(r.Shards))} })
+}
+
+// checkRetire follows a dry run through all the pages that it must read to know whether the request would be refused.
+func (s leaseService) checkRetire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
+	rest := proto.CloneOf(r)
+	page, err := s.tryRetire(ctx, rest)
+	for page.GetNext() != "" && len(page.Erase) == 0 {
+		rest.Shards, rest.After = rest.Shards[page.Done:], page.Next
+		page, err = s.tryRetire(ctx, rest)
+	}
+	return page, err
 }
 
 func (s leaseService) tryRetire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
@@ -93,7 +99,7 @@ func (s leaseService) tryRetire(ctx context.Context, r *pb.RetireRequest) (*pb.R
 
 // beginRetire gives a request that has no date that of its own effect, so that an undo is not overridden by the rest.
 func (s leaseService) beginRetire(ctx context.Context, r *pb.RetireRequest) error {
-	if _, err := s.tryRetire(ctx, r); err != nil {
+	if _, err := s.checkRetire(ctx, r); err != nil {
 		return err
 	}
 	answer, err := s.ask(ctx, replica.Request{Call: pb.CallOf(proto.CloneOf(r))})
@@ -104,7 +110,7 @@ func (s leaseService) beginRetire(ctx context.Context, r *pb.RetireRequest) erro
 }
 
 func (s leaseService) erase(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
-	page, err := s.tryRetire(ctx, r)
+	page, err := s.tryRetire(ctx, &pb.RetireRequest{Shards: r.Shards, After: r.After}) // It lists only retired shards, which the log dates.
 	if err != nil {
 		return nil, err
 	}

@@ -52,3 +52,19 @@ func TestARetireThatIsRefusedHasHadNoEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestALateRetirementFindsALaterWriteBehindManyOthers(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	node, lease := c.holder("a", time.Minute)
+	var date uint64
+	for i := range 9 { // Three pages.
+		date = must(lease.Put(t.Context(), fmt.Sprint(i), make([]byte, pb.MaxValueBytes)))
+	}
+	must(lease.Put(t.Context(), "later", nil))
+	if err := node.Close(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	_, err := c.operator().Leases.Retire(t.Context(), &pb.RetireRequest{Shards: []string{"a"}, IfNoneSince: &date})
+	equal(t, pb.RefusalOf(err).GetReason(), pb.Reason_TOO_OLD)
+	c.tenure("lease", "retire", "a").succeeds("deleted 10 keys")
+}

@@ -86,8 +86,45 @@ func tryRetire(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
 	if r.Undo {
 		return tryUndo(from, r)
 	}
+	if a, err := tryDate(from, r); a != nil || err != nil {
+		return a, err
+	}
 	page, err := toErase(from, r.Shards[:retired], r.After)
 	return &pb.Answer{Response: &pb.Answer_Retire{Retire: page}}, err
+}
+
+// tryDate refuses to delete keys that are newer than the request, since the table cannot date the leases of a shard that has left it.
+// It returns nil if there are none. If it has more to read than a page, it says where to go on.
+func tryDate(from Reader, r *pb.RetireRequest) (a *pb.Answer, err error) {
+	if r.KeepMetadata || r.IfNoneSince == nil {
+		return nil, nil
+	}
+	keys, bytes := 0, 0
+	for i, after := 0, r.After; i < len(r.Shards) && a == nil && err == nil; i, after = i+1, "" {
+		if _, retired, err := from.Get([]byte(retiredPrefix + r.Shards[i])); err != nil {
+			return nil, err
+		} else if retired {
+			continue
+		}
+		shard := string(appendMetaKey(nil, r.Shards[i], ""))
+		goOn := func(last string) *pb.Answer {
+			return &pb.Answer{Response: &pb.Answer_Retire{Retire: &pb.RetireResponse{Done: uint32(i), Next: last[len(shard):]}}}
+		}
+		err = scanKeys(from, shard, shard+after, func(key, record []byte) bool {
+			keys++
+			bytes += len(record)
+			if _, revision, _ := decodeMeta(key, record); revision > *r.IfNoneSince { // One that is damaged may go.
+				a = pb.Refuse(pb.Reason_TOO_OLD, "shard %s has been written to since the revision given; ask again with a later one", r.Shards[i]).Answer()
+			} else if keys >= pb.MaxErased || bytes >= maxErasedBytes {
+				a = goOn(string(key))
+			}
+			return a == nil
+		})
+		if cut, ok := errors.AsType[Unfinished](err); ok {
+			return goOn(string(cut.Last)), nil
+		}
+	}
+	return a, err
 }
 
 // tryUndo refuses to bring a shard back with only some of its keys. If it has more tombstones to pass than one read may, it says where to go on.
@@ -157,22 +194,15 @@ func refuseRetire(from Reader, r *pb.RetireRequest, name string, retired bool) (
 		return lease.RefuseNotRetired(name), nil
 	case record.Token != 0 && !r.Undo && !r.KeepMetadata:
 		return lease.RefuseRetiringHeld(name, record.Holder), nil
-	case retired, record.Name != "" && (r.KeepMetadata || r.IfNoneSince == nil):
+	case retired, record.Name != "":
 		return nil, nil
 	}
-	// The table cannot date the leases of a shard that has left it, but its keys can. A call reads a page of them, as one that deletes does.
-	keys, bytes, newer := 0, 0, false
-	err := scanKeys(from, string(appendMetaKey(nil, name, "")), "", func(key, record []byte) bool {
-		_, revision, _ := decodeMeta(key, record) // One that is damaged may go.
-		newer = !r.KeepMetadata && r.IfNoneSince != nil && revision > *r.IfNoneSince
-		keys += len(r.Shards)
-		bytes += len(r.Shards) * len(record)
-		return !newer && keys < pb.MaxErased && bytes < maxErasedBytes
+	found := false
+	err := scanKeys(from, string(appendMetaKey(nil, name, "")), "", func(_, _ []byte) bool {
+		found = true
+		return false
 	})
-	switch _, littered := errors.AsType[Unfinished](err); {
-	case newer:
-		return pb.Refuse(pb.Reason_TOO_OLD, "shard %s has been written to since the revision given; ask again with a later one", name), nil
-	case keys > 0, littered, err == nil && record.Name != "": // Keys that have been deleted show that the name is right too.
+	if _, littered := errors.AsType[Unfinished](err); found || littered { // Keys that have been deleted show that the name is right too.
 		return nil, nil
 	}
 	return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder, no candidate and no metadata; check its name", name), err

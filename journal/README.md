@@ -180,6 +180,12 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [death-in-a-promotion-drops-the-floor](bug-death-in-a-promotion-drops-the-floor.md) | a laggard won after an orderly stop and a death in the next promotion | fixed |
 | [stale-floor-outlives-a-reign](bug-stale-floor-outlives-a-reign.md) | a shard waited for the position of the holder before last | fixed |
 | [elections-depose-an-old-hold](bug-elections-depose-an-old-hold.md) | each new leader asked a healthy primary once more, until it stepped down | fixed |
+| [orderly-stop-is-never-doubted](bug-orderly-stop-is-never-doubted.md) | a former primary that had stopped with no position beat the replicas that had later writes | fixed |
+| [old-report-clears-a-former-primary](bug-old-report-clears-a-former-primary.md) | an old report passed for proof that a holder had never written | fixed |
+| [drained-standby-is-never-chosen-at-8](bug-drained-standby-is-never-chosen-at-8.md) | before `cluster upgrade`, a shard with only drained standbys stayed unled | fixed |
+| [slow-heartbeat-stops-a-failover](bug-slow-heartbeat-stops-a-failover.md) | a dead holder with a long heartbeat was taken to have ignored its probes | fixed |
+| [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | a shard waited on a doubt though its last holder was back with all its data | fixed |
+| [dispute-names-the-wrong-node](bug-dispute-names-the-wrong-node.md) | the reason for a wait called the wrong node the furthest | fixed |
 | [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | open |

@@ -59,7 +59,7 @@ type bid struct {
 	missedOnce bool // It has been invited again because it did not answer.
 
 	hasEveryWrite bool // It has reached the position at which the last holder stopped.
-	reachedFloor  bool // The shard was given up by plan, and it is not known to lack a write.
+	reachedFloor  bool // The shard was given up by plan, and it has all that the holder is known to have had.
 	question
 }
 
@@ -180,7 +180,7 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 			c.noteRecovery(ids[i], n.ID, answer)
 			c.takeEvidence(now, ids[i], n.ID, answer)
 		}
-		if c.takeProbeAnswer(ids[i], n.ID, answer) || isLast {
+		if c.takeProbeAnswer(now, ids[i], n.ID, answer) || isLast {
 			reached = append(reached, answer)
 		}
 		b := v.bid(n.ID)

@@ -77,13 +77,15 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 // judgeDoubts marks the offers that cannot be chosen, and those of them that may be passed over.
 func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 	end, ended := c.endOfWrites(now, v)
+	floor := c.floor(now, v)
 	for i := range v.bids {
 		b := &v.bids[i]
 		b.hasEveryWrite = ended && b.position >= end
-		b.reachedFloor = c.planned(now, v) && b.position >= c.floor(now, v)
+		b.reachedFloor = floor > 0 && b.position >= floor && c.planned(now, v)
 		d := c.doubt(v.shard, b.node)
 		b.parted = d.GetBeyond()
-		b.doubted = d != nil && b.node != c.office.Shard(v.shard).LastHolder && (!d.Slight || c.office.Node(b.node).Drained)
+		b.doubted = d != nil && b.node != c.office.Shard(v.shard).LastHolder &&
+			(!d.Slight || c.office.Node(b.node).Drained || c.standsApart(v.shard, b.node, b.position))
 	}
 	for i := range v.bids {
 		b := &v.bids[i]
@@ -105,10 +107,10 @@ func (v *vacancy) furthestUndoubted() (position uint64) {
 // inHistory reports whether a doubted offer is of the shard's own history after all: it is where that is known to have been,
 // or the last holder never got beyond the position at which the two may have parted.
 func (c *Chooser) inHistory(now mono.Instant, v *vacancy, b *bid) bool {
-	s, d, reported := c.office.Shard(v.shard), c.doubt(v.shard, b.node), c.reports[v.shard].position
-	sound := []uint64{v.furthestUndoubted(), reported, c.floor(now, v)}
+	s, d, r := c.office.Shard(v.shard), c.doubt(v.shard, b.node), c.reports[v.shard]
+	sound := []uint64{v.furthestUndoubted(), r.position, c.floor(now, v)}
 	last := v.bid(s.LastHolder)
-	heard := reported > 0 || s.Ending == lease.NeverLed || last != nil && last.bidden && s.Continuous
+	heard := r.stopped || s.Ending == lease.NeverLed || last != nil && last.bidden && s.Continuous // It may have written after any other report.
 	switch {
 	case slices.Contains(sound, b.position):
 		return true
@@ -134,15 +136,21 @@ func (c *Chooser) disputes(now mono.Instant, v *vacancy, b *bid) bool {
 	rival := func(other bid) bool {
 		return other.stage == offered && other.position > parted && other.position != b.position && !t.by(other.node).spent()
 	}
+	if !c.office.Learns() { // No doubt can be ended, so it only puts a replica behind those that can be chosen.
+		return slices.ContainsFunc(v.bids, func(other bid) bool { return rival(other) && !other.doubted && bound.Allows(other.position) })
+	}
 	return b.position > parted && (c.requiredPosition(now, v) > parted || unbounded || slices.ContainsFunc(v.bids, rival))
 }
 
-// disowned reports whether a replica stood still ahead of the holder, and an operator has drained it or the best of the others is just at the floor.
-// The floor is all that a new leader has of the last holder's word. While nothing can be logged, the drain is enough.
+// disowned reports whether a replica stood still ahead of the holder, and an operator has drained it or the best of the others is just where
+// the last holder has since said that it is. The floor is all that a new leader has of a holder that has gone. While nothing can be logged, the drain is enough.
 func (c *Chooser) disowned(now mono.Instant, v *vacancy, b *bid) bool {
-	drained, floor := c.office.Node(b.node).Drained, c.floor(now, v)
+	drained, end := c.office.Node(b.node).Drained, c.floor(now, v)
 	if !c.office.Learns() {
 		return drained
 	}
-	return b.position == c.doubt(v.shard, b.node).AbandonedAt && (drained || floor > 0 && v.furthestUndoubted() == floor)
+	if last := v.bid(c.office.Shard(v.shard).LastHolder); last != nil && last.stage == offered && last.position >= c.reports[v.shard].position {
+		end = max(end, last.position)
+	}
+	return b.position == c.doubt(v.shard, b.node).AbandonedAt && (drained || end > 0 && v.furthestUndoubted() == end)
 }

@@ -72,6 +72,51 @@ func TestADrainedStandbyComesLastWhileNoDoubtCanBeLogged(t *testing.T) {
 	f.goesTo("n3", time.Second, mute, 1000, 50)
 }
 
+func TestADrainedStandbyGetsWhatNoOtherCanTakeWhileNoDoubtCanBeLogged(t *testing.T) {
+	for name, c := range map[string]struct {
+		fleet   func(*testing.T) *fleet
+		drained []string
+		n3      int
+	}{
+		"the other is down":               {bounded, []string{"n2"}, declines},
+		"the other is beyond the max_lag": {bounded, []string{"n2"}, 50},
+		"the other is drained too":        {held, []string{"n2", "n3"}, 101},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := c.fleet(t)
+			f.office.GoBy(wire.RulesAt(wire.Oldest))
+			for _, n := range c.drained {
+				f.drain(n)
+			}
+			f.proveDead("n1")
+			f.goesTo("n2", 7*time.Second, mute, 102, c.n3)
+		})
+	}
+}
+
+func TestAHolderThatStopsWithNoPositionIsDoubted(t *testing.T) {
+	f := held(t)
+	f.stop()
+	f.goesTo("n2", 6*time.Second, mute, 900, 900)
+	f.answer(time.Second)
+	f.restart("n1")
+	f.proveDead("n2")
+	f.waits(gaveUp, 10*time.Second, 1000, mute, 950)
+}
+
+func TestAHolderThatStoppedBeyondItsFloorIsDoubtedOnceItStandsStillAhead(t *testing.T) {
+	f := held(t)
+	f.send("n1", &pb.BidRequest_Bid{Position: 900, CanvassedAt: f.explain().Token}) // It goes on writing.
+	f.commit()
+	f.stop()
+	f.goesTo("n2", time.Second, mute, 900, 900)
+	f.answer(time.Second)
+	f.restart("n1")
+	f.answer(3*time.Second, 1000, 940, 940)
+	f.proveDead("n2")
+	f.waits(gaveUp, 10*time.Second, 1000, mute, 950)
+}
+
 func TestADrainKeepsOutAFormerHolderOfWhichTheLogKnowsNothing(t *testing.T) {
 	for name, gap := range map[string]func(*fleet){
 		"an upgrade": (*fleet).upgrade,
@@ -170,6 +215,40 @@ func TestAFormerHolderThatHasJustReturnedIsNotBelieved(t *testing.T) {
 				f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1", Undo: true}))
 				end(f)
 			})
+		}
+	}
+}
+
+// bothDoubted is a fleet in which n3 has led from 900 and died, and the others, which missed that, have just returned.
+func bothDoubted(t *testing.T) *fleet {
+	f := held(t)
+	f.proveDead("n2")
+	f.proveDead("n1")
+	f.goesTo("n3", time.Second, mute, mute, 900)
+	f.answer(time.Second, mute, mute, 900) // It goes on to 950.
+	f.restart("n1")
+	f.restart("n2")
+	f.proveDead("n3")
+	return f
+}
+
+func TestAnOldReportDoesNotShowThatAHolderNeverWrote(t *testing.T) {
+	bothDoubted(t).waits(gaveUp, 10*time.Second, 1000, 950, mute)
+}
+
+func TestADisputeNamesTheFurthest(t *testing.T) {
+	bothDoubted(t).waits("n2 is the furthest ahead, but", 10*time.Second, 950, 1000, mute)
+}
+
+func TestAHolderThatRestartsWithItsDataBearsOutTheStandbys(t *testing.T) {
+	for n2, chosen := range map[int]bool{50: true, 0: false} {
+		f := failedOver(t)
+		f.restart("n1")
+		f.answer(3*time.Second, 1000, 50, 50)
+		f.proveDead("n2")
+		f.restart("n2")
+		if holder := f.answer(10*time.Second, 1000, n2, 50); holder == "n1" || (holder != "") != chosen {
+			t.Errorf("n2 is back at %d: %v", n2, f.explain())
 		}
 	}
 }

@@ -85,11 +85,15 @@ func (c *Chooser) stillBest(now mono.Instant, v *vacancy, s *lease.Shard, b *bid
 // aheadOf returns a node that offers a further position and has not had its tries, or zero.
 func (v *vacancy) aheadOf(position uint64, t *trouble) lease.NodeID {
 	for i := range v.bids {
-		if b := &v.bids[i]; (b.stage == offered || b.stage == invited) && b.position > position && !b.abandoned && !t.by(b.node).spent() {
+		if b := &v.bids[i]; b.outruns(position, t) {
 			return b.node
 		}
 	}
 	return 0
+}
+
+func (b *bid) outruns(position uint64, t *trouble) bool {
+	return (b.stage == offered || b.stage == invited) && b.position > position && !b.abandoned && !t.by(b.node).spent()
 }
 
 // Permits takes a node's request for a vacant shard, and reports whether it may have it: its invitation still stands, or

@@ -153,7 +153,7 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 			"start a replica that has them, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name, c.floor(now, v))
 	case v.obstacle == disputed:
 		return fmt.Sprintf("%s is the furthest ahead, but perhaps by writes that an earlier failover gave up, since it has not been seen to follow; "+
-			"bring back the last holder, or stop %[1]s if it has not been rebuilt, or name a holder with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
+			"stop %[1]s if it has not been rebuilt; otherwise bring back the last holder, or name a holder with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
 	case v.obstacle == unmeasured:
 		return fmt.Sprintf("%s had long led it without giving a position, so no other is known to be within max_lag; "+
 			"bring that back, or accept the loss with `tenure lease move --accept-loss`", c.office.Succession(id).GetUnmeasured())

@@ -124,6 +124,15 @@ func TestTheSilenceOfADeadHolderStopsNoFailover(t *testing.T) {
 	f.goesTo("n2", time.Second, mute, 100, 99)
 }
 
+func TestTheSilenceOfADeadHolderWithALongHeartbeatStopsNoFailover(t *testing.T) {
+	f := bounded(t)
+	f.office.NodeNamed("n1").HeartbeatIntervalNs = 10e9
+	f.silent = []string{"n1"}
+	f.answer(50 * time.Second)
+	f.expire()
+	f.goesTo("n2", time.Second, mute, 100, 99)
+}
+
 func TestAMaxLagHoldsThoughAHolderThatGaveNoPositionReleases(t *testing.T) {
 	bug := known.Bug(t, "max-lag-is-exceeded")
 	f := bounded(t)

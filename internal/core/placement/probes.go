@@ -50,7 +50,7 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 			continue
 		}
 		if s := c.office.Shard(id); c.probes.unanswered[id] && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
-			c.countMiss(id, c.reports[id].reign != led)
+			c.countMiss(now, id, c.reports[id].reign != led)
 		}
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 		c.probe(now, id)
@@ -71,14 +71,14 @@ func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
 }
 
 // takeProbeAnswer reports whether a bid is the first answer to a probe of its node's present lease.
-func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
+func (c *Chooser) takeProbeAnswer(now mono.Instant, id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
 	s := c.office.Shard(id)
 	if !c.probes.unanswered[id] || !c.fromHolder(s, n, answer) {
 		return false
 	}
 	c.probes.unanswered[id] = false
 	if answer.Decline {
-		c.countMiss(id, answer.Following)
+		c.countMiss(now, id, answer.Following)
 		return false
 	}
 	delete(c.probes.missed, id)
@@ -89,13 +89,14 @@ func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.B
 }
 
 // countMiss takes a probe that has brought no position.
-func (c *Chooser) countMiss(id lease.ShardID, following bool) {
+func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID, following bool) {
 	s := c.office.Shard(id)
 	if r := c.reports[id]; following || r.position == 0 || r.stopped {
 		return
 	}
 	c.probes.missed[id]++
-	if c.probes.missed[id] >= maxMissed && c.office.Succession(id).GetUnmeasured() == "" {
+	running := now.Sub(c.office.Node(s.Holder).LastHeard()) <= 2*probeEvery // A dead node passes for live for two heartbeats, which may be many probes.
+	if c.probes.missed[id] >= maxMissed && running && c.office.Succession(id).GetUnmeasured() == "" {
 		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(true)})
 	}
 }

@@ -63,20 +63,20 @@ func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best 
 	return noObstacle, 0
 }
 
-// disputedBid returns an offer that would be chosen but for a doubt, or nil.
-func (c *Chooser) disputedBid(now mono.Instant, v *vacancy, offers []offer, best *offer) *bid {
+// disputedBid returns the furthest offer that would be chosen but for a doubt, or nil.
+func (c *Chooser) disputedBid(now mono.Instant, v *vacancy, offers []offer, best *offer) (furthest *bid) {
 	for i := range v.bids {
 		switch b := &v.bids[i]; {
-		case !b.disputed:
+		case !b.disputed, furthest != nil && b.position <= furthest.position:
 		case best == nil:
 			if len(offers) == 0 || !b.abandoned && b.position >= c.requiredPosition(now, v) && c.office.Bound(v.shard).Allows(b.position) {
-				return b
+				furthest = b
 			}
-		case b.node == v.aheadOf(best.position, c.trouble(v.shard)):
-			return b
+		case b.outruns(best.position, c.trouble(v.shard)):
+			furthest = b
 		}
 	}
-	return nil
+	return furthest
 }
 
 // awaitedForFloor takes offers that are all too far behind. It returns a candidate that has yet to answer, or else the nearest.

@@ -84,7 +84,7 @@ func (s leaseService) unretire(ctx context.Context, r *pb.RetireRequest) (*pb.Re
 func (s leaseService) checkRetire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
 	rest := proto.CloneOf(r)
 	page, err := s.tryRetire(ctx, rest)
-	for page.GetNext() != "" && len(page.Erase) == 0 {
+	for page.GetNext() != "" && len(page.Erase) == 0 && (page.Done > 0 || page.Next != rest.After) { // An earlier leader echoes the cursor.
 		rest.Shards, rest.After = rest.Shards[page.Done:], page.Next
 		page, err = s.tryRetire(ctx, rest)
 	}

@@ -89,6 +89,9 @@ func tryRetire(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
 	if a, err := tryDate(from, r); a != nil || err != nil {
 		return a, err
 	}
+	if retired == 0 {
+		return &pb.Answer{Response: &pb.Answer_Retire{Retire: &pb.RetireResponse{}}}, nil
+	}
 	page, err := toErase(from, r.Shards[:retired], r.After)
 	return &pb.Answer{Response: &pb.Answer_Retire{Retire: page}}, err
 }

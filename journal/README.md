@@ -184,7 +184,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [old-report-clears-a-former-primary](bug-old-report-clears-a-former-primary.md) | an old report passed for proof that a holder had never written | fixed |
 | [drained-standby-is-never-chosen-at-8](bug-drained-standby-is-never-chosen-at-8.md) | before `cluster upgrade`, a shard with only drained standbys stayed unled | fixed |
 | [slow-heartbeat-stops-a-failover](bug-slow-heartbeat-stops-a-failover.md) | a dead holder with a long heartbeat was taken to have ignored its probes | fixed |
-| [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | a shard waited on a doubt though its last holder was back with all its data | fixed |
+| [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | the advice for a wait on a doubt did not always work | open |
 | [dispute-names-the-wrong-node](bug-dispute-names-the-wrong-node.md) | the reason for a wait called the wrong node the furthest | fixed |
 | [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |

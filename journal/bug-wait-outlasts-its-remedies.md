@@ -1,11 +1,15 @@
-# wait-outlasts-its-remedies: a shard waited on a doubt though its last holder was back with all its data
+# wait-outlasts-its-remedies: the advice for a wait on a doubt did not always work
 
-**Fixed.** Found by a model that tested f76ffb45. [The new rules of doubts and floors](floors-and-doubts.md) had brought it in, and no release had it.
+**Partly fixed.** Found by a model that tested f76ffb45. The waits are cases of [doubt-stops-a-failover](bug-doubt-stops-a-failover.md).
 
-**How it showed.** A former primary had stood still ahead of the holder. That crashed and restarted, level with its standby, and nobody led.
+**How it showed.** A former primary had stood still ahead of the holder. That crashed and restarted with all its data, and nobody led, though the reason said to bring it back.
+Nor did a drain prevent a wait when the holder died just as the former primary returned.
 
-**Cause.** Only the very process that had led, or a floor, could give the second word against such a replica.
+**Cause.** Only the very process that led, or a floor, can say that a replica is beyond the shard's history. A drain counts only once the replica has been compared.
 
-**Fix.** The last holder's next process can too, unless it is below what the holder had reported. The tester's other case, a holder that dies just as a drained former primary returns, is [still a wait](bug-doubt-stops-a-failover.md), and the manual now says so.
+**What was done.** The reason and the manual now say when each remedy works.
 
-**Test.** `TestAHolderThatRestartsWithItsDataBearsOutTheStandbys` in `internal/core/placement`.
+**What failed.** We let the holder's next process say so too, if it was not below its last report. That cured the first case. But with readings 3 s old, `TestNoGrantLosesWritesThatALiveReplicaHas` then lost writes in 5 of 600 runs:
+a holder that returned short of its last writes condemned a sound standby. So it was removed.
+
+**Test.** `TestAHolderThatRestartsWithItsDataBearsOutTheStandbys` in `internal/core/placement` is expected to fail.

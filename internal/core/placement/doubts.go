@@ -142,15 +142,12 @@ func (c *Chooser) disputes(now mono.Instant, v *vacancy, b *bid) bool {
 	return b.position > parted && (c.requiredPosition(now, v) > parted || unbounded || slices.ContainsFunc(v.bids, rival))
 }
 
-// disowned reports whether a replica stood still ahead of the holder, and an operator has drained it or the best of the others is just where
-// the last holder has since said that it is. The floor is all that a new leader has of a holder that has gone. While nothing can be logged, the drain is enough.
+// disowned reports whether a replica stood still ahead of the holder, and an operator has drained it or the best of the others is just at the floor.
+// The floor is all that a new leader has of the last holder's word. While nothing can be logged, the drain is enough.
 func (c *Chooser) disowned(now mono.Instant, v *vacancy, b *bid) bool {
-	drained, end := c.office.Node(b.node).Drained, c.floor(now, v)
+	drained, floor := c.office.Node(b.node).Drained, c.floor(now, v)
 	if !c.office.Learns() {
 		return drained
 	}
-	if last := v.bid(c.office.Shard(v.shard).LastHolder); last != nil && last.stage == offered && last.position >= c.reports[v.shard].position {
-		end = max(end, last.position)
-	}
-	return b.position == c.doubt(v.shard, b.node).AbandonedAt && (drained || end > 0 && v.furthestUndoubted() == end)
+	return b.position == c.doubt(v.shard, b.node).AbandonedAt && (drained || floor > 0 && v.furthestUndoubted() == floor)
 }

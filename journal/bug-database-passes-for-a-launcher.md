@@ -20,5 +20,5 @@ A script that serves is running, reading, or waiting for a later command. This i
 
 **The tests.** Three cases of `TestNoAncestorIsTiedToTheFuse` failed without the fix, as did `TestASearchOfCommandLinesNamesOnlyTheDatabase`. The latter's launcher was a shell that read its input, which is just what a database may be. It is now a `timeout`, and that shell must be tied.
 
-**The cost.** Nothing is promoted if the search also finds another kind of launcher, such as `flock`, Python, another user's shell, or a shell that started the database after `hold`. The log says to narrow it.
+**The cost.** Nothing is promoted if the search also finds [a launcher that may be serving](bug-hold-refuses-documented-launchers.md). The log says to narrow it. At first a launcher that was tied could also [pass for the database](bug-launcher-passes-for-the-database.md).
 What a waiting shell does once `hold` has died is not covered, as with any supervisor that starts a database again.

@@ -8,17 +8,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 var (
-	wrappers = regexp.MustCompile(`^(sudo|doas|su|runuser|time|timeout|tini|catatonit|(dumb|docker)-init)$`)
-	shells   = regexp.MustCompile(`^((a|ba|da|k|z)?sh|busybox)$`)
+	wrappers = regexp.MustCompile(`^(sudo|doas|su|runuser|time|timeout|tmux|screen|tini(-static)?|catatonit|(dumb|docker|podman)-init)$`)
+	shells   = regexp.MustCompile(`^((a|ba|da|fi|m?k|z)?sh(93|-static)?|busybox)$`)
 	// childWaits are the kernel's functions in which a shell waits for a child.
 	childWaits = regexp.MustCompile(`^(do_wait|kernel_wait4)\b|sigsuspend`)
 )
 
 // isBystander is true of a process that the pids hook has found by accident. To leave out a database could make two leaders, and a
-// database can have any command line. So the process must also be seen to be none: by its program, or if that is a shell, by what it is doing.
+// database can have any command line. So the process must also be seen to be none: by its program, or by what it is doing.
 func (db database) isBystander(pid string) bool {
 	line, program := readProc(pid, "cmdline"), programOf(pid)
 	holds := slices.Contains(strings.Fields(strings.ReplaceAll(line, "\x00", " ")), "hold")
@@ -26,28 +27,52 @@ func (db database) isBystander(pid string) bool {
 		return true
 	}
 	accident := strings.Contains(line, db.Pids) || holds && strings.Contains(db.Pids, "grep") && isAncestor(pid)
-	return accident && (wrappers.MatchString(program) || shells.MatchString(program) && db.onlyWaits(pid))
+	if !accident || wrappers.MatchString(program) {
+		return accident
+	}
+	if !shells.MatchString(program) {
+		// Any other thread may serve, and any other child may be a worker that it would start again.
+		children, waits := awaited(pid)
+		return waits && strings.Contains(readProc(pid, "status"), "\nThreads:\t1\n") && len(children) == 1 && db.leadsToHold(children[0])
+	}
+	// The database is of our user. What another's shell does cannot be seen.
+	if isAnothers(pid) || !isAncestor(pid) && len(withoutLogReaders([]string{pid})) == 0 {
+		return true
+	}
+	// A script that serves is running, reading, or waiting for some later command.
+	children, waits := awaited(pid)
+	return waits && db.leadsToHold(children[len(children)-1])
 }
 
-// onlyWaits reports whether a shell is waiting for its children, and has started nothing since tenure hold but a reader of our log.
-// A script that serves is running, reading, or waiting for some later command.
-func (db database) onlyWaits(shell string) bool {
+func (db database) leadsToHold(child string) bool { return isAncestor(child) || db.isBystander(child) }
+
+// awaited returns a process's children, oldest first and without the readers of our log, and whether it is asleep until one of them ends.
+func awaited(pid string) (children []string, waits bool) {
 	switches := func() string {
-		_, counts, _ := strings.Cut(readProc(shell, "status"), "voluntary_ctxt_switches")
+		_, counts, _ := strings.Cut(readProc(pid, "status"), "voluntary_ctxt_switches")
 		return counts
 	}
 	before := switches()
-	children := slices.DeleteFunc(strings.Fields(readProc(shell, "task/"+shell+"/children")), readsOurLog) // The oldest is first.
-	if len(children) == 0 || !childWaits.MatchString(readProc(shell, "wchan")) || switches() != before {
-		return false
-	}
-	last := children[len(children)-1]
-	return isAncestor(last) || db.isBystander(last)
+	children = withoutLogReaders(strings.Fields(readProc(pid, "task/"+pid+"/children")))
+	return children, len(children) > 0 && childWaits.MatchString(readProc(pid, "wchan")) && switches() == before
 }
 
-func readsOurLog(pid string) bool {
-	input := procLink(pid, "fd/0")
-	return strings.HasPrefix(input, "pipe:") && (input == procLink("self", "fd/1") || input == procLink("self", "fd/2"))
+// withoutLogReaders follows our log down a pipeline, whose commands must be given in order.
+func withoutLogReaders(pids []string) (others []string) {
+	log := []string{procLink("self", "fd/1"), procLink("self", "fd/2")}
+	for _, pid := range pids {
+		if input := procLink(pid, "fd/0"); strings.HasPrefix(input, "pipe:") && slices.Contains(log, input) {
+			log = append(log, procLink(pid, "fd/1"))
+		} else {
+			others = append(others, pid)
+		}
+	}
+	return others
+}
+
+func isAnothers(pid string) bool {
+	id, err := strconv.Atoi(pid)
+	return err == nil && syscall.Kill(id, 0) == syscall.EPERM
 }
 
 // programOf falls back on the name of a process of another user's, whose program cannot be read.

@@ -15,6 +15,8 @@ const maxPids = 128
 
 var errNoProcess = errors.New("none of the processes that it names is running; start the database, and give their ids as tenure hold sees them")
 
+var errOnlyBystanders = errors.New("it names only tenure hold itself, or what has started that")
+
 // pids runs the pids hook, if there is one. It then returns at least one process, and only those that a fuse can kill.
 func (db database) pids(ctx context.Context) (pids []int, err error) {
 	if db.Pids == "" {
@@ -37,14 +39,28 @@ func (db database) sift(printed string) ([]int, error) {
 	named := slices.DeleteFunc(strings.Fields(printed), db.isBystander)
 	if len(named) == 0 && strings.TrimSpace(printed) != "" {
 		_, unkillable := parsePids(printed)
-		return nil, errors.Join(errors.New("it names only tenure hold itself, or what has started that"), unkillable)
+		return nil, errors.Join(errOnlyBystanders, unkillable)
 	}
 	pids, err := parsePids(strings.Join(named, " "))
 	if i := slices.IndexFunc(named, isAncestor); i >= 0 && err == nil {
 		return nil, fmt.Errorf("it names process %s, which has started tenure hold and so is never killed; name only the database, as pgrep -x does, "+
 			"or if that is the database, start tenure hold from another process", named[i])
 	}
-	return pids, err
+	if err == nil {
+		return db.running(pids)
+	}
+	return nil, err
+}
+
+// running also fails if all that run have the hook in their command lines. Those are tied, in case they are part of the database,
+// but a search finds them whether or not that runs.
+func (db database) running(pids []int) ([]int, error) {
+	alive, err := running(pids)
+	lacksHook := func(pid int) bool { return !strings.Contains(readProc(strconv.Itoa(pid), "cmdline"), db.Pids) }
+	if err == nil && !slices.ContainsFunc(alive, lacksHook) {
+		return nil, errOnlyBystanders
+	}
+	return alive, err
 }
 
 // checkPids says why the database could not be promoted now for want of a process to kill, if there is a reason.

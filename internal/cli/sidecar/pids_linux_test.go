@@ -33,20 +33,30 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		}
 		return
 	}
+	// By its name this database is no shell.
+	program := t.TempDir() + "/db"
+	if err := exec.Command("cp", "/bin/sh", program).Run(); err != nil {
+		t.Fatal(err)
+	}
+	master := []string{program, "-c", `sleep 600 & "$@"; code=$?; kill $!; exit $code`, "db"}
+	const serve = `mkfifo "$0"; "$@" 3>"$0" & read request <"$0"; wait $!`
 	for _, test := range []struct {
 		parent        []string
 		last, refusal string
 	}{
 		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}, last: "hold"},
 		{parent: []string{"sh", "-c", `"$@"; exit`, "sh"}, refusal: "which has started tenure hold"},
-		{parent: []string{"flock", t.TempDir()}, last: "hold", refusal: "which has started tenure hold"},
+		{parent: master, last: "hold", refusal: "which has started tenure hold"},
 		{parent: []string{"sh", "-c", `"$@" & wait $!`, "sh"}, last: "pgrep db"},
 		{parent: []string{"bash", "-c", `set -o pipefail; "$@" | cat`, "sh"}, last: "hold"},
+		{parent: []string{"bash", "-c", `set -o pipefail; "$@" | cat | cat`, "sh"}, last: "hold"},
 		// These scripts are databases.
 		{parent: []string{"sh", "-c", `"$@" & while kill -0 $!; do sleep 0.1; done; wait $!`, "sh"}, last: "hold", refusal: "which has started tenure hold"},
-		{parent: []string{"sh", "-c", `mkfifo "$0"; "$@" 3>"$0" & read request <"$0"; wait $!`, t.TempDir() + "/requests"}, last: "pgrep db", refusal: "which has started tenure hold"},
+		{parent: []string{"sh", "-c", serve, t.TempDir() + "/requests"}, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: []string{"timeout", "600"}, last: "hold"},
-		{parent: []string{"flock", t.TempDir()}, last: "pgrep db", refusal: "which has started tenure hold"},
+		{parent: []string{"flock", t.TempDir()}, last: "pgrep db"},
+		{parent: []string{program, "-c", serve, t.TempDir() + "/requests"}, last: "pgrep db", refusal: "which has started tenure hold"},
+		{parent: master, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: []string{"flock", t.TempDir()}, refusal: "which has started tenure hold"},
 	} {
 		args := append(test.parent, os.Args[0], "-test.run=^"+t.Name()+"$", test.last)

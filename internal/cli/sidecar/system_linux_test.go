@@ -97,11 +97,11 @@ func TestASearchOfCommandLinesNamesOnlyTheDatabase(t *testing.T) {
 		return cmd.Process.Pid
 	}
 	start("timeout", "600", "sh", "-c", "exec sh -c 'echo; read _'", "--pids="+db.Pids)
+	doubtful := start("sh", "-c", "echo; read _", "--pids="+db.Pids) // It was given the command that starts a hold.
 	if pids, err := db.pids(t.Context()); err == nil {
 		t.Errorf("no database runs, and it has the processes %v", pids)
 	}
-	// The second was given the command that starts its hold.
-	want := []int{start("sh", "-c", "echo; read _", name), start("sh", "-c", "echo; read _", "--pids="+db.Pids)}
+	want := []int{start("sh", "-c", "echo; read _", name), doubtful}
 	slices.Sort(want)
 	if pids, err := db.pids(t.Context()); !slices.Equal(slices.Sorted(slices.Values(pids)), want) {
 		t.Errorf("its processes are %v, want %v: %v", pids, want, err)

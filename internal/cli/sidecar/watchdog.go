@@ -327,7 +327,7 @@ func (w *watchdog) checkFuse() error {
 	if w.db.Pids == "" {
 		return nil
 	}
-	if _, err := running(*w.pids.Load()); err != nil {
+	if _, err := w.db.running(*w.pids.Load()); err != nil {
 		return fmt.Errorf("the pids hook: %w", err)
 	}
 	return nil

@@ -22,6 +22,7 @@ const (
 // However late the answer, that was read after the question was sent.
 type postmarks struct {
 	askClock func() time.Duration // Zero if there is no answer.
+	slept    int64                // What slept was when the watch began.
 
 	mu     sync.Mutex
 	origin time.Time     // The earliest, by our clock, that the watch can have begun.
@@ -37,7 +38,7 @@ type postmarks struct {
 
 // newPostmarks must be called before the stream is opened.
 func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
-	return &postmarks{origin: sleeplessNow(), compared: sleeplessNow(), askClock: func() time.Duration {
+	return &postmarks{origin: sleeplessNow(), compared: sleeplessNow(), slept: slept.Load(), askClock: func() time.Duration {
 		server, err := c.Server(address)
 		if err != nil {
 			return 0
@@ -45,6 +46,13 @@ func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
 		d, _ := pb.NewClusterServiceClient(server).Describe(ctx, &pb.DescribeRequest{}) // Without an answer, news goes on seeming late.
 		return time.Duration(d.GetClockUs()) * time.Microsecond
 	}}
+}
+
+// lost reports whether the stream must be given up, because we have been suspended and the server cannot say whether it was too.
+func (p *postmarks) lost() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.tells && slept.Load() != p.slept
 }
 
 // date takes a message that has just arrived.

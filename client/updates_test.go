@@ -199,3 +199,42 @@ func TestAWatchEndsWhenItsReachIsNarrowed(t *testing.T) {
 		}
 	})
 }
+
+// A clockless server, as one of format 8 is, says only how long its watch has lasted.
+type clockless struct {
+	pb.UnimplementedLeaseServiceServer
+}
+
+func (clockless) Watch(_ *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
+	for began := time.Now(); ; {
+		if err := stream.Send(&pb.WatchResponse{Revision: 1, SentAfterUs: uint64(time.Since(began).Microseconds())}); err != nil {
+			return err
+		}
+		select {
+		case <-time.After(250 * time.Millisecond):
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+}
+
+func TestARouterIsCurrentAgainAfterItsServerHasSleptWithIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+		pb.RegisterLeaseServiceServer(server, clockless{})
+		go server.Serve(listener)
+		defer server.Stop()
+		dial := func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
+		conn, err := client.Dial(client.Cluster{ID: "old", Servers: []string{"s1:1"}, Dialer: dial, Log: quiet})
+		check(t, err)
+		defer conn.Close()
+		router, err := conn.Router(patient(t), "")
+		check(t, err)
+		defer router.Close()
+		time.Sleep(time.Second)
+		client.Suspend(t, time.Hour)
+		if time.Sleep(5 * time.Second); router.Age() > time.Second {
+			t.Errorf("its age stays at %v", router.Age())
+		}
+	})
+}

@@ -446,6 +446,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md) | a PostgreSQL standby could show a row that was later lost | fixed |
 | [router-sleeps-through-its-age](bug-router-sleeps-through-its-age.md) | a router's table did not age while its machine was suspended | fixed |
 | [shared-state-file-goes-back](bug-shared-state-file-goes-back.md) | a state file that was shared could go back to an older list of servers | fixed |
+| [launcher-passes-for-the-database](bug-launcher-passes-for-the-database.md) | a shell that had started `hold` counted as a running database | fixed |
+| [hold-refuses-documented-launchers](bug-hold-refuses-documented-launchers.md) | with `pgrep -f`, nothing was promoted under many a launcher | fixed |
+| [pg-gated-standby-blocks-the-url](bug-pg-gated-standby-blocks-the-url.md) | a former PostgreSQL primary kept libpq from its successor | fixed |
+| [pg-exempt-admin-stops-failover](bug-pg-exempt-admin-stops-failover.md) | nothing was promoted once the role `postgres` was let past the gate | fixed |
+| [router-stays-old-after-a-shared-suspend](bug-router-stays-old-after-a-shared-suspend.md) | a router's table stayed old after it had slept together with a server of format 8 | fixed |
 | [tilde-in-discovery](bug-tilde-in-discovery.md) | `discovery: file:~/list` looked in a folder named `~` | fixed |
 | [hold-kills-its-parent](bug-hold-kills-its-parent.md) | the fuse killed the shell that had started `hold` | fixed |
 | [hung-hook-stops-publishing](bug-hung-hook-stops-publishing.md) | one hung `--on-change` stopped `cluster publish` for good | fixed |

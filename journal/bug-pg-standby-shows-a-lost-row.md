@@ -24,5 +24,5 @@ We had thought that a standby which has yet to hear of a new token would defeat 
 **The tests.** `TestAcceptancePostgresShowsNoLostRowAtAFormerPrimary` and `TestAcceptancePostgresShowsNoOldRowBeforeARecordOfTheReign` fail without the fix. The second stops when the row has been streamed, and stages no reign in between.
 They replace an expected failure that looked only at the rules of promotion, and took it for granted that a standby shows all that it has.
 
-**The cost.** A failover ends the sessions of a standby that is behind, and that follows two logins later. A former primary serves no reads while there is no successor.
+**The cost.** A failover ends the sessions of a standby that is behind, and that follows two logins later. A former primary serves no reads while there is no successor, and [delays connections](bug-pg-gated-standby-blocks-the-url.md) by a URL that names it first.
 An administrator who passes the gate, and a commit with `synchronous_commit` below `on`, are as before.

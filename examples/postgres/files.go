@@ -113,17 +113,26 @@ func (r role) outlastsRestart() bool { return aliasIn(string(r)) != "" }
 
 // save leaves the gate as it is.
 func (r role) save() error {
-	if isGated() {
-		r += gate
-	}
-	return replace(roleFile, []byte(r))
+	_, g := loadRole()
+	return replace(roleFile, []byte(r+g))
 }
 
 func (r role) isSaved() bool { return savedRole() == r }
 
 func savedRole() role {
-	text, _ := os.ReadFile(roleFile) // Without the file, it has none.
-	return role(strings.TrimSuffix(string(text), gate))
+	r, _ := loadRole()
+	return r
+}
+
+// loadRole also returns the gate that follows the role, if one does.
+func loadRole() (r, g role) {
+	text, _ := os.ReadFile(roleFile) // Without the file, it has neither, and no server starts.
+	for _, g := range []string{slowGate, gate} {
+		if r, gated := strings.CutSuffix(string(text), g); gated {
+			return role(r), role(g)
+		}
+	}
+	return role(text), ""
 }
 
 func (n *node) initialize(ctx context.Context) error {

@@ -28,17 +28,22 @@ const (
 	gate     = `session_preload_libraries = '"` + gateName + `"'
 local_preload_libraries = '"` + gateName + `"'
 `
+	// libpq tries no other host after the gate's error, but does after its connect_timeout. So a former primary, which may have to wait long
+	// for its successor, is slow to refuse. No other is, since a session that waits holds up replay, and only a former primary has none left.
+	slowGate = "post_auth_delay = 3\n" + gate
 )
 
 var errGateOpen = fmt.Errorf("applications would be let in: nothing may override local_preload_libraries in %s, not even alter system", roleFile)
 
+var errExempt = errors.New("a superuser has let our role or database past the gate")
+
 func isGated() bool {
-	text, _ := os.ReadFile(roleFile) // Without the file, no server starts.
-	return strings.HasSuffix(string(text), gate)
+	_, g := loadRole()
+	return g != ""
 }
 
 // saveGate takes effect when the server next starts or reloads.
-func saveGate() error { return replace(roleFile, []byte(savedRole()+gate)) }
+func saveGate(g role) error { return replace(roleFile, []byte(savedRole()+g)) }
 
 // removeGate needs the lock.
 func (n *node) removeGate() error {
@@ -57,7 +62,7 @@ func (n *node) closeGate(ctx context.Context, r role) error {
 		return n.restartBehindGate(ctx, r)
 	}
 	err := n.reloadBehindGate(ctx)
-	if isFull(err) {
+	if isFull(err) || errors.Is(err, errExempt) { // No login can show that the reload has taken effect.
 		return n.restartBehindGate(ctx, r)
 	}
 	return err
@@ -75,7 +80,7 @@ func (n *node) restartBehindGate(ctx context.Context, r role) error {
 
 // closeGateToFollow is closeGate for a standby that commits may be waiting for. It may leave the server stopped.
 func (n *node) closeGateToFollow(ctx context.Context) error {
-	if err := saveGate(); err != nil {
+	if err := saveGate(gate); err != nil {
 		return err
 	}
 	soon, cancel := context.WithTimeout(ctx, answerTime)
@@ -95,7 +100,12 @@ func (n *node) reloadBehindGate(ctx context.Context) error {
 	err := until(waiting, func() (bool, error) {
 		conn, err := logIn(waiting, plainConninfo(n.Address))
 		if err == nil {
-			_ = conn.Close(ctx) // It only says goodbye.
+			defer conn.Close(ctx)
+			const exempt = `select from pg_settings where name in ('session_preload_libraries', 'local_preload_libraries')
+				and source not in ('default', 'configuration file') having count(*) = 2`
+			if conn.PgConn().Exec(waiting, "begin isolation level read committed").Close() == nil && conn.QueryRow(waiting, exempt).Scan() == nil {
+				return false, errExempt
+			}
 		}
 		if isFull(err) {
 			return false, err

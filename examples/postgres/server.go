@@ -94,7 +94,7 @@ func (n *node) restart(ctx context.Context, r role) error {
 		return err
 	}
 	if mayLead() { // The data is a primary's, whose last rows may be on no other disk.
-		if err := saveGate(); err != nil {
+		if err := saveGate(slowGate); err != nil {
 			return err
 		}
 	}

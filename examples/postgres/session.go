@@ -27,7 +27,7 @@ const ownName = "tenure-postgres"
 // ownOptions take our sessions past the gate, and past defaults that are meant for applications. A standby refuses
 // every query that is serializable.
 const ownOptions = `-c session_preload_libraries= -c local_preload_libraries= -c default_transaction_isolation=read\ committed -c default_transaction_read_only=off ` +
-	`-c synchronous_commit=on -c statement_timeout=0 -c idle_session_timeout=0`
+	`-c post_auth_delay=0 -c synchronous_commit=on -c statement_timeout=0 -c idle_session_timeout=0`
 
 func conninfo(address string) string {
 	return plainConninfo(address) + "&application_name=" + ownName + "&options=" + strings.ReplaceAll(url.QueryEscape(ownOptions), "+", "%20")

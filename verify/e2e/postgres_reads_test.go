@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
@@ -56,6 +57,30 @@ func TestAcceptancePostgresShowsNoLostRowAtAFormerPrimary(t *testing.T) {
 		session, err := primary.connectApplication(within(t, patience))
 		return err == nil && session.Close(t.Context()) == nil
 	})
+}
+
+// The former primary stays behind its gate for as long as it hears of no successor, and the URL names it first.
+func TestAcceptancePostgresURLPassesOverAFormerPrimary(t *testing.T) {
+	d, primary := idle(t)
+	for _, m := range d.servers[:3] {
+		m.kill()
+	}
+	d.crash(primary)
+	d.start(primary)
+	eventually(t, "it to start as a standby", func() bool { return primary.startedAt() != nil })
+	url := fmt.Sprintf("postgresql://postgres:secret@%s,%s/postgres?connect_timeout=2", primary.address, d.others(primary)[0].address)
+	eventually(t, "psql to reach the next host", func() bool {
+		return exec.CommandContext(within(t, patience), postgresBin+"/psql", "-X", url, "-c", "select").Run() == nil
+	})
+}
+
+func TestAcceptancePostgresFailsOverThoughItsOwnRolePassesTheGate(t *testing.T) {
+	d, primary := idle(t)
+	d.run(primary, "alter role postgres set session_preload_libraries from current", "alter role postgres set local_preload_libraries from current")
+	d.commit(primary)
+	d.allAgree()
+	d.crash(primary)
+	d.commit(d.others(primary)...)
 }
 
 // A primary is promoted again, and a standby streams its old row, but nothing of the new reign. For all that the standby

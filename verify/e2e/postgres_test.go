@@ -200,7 +200,7 @@ func (d *database) cutOff(n *postgres) (mend func()) {
 
 // connect is for the administrator, who also looks at a primary that keeps applications out.
 func (n *postgres) connect(ctx context.Context) (*pgx.Conn, error) {
-	return n.dial(ctx, "&session_preload_libraries=&local_preload_libraries=")
+	return n.dial(ctx, "&session_preload_libraries=&local_preload_libraries=&post_auth_delay=0")
 }
 
 func (n *postgres) connectApplication(ctx context.Context) (*pgx.Conn, error) { return n.dial(ctx, "") }

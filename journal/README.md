@@ -214,6 +214,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [rot-in-the-tail](bug-rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | open |
 | [majority-moved-at-once](bug-majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | open |
 | [lost-history-goes-unseen](bug-lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | open |
+| [cancel-gives-up-on-slow-disks](bug-cancel-gives-up-on-slow-disks.md) | `cluster cancel` with nothing in flight gave up when syncs took 2 s | open |
+| [late-reshape-at-8](bug-late-reshape-at-8.md) | at version 8 a delayed reshape begins after a cancel that found nothing | open |
 | [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | open |
 | [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
@@ -608,7 +610,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [relief-drops-the-doubt](bug-relief-drops-the-doubt.md) | a restarted hold relieved the watchdog and left, and a promotion was never undone | fixed |
 | [all-disks-turn-slow](bug-all-disks-turn-slow.md) | an election took 17 syncs if every disk turned slow as it began | fixed |
 | [late-transfer-outdates-a-newer](bug-late-transfer-outdates-a-newer.md) | a copy of a transfer to the sitting leader had a newer transfer refused | fixed |
-| [cancel-gives-up-on-slow-disks](bug-cancel-gives-up-on-slow-disks.md) | `cluster cancel` with nothing in flight gave up when syncs took 2 s | fixed |
+| [transfer-outlives-a-newer](bug-transfer-outlives-a-newer.md) | a transfer to a paused voter undid a newer one to the sitting leader | fixed |
 | [acceptance-misreports](bug-acceptance-misreports.md) | `accept-loss` passed for complete when it was not | fixed |
 | [late-reshape-or-transfer](bug-late-reshape-or-transfer.md) | a delayed reshape or transfer undid a later call that had found nothing to do | fixed |
 | [reshape-takes-effect-twice](bug-reshape-takes-effect-twice.md) | one command whose answer was lost began two changes | fixed |

@@ -6,7 +6,7 @@
 |---|---|---|
 | A reshape began after `cluster cancel` had said that nothing was in flight | The command only read the status, and the leader logged no such cancel | The command sends a cancel that names no real change. Any cancel that finds none is logged, and outdates reshapes |
 | Leadership moved after a later transfer to the sitting leader had succeeded | A transfer was dated only by its term, which that leaves alone | It has an `if_none_since` too. The sitting leader moves the revision on, and refuses older transfers |
-| The same, when the first transfer had arrived and was waiting for a paused voter | The second was answered at once, and the first was tried again | The second waits for that attempt to end, and the first makes no other |
+| The same, when the first transfer had arrived and was waiting for a paused voter | The second was answered at once, and the first was tried again | The second waits for that attempt to end, and the first makes no other. That was [not enough](bug-transfer-outlives-a-newer.md) |
 | A reshape that was dated in the last phase of a change undid one that had joined that change | A change ends under the number that it has then | A reshape that joins in that phase is logged |
 
 The leader keeps the transfer's date in memory, since `if_term` covers other terms. So no entry has a new field.

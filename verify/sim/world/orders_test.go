@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 // revision is a date, as an operator reads it.
@@ -53,9 +54,10 @@ func TestATransferThatIsUnderWayUndoesNoneToTheSittingLeader(t *testing.T) {
 	if answer := s.ask(leader, second); answer.GetTransfer().GetLeader() != leader.Name {
 		t.Fatalf("the answer is {%v}", answer)
 	}
+	term := leader.Term()
 	other.Resume()
-	if s.Run(Promptly); s.Leader() == other {
-		t.Errorf("%v leads", other)
+	if s.Run(Promptly); s.Leader() != leader || leader.Term() != term {
+		t.Errorf("%v leads in term %d, after %v in term %d", s.Leader(), leader.Term(), leader, term)
 	}
 }
 
@@ -115,18 +117,47 @@ func TestACopyOfATransferToTheSittingLeaderOutdatesNoNewerOne(t *testing.T) {
 
 func TestACancelThatFindsNothingIsAnsweredOnSlowDisks(t *testing.T) {
 	t.Parallel()
+	cancelOnSlowDisks(t, 2*time.Second)
+}
+
+func cancelOnSlowDisks(t *testing.T, sync time.Duration) (took time.Duration) {
 	s := newStory(t)
 	for _, server := range s.Servers {
-		server.SlowSyncs(Range{2 * time.Second, 2 * time.Second})
+		server.SlowSyncs(Range{sync, sync})
 	}
 	var answer *pb.Answer
 	for range 20 {
 		answer = nil
 		s.Servers[0].Call(pb.CallOf(&pb.CancelRequest{Change: 1 << 63}), func(a *pb.Answer) { answer = a })
-		s.await("an answer", time.Minute, func() bool { return answer != nil })
+		for ; answer == nil && took < 2*time.Minute; took += 10 * time.Millisecond {
+			s.Run(10 * time.Millisecond)
+		}
 		if answer.GetRefusal().GetReason() == pb.Reason_NOT_FOUND {
-			return
+			return took
 		}
 	}
 	t.Errorf("the last answer is {%v}", answer)
+	return took
+}
+
+func TestAtVersion8ALateReshapeUndoesNoCancel(t *testing.T) {
+	t.Parallel()
+	bug, w := known.Bug(t, "late-reshape-at-8"), New(1)
+	w.Replica.Build = &pb.Build{Oldest: 8, Newest: 8}
+	s := storyIn(t, w)
+	late := s.datedReshape("s1", "s2", "s4")
+	if refusal := s.ask(s.Leader(), pb.CallOf(&pb.CancelRequest{})).GetRefusal(); refusal.GetReason() != pb.Reason_NOT_FOUND {
+		t.Fatalf("the cancel: %v", refusal)
+	}
+	if s.ask(s.Leader(), late).GetReshape().GetChange().GetId() != 0 {
+		bug.Errorf("the reshape began")
+	}
+}
+
+func TestACancelThatFindsNothingFitsACommandsTimeoutOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "cancel-gives-up-on-slow-disks")
+	if took := cancelOnSlowDisks(t, 3*time.Second); took > 5*time.Second {
+		bug.Errorf("it took %v", took)
+	}
 }

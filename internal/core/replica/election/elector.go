@@ -28,6 +28,8 @@ type Elector struct {
 	decision  Decision
 	decidedAt time.Duration // On the clock of peers.Table.Ran.
 	servers   []Health      // Reused for each view.
+
+	spent uint64 // A term that we lead, and have been asked to leave behind.
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, life *lifecycle.Life, disks *latency.Gauge) *Elector {
@@ -55,8 +57,14 @@ func (e *Elector) Decide(wait time.Duration, inOffice bool) {
 		e.raft.StepDown()
 	case d.Campaign != 0 && !e.peers.JustWoken(): // The pre-votes that it has read first may since have been withdrawn.
 		e.raft.Campaign(d.Campaign)
+	case inOffice && e.spent == e.raft.Role().Term:
+		e.raft.Campaign(e.spent + 2) // A voter that was told to campaign may have taken the next.
+		e.spent = 0
 	}
 }
+
+// StandAgain has the leader hand over to itself, in a later term.
+func (e *Elector) StandAgain() { e.spent = e.raft.Role().Term }
 
 func (e *Elector) noteAccusation(v View, h Health) {
 	why := "it gets nothing done"

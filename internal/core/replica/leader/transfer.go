@@ -31,6 +31,7 @@ type transferrer struct {
 	failures int // Each gives the next more time, in case the links are slow.
 
 	keptAt uint64 // The revision that followed an operator's last request for us to lead.
+	recall bool   // That request followed a transfer of this term.
 }
 
 func (t *transferrer) underWay() bool { return t.to != raft.None }
@@ -187,10 +188,15 @@ func (t *transferrer) stay(c *requests.Call, office *lease.Office, late bool) *p
 	term := c.GetTransfer().IfTerm
 	if c.Date() != nil && !c.InDoubt && !late && (term == 0 || term == t.Raft.Role().Term) {
 		t.keptAt = office.Revision() + 1
+		t.recall = t.underWay() || t.failures > 0
 		office.Propose(&wire.Command{Kind: &wire.Command_Step{Step: &wire.Step{Kind: wire.Step_BARRIER}}}) // Of no configuration, and so void.
 	}
 	c.InDoubt = c.InDoubt || c.Date() != nil
 	if c.InDoubt && (office.Revision() < t.keptAt || t.underWay()) {
+		return nil
+	}
+	if c.InDoubt && t.recall { // A voter may yet read that it should campaign. That is void only in a later term.
+		t.Election.StandAgain()
 		return nil
 	}
 	return t.Requests.WhoLeads()

@@ -226,7 +226,7 @@ func (t *Table) route(c *Call) {
 	mayRelay := t.mayRelay(c)
 	switch {
 	case c.Answered():
-	case c.InDoubt && c.GetTransfer() != nil && t.local == nil:
+	case c.InDoubt && c.GetTransfer() != nil && (t.local == nil || c.GetTransfer().Name == t.peers.Name(t.env.ID)):
 		if t.role.Leader == raft.None {
 			t.parked = append(t.parked, c)
 		} else {

@@ -1,0 +1,17 @@
+# transfer-outlives-a-newer: a transfer to a paused voter undid a newer one to the sitting leader
+
+**Fixed.** A model that tested `f76ffb45` found it, in 14 runs of 14. [An earlier fix](bug-late-reshape-or-transfer.md) had claimed the case, but its test asked only that the paused voter not lead.
+
+**Cause.** The message that tells a voter to campaign cannot be recalled. The voter read it when it resumed, and deposed the leader.
+
+**Fix.** A leader that is asked to stay, and has tried a transfer in its term, stands again two terms on before it answers. The voter's campaign is then of a past term.
+The finder's script showed no move in 28 rounds.
+
+| other ways | why not |
+|---|---|
+| Stand in the very next term | Tried: the library's leader ignores that request, so the call was never answered |
+| Wait until the voter has been heard from | A dead voter would keep the call open for good |
+
+**Test.** `TestATransferThatIsUnderWayUndoesNoneToTheSittingLeader` in `verify/sim/world` now requires the same leader and term as at the answer.
+
+**Cost.** One election, in that case only. The leader might lose it, and the answer then names the winner.

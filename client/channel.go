@@ -17,6 +17,7 @@ const packetBytes = 1024
 type channel struct {
 	*grpc.ClientConn
 	packetAt atomic.Pointer[time.Time] // When a full packet last came.
+	patient  atomic.Int32              // How many streams are bearing more than the usual silence.
 }
 
 // flowing reports whether a part of what may be a large message has come within so long.
@@ -26,13 +27,17 @@ func (c *channel) flowing(within time.Duration) bool {
 }
 
 // afterSilence calls then once so long has passed, both from now and from the last full packet, unless it is stopped.
-func (c *channel) afterSilence(long time.Duration, then func()) (stop func()) {
+// Packets put it off only while they are worth the wait.
+func (c *channel) afterSilence(long time.Duration, worthWait func() bool, then func()) (stop func()) {
+	if long > watchSilence {
+		c.patient.Add(1)
+	}
 	var stopped atomic.Bool
 	var look func()
 	look = func() {
 		switch {
 		case stopped.Load():
-		case c.flowing(long):
+		case c.flowing(long) && worthWait():
 			time.AfterFunc(long-time.Since(*c.packetAt.Load()), look)
 		default:
 			then()
@@ -40,7 +45,9 @@ func (c *channel) afterSilence(long time.Duration, then func()) (stop func()) {
 	}
 	first := time.AfterFunc(long, look)
 	return func() {
-		stopped.Store(true)
+		if !stopped.Swap(true) && long > watchSilence {
+			c.patient.Add(-1)
+		}
 		first.Stop()
 	}
 }
@@ -69,9 +76,10 @@ func (g gauged) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// flowing is that of the channel to an address, if there is one.
-func (c *Conn) flowing(address string, within time.Duration) bool {
+// awaitsPage reports whether the channel to an address is to be kept although a question has had no answer.
+func (c *Conn) awaitsPage(address string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.channels[address] != nil && c.channels[address].flowing(within)
+	channel := c.channels[address]
+	return channel != nil && (channel.flowing(watchSilence) || channel.patient.Load() > 0)
 }

@@ -205,10 +205,7 @@ func (c *Conn) invoke(ctx context.Context, method string, request, reply any, op
 // its successor is serving long before the attempt's time is up.
 func (c *Conn) cancelIfDeposed(attempt context.Context, cancel context.CancelFunc, server grpc.ClientConnInterface) {
 	for ticks := time.Tick(hurryEvery); ; {
-		c.mu.Lock()
-		deposed := c.leader != "" && !c.settled && c.channels[c.leader] != server
-		c.mu.Unlock()
-		if deposed {
+		if c.deposed(server) {
 			cancel()
 			return
 		}
@@ -219,6 +216,13 @@ func (c *Conn) cancelIfDeposed(attempt context.Context, cancel context.CancelFun
 			return
 		}
 	}
+}
+
+// deposed reports whether another server is known to lead.
+func (c *Conn) deposed(server grpc.ClientConnInterface) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader != "" && !c.settled && c.channels[c.leader] != server
 }
 
 // unanswered reports whether err leaves open what became of a request that was sent. A server that does not know the

@@ -174,3 +174,68 @@ func TestAWatchGoesOnThoughEachPageIsSecondsOnItsWay(t *testing.T) {
 		}
 	})
 }
+
+// A stallingWire is a thinWire that is dark for the last three seconds of every five.
+type stallingWire struct{ thinWire }
+
+func (w stallingWire) Read(b []byte) (int, error) {
+	n, err := w.thinWire.Read(b)
+	if into := time.Duration(time.Now().UnixNano()) % (5 * time.Second); into > 2*time.Second {
+		time.Sleep(5*time.Second - into)
+	}
+	return n, err
+}
+
+func TestAListEndsOnALinkThatStalls(t *testing.T) {
+	for name, list := range map[string]func(context.Context, *client.Conn) error{
+		"follow": func(ctx context.Context, conn *client.Conn) error {
+			return conn.Follow(ctx, "in/", func(u *client.Update) error { return endAt(1, u.Revision) })
+		},
+		"watch": func(ctx context.Context, conn *client.Conn) error {
+			return conn.Watch(ctx, "in/", 0, func(m *pb.WatchResponse) error { return endAt(1, m.Revision) })
+		},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Minute) })
+			c := watchtest.NewCluster(t)
+			c.Grant("a", randomShards(map[string]int{"follow": 10_000, "watch": 3000}[name])...) // Some four seconds of the wire.
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			if err := list(ctx, dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := c.Dial(ctx, address)
+				return stallingWire{thinWire{conn}}, err
+			}, "s1:1")); err != io.EOF {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
+
+func endAt(last, revision uint64) error {
+	if revision >= last {
+		return io.EOF
+	}
+	return nil
+}
+
+func TestAWatchLeavesASlowServerThatNoLongerLeads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := watchtest.NewCluster(t)
+		last := c.Grant(strings.Repeat("a", 200), randomShards(10_000)...)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		time.AfterFunc(time.Second, func() { c.Reshape(c.Servers[1], c.Servers[0], c.Servers[2]) })
+		err := dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := c.Dial(ctx, address)
+			if address == "s1:1" {
+				conn = thinWire{conn}
+			}
+			return conn, err
+		}, "s1:1").Watch(ctx, "in/", 1, func(m *pb.WatchResponse) error { return endAt(last, m.Revision) })
+		if err != io.EOF {
+			t.Fatal(err)
+		}
+	})
+}

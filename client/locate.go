@@ -286,7 +286,7 @@ func (c *Conn) visit(ctx context.Context, address string) sighting {
 		c.heard[address] = time.Now()
 		c.mu.Unlock()
 	}
-	if seen.spoilt || seen.err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && !c.flowing(address, watchSilence) {
+	if seen.spoilt || seen.err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && !c.awaitsPage(address) {
 		c.hangUp(address, server)
 	}
 	return seen

@@ -122,6 +122,8 @@ type following struct {
 	within  string // The prefix of the map so far, if a certificate has narrowed it.
 	highest uint64 // Of all that it has been given. It is given none lower, unless the cluster has lost that history.
 
+	patience patience
+
 	lacks map[string]bool // The servers that have said that the changes after reached are gone.
 
 	// A round asks each server once. It ends when one has served for a while, or all have failed.
@@ -397,7 +399,7 @@ func (f *following) open(address string) *tap {
 	}
 	go func() {
 		postmarks := f.conn.newPostmarks(ctx, address)
-		again, err := f.conn.watchAt(ctx, address, request, func(m *pb.WatchResponse) error {
+		again, err := f.conn.watchAt(ctx, address, request, &f.patience, func(m *pb.WatchResponse) error {
 			if postmarks.lost() {
 				return errWatchSilent
 			}
@@ -409,12 +411,13 @@ func (f *following) open(address string) *tap {
 }
 
 // watchAt is readWatch at one server. What that says of the cluster keeps the Conn current, so that it need not ask the leader.
-func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
+func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, p *patience, each func(*pb.WatchResponse) error) (again bool, err error) {
 	server, err := c.Server(address)
 	if err != nil {
 		return false, err
 	}
-	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, func(m *pb.WatchResponse) error {
+	worthWait := func() bool { return true } // Follow asks other servers meanwhile.
+	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, p, worthWait, func(m *pb.WatchResponse) error {
 		if m.Server != nil {
 			c.weigh(address, m.Server)
 		}

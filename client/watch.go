@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +16,12 @@ import (
 
 // watchSilence is four of the messages that even a quiet watch is sent twice a second.
 const watchSilence = 2 * time.Second
+
+// A patience is how much silence a watch's streams bear in the midst of a list, or of changes that take several pages. To give
+// those up is to begin them again, so it doubles each time, or they would never end on a link that stalls now and then.
+type patience struct{ doublings atomic.Int32 }
+
+const maxDoublings = 3
 
 var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silent")
 
@@ -31,10 +38,12 @@ var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silen
 // It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal such as [ErrRevisionGone].
 func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func(*pb.WatchResponse) error) error {
 	var within *string // Of the stream that has brought us to after, if we have read it.
+	var p patience
 	return c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
 		var opening []*pb.Lease // Held back until it is whole: a stream that breaks starts it over.
 		var served string
-		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after, Within: within}, func(message *pb.WatchResponse) error {
+		worthWait := func() bool { return !c.deposed(server) }
+		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after, Within: within}, &p, worthWait, func(message *pb.WatchResponse) error {
 			served = cmp.Or(message.Within, served)
 			opening = append(opening, message.Holders...)
 			if message.Revision == 0 {
@@ -50,15 +59,25 @@ func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func
 }
 
 // readWatch reads one stream to its end, and reports whether another might go on.
-func readWatch(ctx context.Context, server grpc.ClientConnInterface, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
+func readWatch(ctx context.Context, server grpc.ClientConnInterface, request *pb.WatchRequest, p *patience, worthWait func() bool, each func(*pb.WatchResponse) error) (again bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	listen := func() func() { return server.(*channel).afterSilence(watchSilence, func() { cancel(errWatchSilent) }) }
+	midway := request.AfterRevision == 0
+	listen := func() func() {
+		long := watchSilence
+		if midway {
+			long <<= p.doublings.Load()
+		}
+		return server.(*channel).afterSilence(long, worthWait, func() { cancel(errWatchSilent) })
+	}
 	stop := listen()
 	defer func() { stop() }()
 	defer func() {
 		if again && context.Cause(ctx) == errWatchSilent {
 			err = errWatchSilent
+			if midway {
+				p.doublings.Store(min(p.doublings.Load()+1, maxDoublings))
+			}
 		}
 	}()
 
@@ -75,6 +94,12 @@ func readWatch(ctx context.Context, server grpc.ClientConnInterface, request *pb
 			return passing(err), err
 		}
 		stop()
+		if message.Revision != 0 {
+			midway = false
+			p.doublings.Store(0)
+		} else if !isEmpty(message) {
+			midway = true
+		}
 		if err := each(message); err != nil {
 			return false, err
 		}

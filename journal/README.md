@@ -464,6 +464,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly took an old map for a current one | fixed |
 | [router-stays-with-a-slow-list](bug-router-stays-with-a-slow-list.md) | a router stayed with a list however slowly it came | fixed |
 | [routers-never-catch-up](bug-routers-never-catch-up.md) | routers on a shared link asked for the same news for ever | fixed |
+| [router-never-fills-on-a-link-that-stalls](bug-router-never-fills-on-a-link-that-stalls.md) | each stall of a link began a list again | fixed |
+| [watch-stays-at-a-sick-server](bug-watch-stays-at-a-sick-server.md) | a watch stayed with a slow server that no longer led | fixed |
 | [later-name-server-wins](bug-later-name-server-wins.md) | a quick second name server overruled a slow first one | fixed |
 | [hand-over-awaits-a-seat](bug-hand-over-awaits-a-seat.md) | a reshape stalled if the successor needed a voter that had rebooted | fixed |
 | [slow-look-up](bug-slow-look-up.md) | name servers that were slow or down cut nodes off, and kept a cluster from electing a leader | fixed |

@@ -13,7 +13,7 @@
 | leave a list that is below some rate | when all servers are crowded, every router would begin again and again, and none would finish |
 | always list at two servers | that doubles the load just when lists are slow |
 
-**Besides,** the first form of the test showed that a router never filled if one page took over 2 s on its link, since that passed for silence. The wait for a page was made to double after each list that fell silent, which [a later fix](bug-routers-never-catch-up.md) replaced.
+**Besides,** the first form of the test showed that a router never filled if one page took over 2 s on its link, since that passed for silence. The wait for a page was made to double after each list that fell silent. [A later page](bug-router-never-fills-on-a-link-that-stalls.md) has the present rule.
 
 **The tests** are `TestARouterLeavesASlowListOnlyForAFasterOne` and `TestARouterFillsThoughEachPageIsSecondsOnItsWay`.
 

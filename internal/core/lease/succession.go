@@ -133,6 +133,11 @@ func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 			next.Floor, next.FloorToken = 0, 0
 		}
 		next.Final, next.Mute, next.Untold, next.Late = false, false, false, false
+		if how != NeverLed {
+			for _, d := range next.Doubts {
+				d.UnwrittenTo = 0
+			}
+		}
 		if released := how != Lost && how != TooLate && how != Ousted; released { // An earlier `tenure hold` declines all through a demotion.
 			next.Unmeasured = ""
 		}

@@ -61,11 +61,14 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 			continue
 		}
 		n := c.office.Node(other.Node)
-		d := &wire.Doubt{Node: n.Name, Beyond: parted, Slight: won.reachedFloor}
+		d := &wire.Doubt{Node: n.Name, Beyond: parted, Slight: won.reachedFloor, UnwrittenTo: parted}
 		if was := c.doubt(v.shard, n.ID); was != nil && (b == nil || !b.sure) {
 			d = &wire.Doubt{Node: n.Name, Beyond: min(was.Beyond, d.Beyond), Slight: was.Slight && d.Slight, AbandonedAt: was.AbandonedAt}
+			if was.UnwrittenTo > 0 {
+				d.UnwrittenTo = max(was.UnwrittenTo, parted)
+			}
 		}
-		if was := c.loggedDoubt(v.shard, n.ID); was == nil || d.Beyond != was.Beyond || d.Slight != was.Slight {
+		if was := c.loggedDoubt(v.shard, n.ID); was == nil || d.Beyond != was.Beyond || d.Slight != was.Slight || d.UnwrittenTo != was.UnwrittenTo {
 			doubts = append(doubts, d)
 		}
 	}
@@ -113,6 +116,8 @@ func (c *Chooser) inHistory(now mono.Instant, v *vacancy, b *bid) bool {
 	heard := r.stopped || s.Ending == lease.NeverLed || last != nil && last.bidden && s.Continuous // It may have written after any other report.
 	switch {
 	case slices.Contains(sound, b.position):
+		return true
+	case s.Ending == lease.NeverLed && d.UnwrittenTo > 0 && v.furthestUndoubted() <= d.UnwrittenTo: // Nobody has led since.
 		return true
 	case b.position == d.AbandonedAt:
 		return false

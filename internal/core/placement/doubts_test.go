@@ -354,3 +354,25 @@ func TestAReplicaThatHasJustBeenRebuiltSucceedsAHolderThatDies(t *testing.T) {
 		bug.Errorf("nobody is chosen, though n1 has all that n2 wrote")
 	}
 }
+
+// Each standby refuses its promotion, since it lacks commits of n1's.
+func TestPromotionsThatFailGiveUpNoWrites(t *testing.T) {
+	for _, led := range []bool{false, true} {
+		f := held(t)
+		f.proveDead("n1")
+		f.goesTo("n3", 10*time.Second, mute, declines, 800)
+		if led {
+			f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN)
+		} else {
+			f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+		}
+		f.goesTo("n2", 10*time.Second, mute, 900, 800)
+		f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+		f.restart("n1")
+		if led {
+			f.waits(gaveUp, 10*time.Second, 1000, 900, 800)
+		} else {
+			f.goesTo("n1", 10*time.Second, 1000, 900, 800)
+		}
+	}
+}

@@ -2767,7 +2767,9 @@ type Doubt struct {
 	// The position at which it was last seen to stand still, apart from the holder, or zero.
 	AbandonedAt uint64 `protobuf:"varint,3,opt,name=abandoned_at,json=abandonedAt,proto3" json:"abandoned_at,omitempty"`
 	// No loss is known of, so the doubt counts only while the node is drained.
-	Slight        bool `protobuf:"varint,4,opt,name=slight,proto3" json:"slight,omitempty"`
+	Slight bool `protobuf:"varint,4,opt,name=slight,proto3" json:"slight,omitempty"`
+	// The furthest position at which a promotion has begun since. It is zero once a lease has ended under which the holder may have led.
+	UnwrittenTo   uint64 `protobuf:"varint,5,opt,name=unwritten_to,json=unwrittenTo,proto3" json:"unwritten_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2828,6 +2830,13 @@ func (x *Doubt) GetSlight() bool {
 		return x.Slight
 	}
 	return false
+}
+
+func (x *Doubt) GetUnwrittenTo() uint64 {
+	if x != nil {
+		return x.UnwrittenTo
+	}
+	return 0
 }
 
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
@@ -3999,12 +4008,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04mute\x18\x06 \x01(\bR\x04mute\x12\x18\n" +
 	"\avouched\x18\a \x03(\tR\avouched\x12\x16\n" +
 	"\x06untold\x18\b \x01(\bR\x06untold\x12\x12\n" +
-	"\x04late\x18\t \x01(\bR\x04late\"n\n" +
+	"\x04late\x18\t \x01(\bR\x04late\"\x91\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +
 	"\fabandoned_at\x18\x03 \x01(\x04R\vabandonedAt\x12\x16\n" +
-	"\x06slight\x18\x04 \x01(\bR\x06slight\"o\n" +
+	"\x06slight\x18\x04 \x01(\bR\x06slight\x12!\n" +
+	"\funwritten_to\x18\x05 \x01(\x04R\vunwrittenTo\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +

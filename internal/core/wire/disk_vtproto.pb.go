@@ -3181,6 +3181,11 @@ func (m *Doubt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnwrittenTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnwrittenTo))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Slight {
 		i--
 		if m.Slight {
@@ -4951,6 +4956,9 @@ func (m *Doubt) SizeVT() (n int) {
 	}
 	if m.Slight {
 		n += 2
+	}
+	if m.UnwrittenTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnwrittenTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12077,6 +12085,25 @@ func (m *Doubt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slight = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnwrittenTo", wireType)
+			}
+			m.UnwrittenTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnwrittenTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,15 @@
+# failed-promotions-leave-a-doubt: the only replica with every commit was kept out, though nobody had led since
+
+**Fixed.** A model saw `TestAcceptancePostgresIsInDoubtWhenTheKernelHasTakenItsMemory` fail once, on a busy machine. It came with [the rule that a doubt is a reason to wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait).
+
+**How it showed.** PostgreSQL's primary crashed. Both standbys were granted the shard in turn, and rightly refused their promotions, since they lacked commits. The primary returned, and nothing was granted again.
+
+**Cause.** We matched it from the nodes' logs, which do not have the leader's reason. The primary was doubted beyond the position of the hindmost standby. The other standby was further than that, and so passed for one with later writes.
+
+**Fix.** A doubt records the furthest position at which a promotion has begun, until a lease ends under which the holder may have led. If no undoubted replica has got beyond that, nothing has been written, and the doubt does not count.
+
+We did not simply drop the doubts of a failed promotion. A former holder that has withdrawn would not be doubted again at the next grant.
+
+**Test.** `TestPromotionsThatFailGiveUpNoWrites` in `internal/core/placement`.
+
+**Cost.** A field in the record of a doubt.

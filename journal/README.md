@@ -728,3 +728,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [election-prolongs-dead-sessions](bug-election-prolongs-dead-sessions.md) | a node kept dead connections to every voter for ten seconds | fixed |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | one large read kept a node's writes at a server with a bad link | fixed |
 | [failed-promotions-leave-a-doubt](bug-failed-promotions-leave-a-doubt.md) | the only replica with every commit was kept out, though nobody had led since | fixed |
+| [few-pauses-excuse-a-hung-disk](bug-few-pauses-excuse-a-hung-disk.md) | a leader that had been paused a few times stayed for seconds with a hung disk | fixed |

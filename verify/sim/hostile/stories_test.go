@@ -642,9 +642,9 @@ func TestServersThatAreFrozenForSecondsSettleOnALeader(t *testing.T) {
 	}
 }
 
-// keepPausing pauses some servers a dozen times for 2 s.
-func (c *cluster) keepPausing(between time.Duration, servers ...*world.Server) {
-	for range 12 {
+// keepPausing pauses some servers so many times for 2 s.
+func (c *cluster) keepPausing(times int, between time.Duration, servers ...*world.Server) {
+	for range times {
 		for _, s := range servers {
 			s.Pause()
 		}
@@ -660,7 +660,7 @@ func (c *cluster) keepPausing(between time.Duration, servers ...*world.Server) {
 func afterPauses(t *testing.T, between, calm time.Duration) (outage time.Duration) {
 	c := serving(t, 1, 3)
 	leader := c.fallsIll(c.Leader())[0]
-	c.keepPausing(between, c.sound[0])
+	c.keepPausing(12, between, c.sound[0])
 	c.Run(calm)
 	leader.Stall(world.Log)
 	return c.outageWithin(5 * time.Second)
@@ -683,13 +683,23 @@ func TestPausesThatMayGoOnKeepNoLeaderWithAHungDisk(t *testing.T) {
 	}
 }
 
+func TestAFewPausesOfEveryServerKeepNoLeaderWithAHungDisk(t *testing.T) {
+	t.Parallel()
+	c := serving(t, 1, 3)
+	c.keepPausing(6, 1500*ms, c.Servers...)
+	c.fallsIll(c.Leader())[0].Stall(world.Log)
+	if outage := c.outageWithin(5 * time.Second); outage > time.Second {
+		t.Errorf("no write for %v", outage)
+	}
+}
+
 // Nothing shows that it is not waiting for the paused followers.
 func TestPausesThatMayGoOnKeepNoLeaderThatLosesItsEntries(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "old-pauses-keep-a-leader")
 	c := serving(t, 1, 5)
 	leader := c.fallsIll(c.Leader())
-	c.keepPausing(3*time.Second, c.fallsIll(c.sound[0], c.sound[1])...) // No call goes to those, where it would meet held-open-in-slices.
+	c.keepPausing(12, 3*time.Second, c.fallsIll(c.sound[0], c.sound[1])...) // No call goes to those, where it would meet held-open-in-slices.
 	c.fallsIll(c.sound[0])[0].PowerOff()
 	join(leader, c.Servers, entryless)
 	if outage := c.outageWithin(5 * time.Second); outage > world.Promptly {

@@ -453,7 +453,7 @@ func (h Health) excuses(leader Health) time.Duration {
 	switch {
 	case leader.InOffice && leader.Faltering: // It is waiting for its own disk, and not for anybody to wake.
 		return max(0, h.Delay-h.Frozen)
-	case leader.Silence > timing.Stall: // It may be lost.
+	case leader.Silence > timing.Stall, leader.InOffice && leader.Delay > timing.Stall: // It may be lost, or its disk hung.
 		return h.Delay
 	}
 	return max(h.Delay, h.Frozen/latency.SlowerBy)

@@ -159,15 +159,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 |---|---|---|
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
-| [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | open |
-| [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md) | an index build passed for damage, and a standby that lagged was promoted | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | fixed |
 | [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
-| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [old-successor-drops-the-floor](bug-old-successor-drops-the-floor.md) | a laggard won after an orderly stop, since an older node died in its promotion | fixed |
 | [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | fixed |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
-| [queued-news-passes-for-current](bug-queued-news-passes-for-current.md) | a router that reads slowly takes an old map for a current one | open |
 | [sound-standby-is-abandoned](bug-sound-standby-is-abandoned.md) | a rebuilt replica with every write was passed over | fixed |
 | [overtaken-primary-is-believed](bug-overtaken-primary-is-believed.md) | a drained former primary won once its successor had overtaken it | fixed |
 | [abandoned-is-cleared-in-passing](bug-abandoned-is-cleared-in-passing.md) | an abandoned replica was believed again when the holder passed it | fixed |
@@ -202,9 +198,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
 | [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
-| [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | open |
-| [commit-hint-has-no-term](bug-commit-hint-has-no-term.md) | a server's copy might win a term that its original has won | open |
-| [census-crosses-a-seat](bug-census-crosses-a-seat.md) | a server that wakes opens a census on wishes that were already withdrawn | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
@@ -245,7 +238,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [copies-of-a-registration-differ](bug-copies-of-a-registration-differ.md) | two copies of one registration got different answers | fixed |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
 | [writes-stay-with-a-deposed-leader](bug-writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | fixed |
-| [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | fixed |
+| [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | partly fixed |
 | [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
@@ -270,7 +263,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [planned-work-ends-behind](bug-planned-work-ends-behind.md) | a drain lost writes if the old primary was slow to come back | fixed |
 | [drain-deposes-after-an-election](bug-drain-deposes-after-an-election.md) | a primary is demoted though no standby can take over | fixed |
 | [first-to-restart-wins](bug-first-to-restart-wins.md) | a node that is slow to restart counts as dead | fixed |
-| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | fixed |
 | [laggard-keeps-its-share](bug-laggard-keeps-its-share.md) | a replica that never catches up leaves the other nodes uneven | fixed |
 | [etcd-deletes-free-no-room](bug-etcd-deletes-free-no-room.md) | on full disks, deleting a small keyspace does not let puts resume | fixed |
 | [moved-watch-misses-a-delete](bug-moved-watch-misses-a-delete.md) | a watch that is carried over from etcd can silently lack events | fixed |
@@ -560,9 +552,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [newcomer-with-a-blocked-port](bug-newcomer-with-a-blocked-port.md) | a newcomer that the servers could not link with was accepted, and stayed a learner | partly fixed |
 | [old-restore-takes-a-new-backup](bug-old-restore-takes-a-new-backup.md) | the `restore` of `6f57596e` accepted a later backup, and dropped its bans | fixed |
 | [old-python-close-pages](bug-old-python-close-pages.md) | the orderly close of an old Python node counts as a death | open |
-| [full-disks](bug-full-disks.md) | one node's puts filled every disk, and no server could start again | fixed |
+| [full-disks](bug-full-disks.md) | one node's puts filled every disk, and no server could start again | narrowed |
 | [plain-text-everywhere](bug-plain-text-everywhere.md) | an empty `--listen` served plain text on every interface | fixed |
-| [dead-nodes-use-the-limits](bug-dead-nodes-use-the-limits.md) | dead candidates, one node's candidacies or dead names shut others out for good | fixed |
+| [dead-nodes-use-the-limits](bug-dead-nodes-use-the-limits.md) | dead candidates, one node's candidacies or dead names shut others out for good | narrowed |
 | [unlogged-operator](bug-unlogged-operator.md) | a drain, a move or a revocation that came in a session was not logged | fixed |
 | [terminal-escapes](bug-terminal-escapes.md) | a node's address and zone reached the operator's terminal raw | fixed |
 | [stolen-certificate](bug-stolen-certificate.md) | the runbook's way to keep a node from all shards did not | fixed |
@@ -722,8 +714,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [upgraded-drain-deposes-a-primary](bug-upgraded-drain-deposes-a-primary.md) | after an upgrade, a drain demoted a primary whose only standby was down | fixed |
 | [upgrade-drops-the-floor](bug-upgrade-drops-the-floor.md) | a floor from before an upgrade was lost at the next election | fixed |
 | [restore-drops-the-floor](bug-restore-drops-the-floor.md) | a laggard won after an orderly stop and a recovery | fixed |
-| [healed-reshape-waits](bug-healed-reshape-waits.md) | twelve healed servers elect nobody within 2 s | open |
-| [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | open |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | after power cuts in a reshape, a census waited for ever for an entry that only a newcomer had | fixed |
 | [election-prolongs-dead-sessions](bug-election-prolongs-dead-sessions.md) | a node kept dead connections to every voter for ten seconds | fixed |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | one large read kept a node's writes at a server with a bad link | fixed |

@@ -157,6 +157,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | open |
+| [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
+| [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |
+| [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
+| [large-shard-outlasts-the-retire-check](bug-large-shard-outlasts-the-retire-check.md) | a very large shard is never retired within the timeout | open |
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | fixed |
@@ -716,6 +721,5 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [restore-drops-the-floor](bug-restore-drops-the-floor.md) | a laggard won after an orderly stop and a recovery | fixed |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | after power cuts in a reshape, a census waited for ever for an entry that only a newcomer had | fixed |
 | [election-prolongs-dead-sessions](bug-election-prolongs-dead-sessions.md) | a node kept dead connections to every voter for ten seconds | fixed |
-| [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | one large read kept a node's writes at a server with a bad link | fixed |
 | [failed-promotions-leave-a-doubt](bug-failed-promotions-leave-a-doubt.md) | the only replica with every commit was kept out, though nobody had led since | fixed |
 | [few-pauses-excuse-a-hung-disk](bug-few-pauses-excuse-a-hung-disk.md) | a leader that had been paused a few times stayed for seconds with a hung disk | fixed |

@@ -5,7 +5,7 @@
 **Cause.** The message that tells a voter to campaign cannot be recalled. The voter read it when it resumed, and deposed the leader.
 
 **Fix.** A leader that is asked to stay, and has tried a transfer in its term, stands again two terms on before it answers. The voter's campaign is then of a past term.
-The finder's script showed no move in 28 rounds.
+The finder's script showed no move in 30 rounds.
 
 | other ways | why not |
 |---|---|

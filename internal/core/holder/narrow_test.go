@@ -119,3 +119,33 @@ func TestALargeReadThatTricklesKeepsNoWriteFromAnotherServer(t *testing.T) {
 		t.Errorf("after 1.5 s, %d sessions have trickled, and the write is %+v", len(bad.brought), write)
 	}
 }
+
+func TestSeveralLargeReadsKeepNoWriteFromAnotherServer(t *testing.T) {
+	bug := known.Bug(t, "large-read-pins-a-bad-follower")
+	w := warmedUp(t, 1, Config{TTL: 10 * time.Second})
+	w.hold("a", 7)
+	bad := narrowLink{servers: []string{w.follower()}, mbits: 20, brought: map[*link]int{}}
+	w.states[bad.servers[0]] = holding
+	for range 6 {
+		w.node.Submit(w.now, get("big"))
+	}
+	w.advance(time.Millisecond)
+	write := put("k", 8)
+	w.node.Submit(w.now, write)
+	for range 2000 {
+		bad.carryForAMillisecond(w, &pb.Answer_GetMeta{})
+		w.advance(time.Millisecond)
+		for _, server := range w.config.Servers {
+			if server.Name != bad.servers[0] {
+				w.answer(server.Name, "get big", &pb.Answer{Response: &pb.Answer_GetMeta{}})
+				w.answer(server.Name, "put", &pb.Answer{})
+			}
+		}
+	}
+	if len(bad.brought) == 0 {
+		t.Fatal("no read went by the narrow link")
+	}
+	if !write.Done() || write.Err != nil {
+		bug.Errorf("after 2 s the write is done: %v, with the error %v", write.Done(), write.Err)
+	}
+}

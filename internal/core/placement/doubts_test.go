@@ -376,3 +376,62 @@ func TestPromotionsThatFailGiveUpNoWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestAtVersion8ADrainedFormerHolderDoesNotBeatADrainedStandby(t *testing.T) {
+	bug := known.Bug(t, "drained-former-primary-wins-at-8")
+	for _, drained := range []bool{false, true} {
+		f := held(t)
+		f.office.GoBy(wire.RulesAt(wire.Oldest))
+		f.proveDead("n1")
+		f.goesTo("n2", time.Second, mute, 900, 899)
+		f.restart("n1")
+		f.drain("n1")
+		f.answer(3*time.Second, 1000, 950, 950)
+		if drained {
+			f.drain("n3")
+		}
+		f.proveDead("n2")
+		if !drained {
+			f.goesTo("n3", time.Second, 1000, mute, 950)
+		} else if f.answer(10*time.Second, 1000, mute, 950) == "n1" {
+			bug.Errorf("n1 is chosen, and only n3 has what n2 wrote")
+		}
+	}
+}
+
+func TestABriskRollingRestartLeavesNoShardUnled(t *testing.T) {
+	bug := known.Bug(t, "rolling-restart-leaves-a-shard-unled")
+	for _, seconds := range []int{5, 1} {
+		f := held(t)
+		f.stop()
+		f.goesTo("n2", 6*time.Second, mute, 1000, 970)
+		f.answer(time.Second)
+		f.restart("n1")
+		at := 1200
+		for range seconds {
+			at += 200
+			f.answer(time.Second, at-10, at, at-30)
+		}
+		at += 100 // n2 writes on after its last reading.
+		f.stop()
+		if seconds == 5 {
+			f.goesTo("n1", 6*time.Second, at, mute, at-30)
+		} else if holder := f.answer(25*time.Second, at, mute, at-30); holder == "" {
+			f.waits(gaveUp, time.Second, at, mute, at-30)
+			bug.Errorf("nobody is chosen, though n1 has all that n2 wrote")
+		} else if holder != "n1" {
+			t.Errorf("%s is chosen, and lacks what n2 wrote", holder)
+		}
+	}
+}
+
+func TestAForkThatEndsAtTheSamePositionIsNotChosen(t *testing.T) {
+	bug := known.Bug(t, "forks-end-level")
+	f := failedOver(t)
+	f.restart("n1")
+	f.stand(&pb.Candidacy{Shard: "a", Priority: 1}, "n1")
+	f.proveDead("n2")
+	if f.answer(10*time.Second, 1000, mute, 1000) == "n1" {
+		bug.Errorf("n1 is chosen, and only n3 has what n2 wrote")
+	}
+}

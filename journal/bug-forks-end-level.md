@@ -1,0 +1,13 @@
+# forks-end-level: two forks that end at the same position pass for one history
+
+**Open.** Found by [the search of histories](floors-and-doubts.md), in seed 158 with stale readings. To see it, run `go test ./internal/core/placement -run TestNoGrantLosesWritesThatALiveReplicaHas -histories 600`.
+
+**How it shows.** Two replicas parted at 2432, and each was written to 3206. The one whose writes had been given up was granted the shard, though the last holder was back.
+
+**Cause.** The leader hears only positions, and believes a doubted replica that is level with the last holder or an undoubted one.
+
+**What to do.** Begin positions with a number that each promotion raises, so that no two forks end level.
+
+**Test.** `TestAForkThatEndsAtTheSamePositionIsNotChosen` in `internal/core/placement` is expected to fail.
+
+**Another loss, which is undiagnosed.** In seed 397 of the same search a replica at 4044 is granted the shard 0.2 s after the last holder has returned at 4098. That is no tie, and has no test of its own.

@@ -1,6 +1,6 @@
 # pg-gated-standby-blocks-the-url: a former PostgreSQL primary kept libpq from its successor
 
-**Fixed.** A model that tested 63fba204 found it. That commit, the fix of [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md), caused it.
+**Fixed under light load;** [the rest is open](bug-pg-slow-gate-fills-up.md). A model that tested 63fba204 found it. That commit, the fix of [pg-standby-shows-a-lost-row](bug-pg-standby-shows-a-lost-row.md), caused it.
 
 **How it showed.** The first host of the manual's URL led, and was cut off from all but the application. 191 of 191 connections then failed in 20 s, while its successor committed.
 

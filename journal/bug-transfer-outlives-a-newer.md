@@ -15,3 +15,6 @@ The finder's script showed no move in 30 rounds.
 **Test.** `TestATransferThatIsUnderWayUndoesNoneToTheSittingLeader` in `verify/sim/world` now requires the same leader and term as at the answer.
 
 **Cost.** One election, in that case only. The leader might lose it, and the answer then names the winner.
+
+A model that tested this fix measured that election. It follows any failed transfer of the term, even if the target has since restarted, and stops renewals for two syncs: 4.1 s with syncs of 2 s, against 0.2 s before.
+In 35 rounds under load the lead never moved after the answer. Once, of five voters, another server won, and the command named it and exited with 0.

@@ -3,13 +3,19 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"tenure/verify/known"
 )
 
 const unsafeRow = 1 << 40
@@ -60,7 +66,28 @@ func TestAcceptancePostgresShowsNoLostRowAtAFormerPrimary(t *testing.T) {
 }
 
 // The former primary stays behind its gate for as long as it hears of no successor, and the URL names it first.
-func TestAcceptancePostgresURLPassesOverAFormerPrimary(t *testing.T) {
+func TestAcceptancePostgresURLPassesOverAFormerPrimary(t *testing.T) { passOverAFormerPrimary(t) }
+
+// It starts over a hundred processes at once, which would starve the tests beside it.
+func TestAcceptancePostgresURLPassesOverAFormerPrimaryInAStorm(t *testing.T) {
+	bug := known.ByHand(t, "pg-slow-gate-fills-up")
+	connect := passOverAFormerPrimary(t)
+	var storm errgroup.Group
+	for range 150 {
+		storm.Go(func() error {
+			if out, err := connect(); err != nil && strings.Contains(string(out), "too many clients") {
+				return errors.New(string(out))
+			}
+			return nil
+		})
+		time.Sleep(15 * time.Millisecond)
+	}
+	if err := storm.Wait(); err != nil {
+		bug.Errorf("%v", err)
+	}
+}
+
+func passOverAFormerPrimary(t *testing.T) (connect func() ([]byte, error)) {
 	d, primary := idle(t)
 	for _, m := range d.servers[:3] {
 		m.kill()
@@ -69,9 +96,11 @@ func TestAcceptancePostgresURLPassesOverAFormerPrimary(t *testing.T) {
 	d.start(primary)
 	eventually(t, "it to start as a standby", func() bool { return primary.startedAt() != nil })
 	url := fmt.Sprintf("postgresql://postgres:secret@%s,%s/postgres?connect_timeout=2", primary.address, d.others(primary)[0].address)
-	eventually(t, "psql to reach the next host", func() bool {
-		return exec.CommandContext(within(t, patience), postgresBin+"/psql", "-X", url, "-c", "select").Run() == nil
-	})
+	connect = func() ([]byte, error) {
+		return exec.CommandContext(within(t, patience), postgresBin+"/psql", "-X", url, "-c", "select").CombinedOutput()
+	}
+	eventually(t, "psql to reach the next host", func() bool { _, err := connect(); return err == nil })
+	return connect
 }
 
 func TestAcceptancePostgresFailsOverThoughItsOwnRolePassesTheGate(t *testing.T) {

@@ -1567,7 +1567,7 @@ type TransferRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Optional: hand over only in this term, which the status gives. In a later one, the call succeeds if the named server leads, and is otherwise TOO_OLD.
 	IfTerm uint64 `protobuf:"varint,2,opt,name=if_term,json=ifTerm,proto3" json:"if_term,omitempty"`
-	// Optional, as in a MoveRequest: no transfer that gave it has since named the sitting leader, which leaves the term alone. Give if_term too.
+	// Optional, as in a MoveRequest: no transfer that gave it has since named the sitting leader, which may leave the term alone. Give if_term too.
 	IfNoneSince   *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,3 +12,8 @@ remembered that another run of s2 had been asked. That looks like a copy which m
 **Test.** `TestACensusAsksNoRunThatWasHeardOnlyInOldGossip` in `internal/core/replica`.
 
 **Cost.** A census that needs an original which has been thawed, after its copy had run, opens half a second later.
+
+## A replica that was never met
+
+`tenure-lab sim --seed 9787` at `21fd8fb1` had the same wait. The old gossip was from a replica that had ended before the server which read it began, so that one took it for the newest.
+Such gossip names an earlier replica of its reader, and now counts as belated for that. `TestGossipForAnEarlierReplicaOfOursIsNoRestart` in `internal/core/replica/peers` shows it. Gossip that names none still passes for a restart.

@@ -20,3 +20,6 @@ A retirement that deletes is outdated by whatever outdates a move of the shard, 
 **What is left.** A shard with no holder and no candidate is not in the table, so only its keys date it. A call once read only a page of them. It now reads them all, which costs a second pass over what it deletes, and a third in `tenure lease retire` (`TestALateRetirementFindsALaterWriteBehindManyOthers` in `verify/e2e`).
 A whole lease that falls between that check and the entry is still missed, and `TestARetirementSparesAShardThatIsUsedAndLeftAfterItsCheck` is expected to fail. One date for all such shards would refuse every retirement in a fleet that acquires and releases all the time.
 Reshapes and transfers are [fixed](bug-late-reshape-or-transfer.md).
+
+The check of every key's date at first came after the check of every name, which changed the reason that a request with both faults is given. The simulator found that, in seed 7928 at `21fd8fb1`.
+The first shard that is refused gives the reason again: `TestTheFirstShardThatIsRefusedGivesARetirementsReason`.

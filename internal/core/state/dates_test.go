@@ -195,3 +195,13 @@ func TestARetirementSparesAShardThatIsUsedAndLeftAfterItsCheck(t *testing.T) {
 		bug.Errorf("the shard is retired, so what was written since will be deleted")
 	}
 }
+
+func TestTheFirstShardThatIsRefusedGivesARetirementsReason(t *testing.T) {
+	s := withFleet(t)
+	late := &pb.RetireRequest{Shards: []string{"a", "mistyped"}, DryRun: true, IfNoneSince: new(s.Leases.Revision())}
+	s.do(s.put("k", "v", &pb.PutRequest{}))
+	s.release()
+	if a := s.query(pb.CallOf(late)); a.GetRefusal().GetReason() != pb.Reason_TOO_OLD {
+		t.Errorf("it was answered %v", a)
+	}
+}

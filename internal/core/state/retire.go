@@ -77,6 +77,9 @@ func tryRetire(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
 			return nil, err
 		}
 		if refusal, err := refuseRetire(from, r, name, found); refusal != nil || err != nil {
+			if a, _ := tryDate(from, &pb.RetireRequest{Shards: r.Shards[:i], After: r.After, KeepMetadata: r.KeepMetadata, IfNoneSince: r.IfNoneSince}); a.GetRefusal() != nil {
+				return a, nil // The first shard that is refused gives the reason.
+			}
 			return refusal.Answer(), err
 		}
 		if found && retired == i && !r.Undo && !r.KeepMetadata {

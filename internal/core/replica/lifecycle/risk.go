@@ -120,7 +120,7 @@ func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 	return !slices.ContainsFunc(l.peers.All(), func(p *peers.Peer) bool {
 		g := p.Gossip
 		committed := end.Before(g.GetApplied()) || end.GetIndex() < l.marks[p.ID].GetIndex()
-		return committed || l.peers.Live(p.ID) && !l.peers.Removed(p) && !g.GetOutOfReach() && end.Before(g.GetLogEnd()) && !l.abandoned(p, end)
+		return committed || l.peers.WorthAwaiting(p.ID) && !l.peers.Removed(p) && !g.GetOutOfReach() && end.Before(g.GetLogEnd()) && !l.abandoned(p, end)
 	})
 }
 

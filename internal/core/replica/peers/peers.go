@@ -69,6 +69,9 @@ type Peer struct {
 	HeardAt, GossipAt mono.Instant
 	// By Table.Ran: when its last envelope came, its last gossip, and the last sign of any kind.
 	spokeAt, gossipedAt, signAt time.Duration
+
+	doublingsThen int  // Of the limit on silence, when it last spoke.
+	misaddressed  bool // Its gossip was meant for an earlier replica of ours.
 	// When we last sent it a probe, and for how long it has gossiped since one of its own came.
 	probedAt mono.Instant
 	unprobed time.Duration
@@ -166,10 +169,12 @@ func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 		return p, restarted
 	}
 	p.spokeAt = t.ran
+	p.doublingsThen = t.doublings
 	p.signAt = t.ran
 	if e.Gossip != nil {
 		p.hungUp = false // Any other envelope may have waited in the inbox since before it died.
 		p.gossipClock = e.Clock
+		p.misaddressed = e.Gossip.HeardBoot != 0 && e.Gossip.HeardBoot != t.env.Boot
 		t.hearGossip(p, e.Gossip)
 	}
 	return p, restarted
@@ -185,8 +190,9 @@ func (t *Table) overtaken(p *Peer, e *wire.Envelope) bool {
 const maxBoots = 8
 
 // Belated reports whether what was last heard may be from a replica that has since ended. One that goes on being heard has been thawed.
+// One that we meet last is still no newcomer if it knew an earlier replica of ours.
 func (p *Peer) Belated() bool {
-	return len(p.boots) > 0 && p.Boot != p.boots[len(p.boots)-1] && p.GossipAt.Sub(p.MetAt) < timing.Live
+	return len(p.boots) > 0 && (p.Boot != p.boots[len(p.boots)-1] || len(p.boots) > 1 && p.misaddressed) && p.GossipAt.Sub(p.MetAt) < timing.Live
 }
 
 // FromAnImage reports whether an envelope is from a replica that has yet to take part, while another under its id has gone on serving since

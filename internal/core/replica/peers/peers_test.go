@@ -35,3 +35,28 @@ func TestOnlyASpareWithAVotersNameIsInItsPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAServersOwnSilenceDoesNotProlongTheWaitForIt(t *testing.T) {
+	table := New(&effects.Env{ID: 1}, &pb.Configuration{ClusterId: "c"}, nil, timing.ElectionTimeout)
+	table.SetDoublings(3)
+	table.Hear(&wire.Envelope{From: 2, Clock: 1, Gossip: &wire.Gossip{}})
+	wait := 2 * table.Timeout(2)
+	table.ran += wait - 1
+	table.SetDoublings(4)
+	if !table.WorthAwaiting(2) {
+		t.Errorf("it was given up before %v", wait)
+	}
+	if table.ran++; table.WorthAwaiting(2) {
+		t.Errorf("it is still awaited after %v", wait)
+	}
+}
+
+func TestGossipForAnEarlierReplicaOfOursIsNoRestart(t *testing.T) {
+	for heardBoot, belated := range map[uint64]bool{0: false, 7: false, 6: true} {
+		table := New(&effects.Env{ID: 1, Boot: 7}, &pb.Configuration{ClusterId: "c"}, nil, timing.ElectionTimeout)
+		table.Hear(&wire.Envelope{From: 2, Boot: 20, Clock: 1, Gossip: &wire.Gossip{HeardBoot: 7}})
+		if p, _ := table.Hear(&wire.Envelope{From: 2, Boot: 21, Clock: 2, Gossip: &wire.Gossip{HeardBoot: heardBoot}}); p.Belated() != belated {
+			t.Errorf("a replica that has heard boot %d of ours, which is 7, is belated: %t", heardBoot, !belated)
+		}
+	}
+}

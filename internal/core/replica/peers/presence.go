@@ -83,8 +83,10 @@ func (t *Table) Saturation(id uint64) time.Duration {
 }
 
 // Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them.
-func (t *Table) Timeout(id uint64) time.Duration {
-	return max(t.timeout<<t.doublings, time.Duration(t.Get(id).Gossip.GetPauseNanos())*3/2, t.Saturation(id))
+func (t *Table) Timeout(id uint64) time.Duration { return t.timeoutAfter(id, t.doublings) }
+
+func (t *Table) timeoutAfter(id uint64, doublings int) time.Duration {
+	return max(t.timeout<<doublings, time.Duration(t.Get(id).Gossip.GetPauseNanos())*3/2, t.Saturation(id))
 }
 
 // hears returns the servers to name in gossip as heard. It allows for a round of that to be lost.
@@ -115,6 +117,12 @@ func (t *Table) Outdated(id uint64) bool {
 func (t *Table) Live(id uint64) bool {
 	p := t.Get(id)
 	return id == t.env.ID || p.Heard && t.ran-p.spokeAt < max(timing.Live, 2*t.Timeout(id))
+}
+
+// WorthAwaiting is Live, but for the doublings since the server last spoke. Its own silence may have caused those.
+func (t *Table) WorthAwaiting(id uint64) bool {
+	p := t.Get(id)
+	return t.Live(id) && t.ran-p.spokeAt < max(timing.Live, 2*t.timeoutAfter(id, p.doublingsThen))
 }
 
 // Linked reports whether two servers hear each other, by the word of both.

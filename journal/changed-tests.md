@@ -153,3 +153,16 @@ These are their author's own account of the changes that came with [floors and d
 | the trial `abandoned-primary-returns`, and four tests of doubts, none of them in e5991674 | Where a doubted replica was passed over with no second word, they now require [a wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait) and its reason. As before, that replica must not be chosen |
 | `TestAFormerHolderThatHasJustRejoinedMaySucceedAHolderThatStops` | It plays the rolling restart that it was written for, and no longer a crash. After a crash the shard waits |
 | `TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion`, which is not in e5991674 | **Weaker**: its holder now leads for a minute first. Without that it demanded [a loss](bug-old-successor-drops-the-floor.md) |
+
+## Changes with thin links, launchers and frozen servers
+
+A model that had written none of these read them at `41cb1156`, and ran the tests of `6091f358` on that code.
+
+| test | verdict |
+|---|---|
+| `TestALargeWriteOnThinLinksSucceedsByRetrying` | Stricter. The old test passes with its mark off. The new one keeps its rate and its 10 s, adds two rates, and forbids an election |
+| `TestMostRelayedWritesSucceedWithRoundTripsNearASecond` | The old test, at 900 ms, passes with its mark off. The expected failure has moved to 950 ms. Its successor at 900 ms requires every write to succeed by one retry, but is **weaker in one way**: it does not limit how many first tries are refused |
+| `TestNoAncestorIsTiedToTheFuse` | As strict, with more cases. Two old cases fail, since they had `flock` stand for a database, and it now counts as a launcher. A renamed shell with a worker plays both, and must be refused |
+| `TestASearchOfCommandLinesNamesOnlyTheDatabase` | As exact, about [another rule](bug-database-passes-for-a-launcher.md). The old test fails: a shell that reads its input was spared, and is now tied |
+| `TestServersThatAreFrozenForSecondsSettleOnALeader` | Sound. The old test stopped at its first bad world. All 1,378 were played again: none breaks a rule, one has 8 terms and five have 7. The 40 that are kept would miss a relapse that was rare and did not lengthen other runs |
+| the two tests of `internal/cli/loss_test.go` | Each now has a planted bug, and fails with it. They test two functions, and not that the command calls them |

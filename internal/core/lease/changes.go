@@ -98,6 +98,7 @@ func (t *Table) TakeChanges() Changes {
 		case s.absent():
 			c.Removed = append(c.Removed, s.Name)
 			t.history.Departed(s.Name, s.failover)
+			t.departed.note(s.Name, s.movedAt)
 			delete(t.successions, touch.Shard)
 			t.removeShard(touch.Shard)
 		case s.dirty && s.plain():

@@ -112,6 +112,8 @@ func (t *Table) noteMoveTo(n *Node) {
 func (t *Table) outdateMoves(s *Shard) {
 	if t.rules >= wire.RulesOf9 {
 		s.movedAt = t.Revision()
+	} else {
+		t.departed.note(s.Name, t.Revision())
 	}
 }
 

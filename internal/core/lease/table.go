@@ -152,6 +152,7 @@ type Table struct {
 	bars      bars
 	pauses    pauses
 	retired   retirements
+	departed  departed
 	history   history
 
 	nodeIndex
@@ -185,6 +186,7 @@ func NewTable(head *wire.Head) *Table {
 		bars:       bars{acceptedAt: head.GetLossAcceptedAt()},
 		pauses:     pauses{pins: map[ShardID]NodeID{}},
 		retired:    retirements{erased: map[string]bool{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
+		departed:   departed{floor: head.GetRevision()},
 		history:    history{History: failovers.New()},
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},

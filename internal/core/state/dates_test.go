@@ -9,7 +9,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 // dated gives a request the date that a client would now.
@@ -167,41 +166,4 @@ func TestAResumeThatFindsNothingOvertakesAPause(t *testing.T) {
 	late := s.dated(longPause)
 	s.answers(s.dated(resume), pb.Reason_NOT_FOUND)
 	s.answers(late, pb.Reason_TOO_OLD)
-}
-
-func TestALateRetirementSparesAShardThatHasSinceBeenUsedAndLeft(t *testing.T) {
-	s := newServer(t)
-	late := &pb.RetireRequest{Shards: []string{"a"}, DryRun: true, IfNoneSince: new(s.Leases.Revision())}
-	s.do(s.put("k", "v", &pb.PutRequest{}))
-	s.release()
-	if a := s.query(pb.CallOf(late)); a.GetRefusal().GetReason() != pb.Reason_TOO_OLD {
-		t.Errorf("the trial with which it begins is answered {%v}", a)
-	}
-}
-
-func TestARetirementSparesAShardThatIsUsedAndLeftAfterItsCheck(t *testing.T) {
-	bug, s := known.Bug(t, "late-orders-remain"), newServer(t)
-	s.do(s.put("k", "old", &pb.PutRequest{}))
-	s.release()
-	late := &pb.RetireRequest{Shards: []string{"a"}, DryRun: true, IfNoneSince: new(s.Leases.Revision())}
-	if refusal := s.query(pb.CallOf(late)).GetRefusal(); refusal != nil {
-		t.Fatal(refusal)
-	}
-	s.token = s.acquire("a")
-	s.do(s.put("k", "new", &pb.PutRequest{}))
-	s.release()
-	late.DryRun = false
-	if s.do(pb.CallOf(late)); s.Leases.Retired("a") {
-		bug.Errorf("the shard is retired, so what was written since will be deleted")
-	}
-}
-
-func TestTheFirstShardThatIsRefusedGivesARetirementsReason(t *testing.T) {
-	s := withFleet(t)
-	late := &pb.RetireRequest{Shards: []string{"a", "mistyped"}, DryRun: true, IfNoneSince: new(s.Leases.Revision())}
-	s.do(s.put("k", "v", &pb.PutRequest{}))
-	s.release()
-	if a := s.query(pb.CallOf(late)); a.GetRefusal().GetReason() != pb.Reason_TOO_OLD {
-		t.Errorf("it was answered %v", a)
-	}
 }

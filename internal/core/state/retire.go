@@ -77,9 +77,6 @@ func tryRetire(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
 			return nil, err
 		}
 		if refusal, err := refuseRetire(from, r, name, found); refusal != nil || err != nil {
-			if a, _ := tryDate(from, &pb.RetireRequest{Shards: r.Shards[:i], After: r.After, KeepMetadata: r.KeepMetadata, IfNoneSince: r.IfNoneSince}); a.GetRefusal() != nil {
-				return a, nil // The first shard that is refused gives the reason.
-			}
 			return refusal.Answer(), err
 		}
 		if found && retired == i && !r.Undo && !r.KeepMetadata {
@@ -89,48 +86,11 @@ func tryRetire(from Reader, r *pb.RetireRequest) (*pb.Answer, error) {
 	if r.Undo {
 		return tryUndo(from, r)
 	}
-	if a, err := tryDate(from, r); a != nil || err != nil {
-		return a, err
-	}
 	if retired == 0 {
 		return &pb.Answer{Response: &pb.Answer_Retire{Retire: &pb.RetireResponse{}}}, nil
 	}
 	page, err := toErase(from, r.Shards[:retired], r.After)
 	return &pb.Answer{Response: &pb.Answer_Retire{Retire: page}}, err
-}
-
-// tryDate refuses to delete keys that are newer than the request, since the table cannot date the leases of a shard that has left it.
-// It returns nil if there are none. If it has more to read than a page, it says where to go on.
-func tryDate(from Reader, r *pb.RetireRequest) (a *pb.Answer, err error) {
-	if r.KeepMetadata || r.IfNoneSince == nil {
-		return nil, nil
-	}
-	keys, bytes := 0, 0
-	for i, after := 0, r.After; i < len(r.Shards) && a == nil && err == nil; i, after = i+1, "" {
-		if _, retired, err := from.Get([]byte(retiredPrefix + r.Shards[i])); err != nil {
-			return nil, err
-		} else if retired {
-			continue
-		}
-		shard := string(appendMetaKey(nil, r.Shards[i], ""))
-		goOn := func(last string) *pb.Answer {
-			return &pb.Answer{Response: &pb.Answer_Retire{Retire: &pb.RetireResponse{Done: uint32(i), Next: last[len(shard):]}}}
-		}
-		err = scanKeys(from, shard, shard+after, func(key, record []byte) bool {
-			keys++
-			bytes += len(record)
-			if _, revision, _ := decodeMeta(key, record); revision > *r.IfNoneSince { // One that is damaged may go.
-				a = pb.Refuse(pb.Reason_TOO_OLD, "shard %s has been written to since the revision given; ask again with a later one", r.Shards[i]).Answer()
-			} else if keys >= pb.MaxErased || bytes >= maxErasedBytes {
-				a = goOn(string(key))
-			}
-			return a == nil
-		})
-		if cut, ok := errors.AsType[Unfinished](err); ok {
-			return goOn(string(cut.Last)), nil
-		}
-	}
-	return a, err
 }
 
 // tryUndo refuses to bring a shard back with only some of its keys. If it has more tombstones to pass than one read may, it says where to go on.

@@ -104,3 +104,15 @@ func TestAShardDoesNotComeBackWithHalfOfItsKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCheckOfARetirementTakesOneReadHoweverLargeTheShard(t *testing.T) {
+	s := newServer(t)
+	s.release()
+	for i := range 2 * pb.MaxErased {
+		s.disk.Set(appendMetaKey(nil, "a", fmt.Sprint(i)), make([]byte, 8))
+	}
+	a := s.query(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, DryRun: true, IfNoneSince: new(s.Leases.Revision())}))
+	if a.GetRefusal() != nil || a.GetRetire().Next != "" {
+		t.Errorf("it is answered {%v}", a)
+	}
+}

@@ -191,6 +191,9 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		return refusedAs(pb.Reason_TOO_OLD)
 	}
 	for _, shard := range r.Shards {
+		if st.retired[shard] == 0 && !r.KeepMetadata && st.writtenSince(shard, r.IfNoneSince) {
+			s.violate(RightAnswer, "{%v} retired %s, which has been written to since", r, shard)
+		}
 		if st.retired[shard] == 0 || !s.orders.before9 {
 			st.retired = with(st.retired, shard, st.revision)
 		}
@@ -239,6 +242,14 @@ func (s *Spec) unretire(r *pb.RetireRequest) outcome {
 	maps.DeleteFunc(st.erased, func(shard string, _ bool) bool { return slices.Contains(r.Shards, shard) })
 	st.undoneAt = st.revision
 	return s.carriedOut(r)
+}
+
+// mayKeepOut reports whether a leader may refuse a retirement so without logging it. One that has started since its date knows of no lease before that.
+func (s *state) mayKeepOut(r *pb.RetireRequest, reason pb.Reason) bool {
+	return !r.Undo && !r.KeepMetadata && r.IfNoneSince != nil && slices.ContainsFunc(r.Shards, func(shard string) bool {
+		held := s.leases[shard].token != 0
+		return s.retired[shard] == 0 && (held && reason == pb.Reason_HELD || !held && reason == pb.Reason_TOO_OLD && since(r.IfNoneSince, s.revision))
+	})
 }
 
 // triesRetire returns why a dry run is refused, or zero.

@@ -128,6 +128,8 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 		return d.office.Fence(req.Release) == nil
 	case *pb.Call_Register: // Likewise.
 		return d.office.RefuseRegister(req.Register) == nil
+	case *pb.Call_Retire:
+		return c.Kind.Is(pb.Logged) && d.office.RefuseLateRetire(req.Retire) == nil
 	case *pb.Call_Move, *pb.Call_Revoke:
 		return false
 	}
@@ -275,6 +277,17 @@ func (d *desk) needNotCatchUp(c *requests.Call) bool {
 	return (c.Kind.Is(pb.Diskless) || c.GetConfirm() != nil) && !d.estranged(c)
 }
 
+func (d *desk) decideRetire(c *requests.Call) {
+	switch refusal := d.office.RefuseLateRetire(c.GetRetire()); {
+	case refusal != nil:
+		d.Requests.Refuse(c, refusal)
+	case c.GetRetire().DryRun:
+		d.Requests.Query(c)
+	default:
+		d.propose(c)
+	}
+}
+
 // decide acts on a call, after a majority has confirmed that we led when it arrived.
 func (d *desk) decide(c *requests.Call) {
 	switch {
@@ -283,6 +296,8 @@ func (d *desk) decide(c *requests.Call) {
 		d.refuseEstranged(c)
 	case c.GetAcceptLoss() != nil:
 		d.acceptLoss(c)
+	case c.GetRetire() != nil:
+		d.decideRetire(c)
 	case c.Kind.Is(pb.ReadOnly | pb.NeedsStore):
 		d.Requests.Query(c)
 	case c.Kind.Is(pb.AboutCluster):

@@ -237,5 +237,8 @@ func (c *clusterTransfer) Run(ctx context.Context, p *program, o *operator.Opera
 	if err != nil {
 		return err
 	}
+	if c.Name != "" && response.Leader != c.Name {
+		return fmt.Errorf("%s has been elected, and not %s; run the command again", response.Leader, c.Name)
+	}
 	return p.print(response, response.Leader+" leads")
 }

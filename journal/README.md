@@ -161,11 +161,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
-| [large-shard-outlasts-the-retire-check](bug-large-shard-outlasts-the-retire-check.md) | a very large shard is never retired within the timeout | open |
+| [large-shard-outlasts-the-retire-check](bug-large-shard-outlasts-the-retire-check.md) | a very large shard is never retired within the timeout | fixed |
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | fixed |
-| [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | open |
+| [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | fixed |
 | [old-successor-drops-the-floor](bug-old-successor-drops-the-floor.md) | a laggard won after an orderly stop, since an older node died in its promotion | fixed |
 | [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | fixed |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |

@@ -1,11 +1,15 @@
-# hold-refuses-roots-tmux: another user's tmux or flock is taken for the database
+# hold-refuses-roots-tmux: another user's tmux or flock was taken for the database
 
-**Open.** Found by a model that tested the fix of [hold-refuses-documented-launchers](bug-hold-refuses-documented-launchers.md). `e5991674` promotes in both cases.
+**Fixed.** Found by a model that tested the fix of [hold-refuses-documented-launchers](bug-hold-refuses-documented-launchers.md). `e5991674` promotes in both cases.
 
-**How it shows.** Root's `tmux` or `flock` starts `runuser -u postgres -- tenure hold`, and `--pids` is a `pgrep -f` that finds it too. Nothing is promoted. Seventeen other launchers worked.
+**How it showed.** Root's `tmux` or `flock` started `runuser -u postgres -- tenure hold`, and `--pids` was a `pgrep -f` that found it too. Nothing was promoted. Seventeen other launchers worked.
+Under `hold | cat | while read`, the loop that read the log was also tied to the fuse.
 
-**Cause,** by reading. Another user's `tmux` is known only by the name `tmux: server`, which is not among the wrappers. That another user's `flock` only waits cannot be read.
+**The cause.** The kernel hides the program of another user's process, and what that waits for, so only its name can excuse it. `tmux` adds its role to that, as `tmux: server`, and `flock` was known only by its wait.
+A shell was seen to read the log only if it did so directly.
 
-We keep the rule, since the one before it [could make two primaries](bug-database-passes-for-a-launcher.md). There is no test yet.
+**The fix** (`bystanders.go`). A name ends before its role, `flock` is a wrapper, and the log is followed through a shell's siblings. All nineteen launchers now work.
 
-**Lead.** Under `hold | cat | while read`, the fuse seems to kill the loop that reads the log.
+**The tests.** `TestAnotherUsersLauncherIsKnownByItsName`, which needs root, and `TestAShellFarDownTheLogsPipelineIsNotTied` fail without the fix.
+
+**The cost.** Another user's program of an unknown name, such as root's `xargs`, is still refused. We considered leaving out any that has one thread and one child, but a database can look so, and [to leave one out could make two primaries](bug-database-passes-for-a-launcher.md).

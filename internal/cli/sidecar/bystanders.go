@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	wrappers = regexp.MustCompile(`^(sudo|doas|su|runuser|time|timeout|tmux|screen|tini(-static)?|catatonit|(dumb|docker|podman)-init)$`)
+	wrappers = regexp.MustCompile(`^(sudo|doas|su|runuser|time|timeout|flock|tmux|screen|tini(-static)?|catatonit|(dumb|docker|podman)-init)$`)
 	shells   = regexp.MustCompile(`^((a|ba|da|fi|m?k|z)?sh(93|-static)?|busybox)$`)
 	// childWaits are the kernel's functions in which a shell waits for a child.
 	childWaits = regexp.MustCompile(`^(do_wait|kernel_wait4)\b|sigsuspend`)
@@ -36,7 +36,7 @@ func (db database) isBystander(pid string) bool {
 		return waits && strings.Contains(readProc(pid, "status"), "\nThreads:\t1\n") && len(children) == 1 && db.leadsToHold(children[0])
 	}
 	// The database is of our user. What another's shell does cannot be seen.
-	if isAnothers(pid) || !isAncestor(pid) && len(withoutLogReaders([]string{pid})) == 0 {
+	if isAnothers(pid) || !isAncestor(pid) && readsOurLog(pid) {
 		return true
 	}
 	// A script that serves is running, reading, or waiting for some later command.
@@ -53,8 +53,16 @@ func awaited(pid string) (children []string, waits bool) {
 		return counts
 	}
 	before := switches()
-	children = withoutLogReaders(strings.Fields(readProc(pid, "task/"+pid+"/children")))
+	children = withoutLogReaders(childrenOf(pid))
 	return children, len(children) > 0 && childWaits.MatchString(readProc(pid, "wchan")) && switches() == before
+}
+
+func childrenOf(pid string) []string { return strings.Fields(readProc(pid, "task/"+pid+"/children")) }
+
+// readsOurLog looks at a process's siblings too, since the log may pass through them first.
+func readsOurLog(pid string) bool {
+	id, _ := strconv.Atoi(pid) // What is no process has no parent.
+	return !slices.Contains(withoutLogReaders(append(childrenOf(strconv.Itoa(parentOf(id))), pid)), pid)
 }
 
 // withoutLogReaders follows our log down a pipeline, whose commands must be given in order.
@@ -75,9 +83,10 @@ func isAnothers(pid string) bool {
 	return err == nil && syscall.Kill(id, 0) == syscall.EPERM
 }
 
-// programOf falls back on the name of a process of another user's, whose program cannot be read.
+// programOf falls back on the name of a process of another user's, whose program cannot be read. A role may follow that, as in "tmux: server".
 func programOf(pid string) string {
-	return filepath.Base(cmp.Or(strings.TrimSuffix(procLink(pid, "exe"), " (deleted)"), strings.TrimSpace(readProc(pid, "comm"))))
+	name, _, _ := strings.Cut(strings.TrimSpace(readProc(pid, "comm")), ": ")
+	return filepath.Base(cmp.Or(strings.TrimSuffix(procLink(pid, "exe"), " (deleted)"), name))
 }
 
 func isAncestor(pid string) bool {

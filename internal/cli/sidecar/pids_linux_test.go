@@ -55,6 +55,7 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		{parent: []string{"sh", "-c", serve, t.TempDir() + "/requests"}, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: []string{"timeout", "600"}, last: "hold"},
 		{parent: []string{"flock", t.TempDir()}, last: "pgrep db"},
+		{parent: []string{program, "-c", `"$@"; exit`, "db"}, last: "pgrep db"},
 		{parent: []string{program, "-c", serve, t.TempDir() + "/requests"}, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: master, last: "pgrep db", refusal: "which has started tenure hold"},
 		{parent: []string{"flock", t.TempDir()}, refusal: "which has started tenure hold"},
@@ -65,5 +66,46 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		if output, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("%v: %v: %q", args, err, output)
 		}
+	}
+}
+
+// Of another user's process only the name can be seen. Each parent here is root's, and gives itself one.
+func TestAnotherUsersLauncherIsKnownByItsName(t *testing.T) {
+	const asNobody = "setpriv --reuid 65534 --regid 65534 --clear-groups "
+	if err := exec.Command("sh", "-c", asNobody+"true").Run(); err != nil {
+		t.Skip("this needs root:", err)
+	}
+	self, err := os.Open("/proc/self/exe") // Its folder is closed to others.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer self.Close()
+	for name, refusal := range map[string]string{"tmux: server": "", "flock": "", "db": "would not kill", "db: tmux": "would not kill"} {
+		cmd := exec.Command("sh", "-c", `printf %s "$0" >/proc/$$/comm; `+asNobody+`/proc/self/fd/3 "$@"; exit`, name, "-test.run=^TestNoAncestorIsTiedToTheFuse$", "pgrep db")
+		cmd.Env = append(os.Environ(), "WANT_REFUSAL="+refusal, "GORACE=atexit_sleep_ms=0")
+		cmd.ExtraFiles = []*os.File{self}
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%s: %v: %q", name, err, output)
+		}
+	}
+}
+
+// The test runs itself again at the head of a pipeline, whose last shell leaves its id in a pipe.
+func TestAShellFarDownTheLogsPipelineIsNotTied(t *testing.T) {
+	if file, again := os.LookupEnv("READER_ID"); again {
+		reader, err := os.ReadFile(file)
+		db := database{host: quietHost(), Hooks: Hooks{Pids: "pgrep db"}}
+		for began := time.Now(); !db.isBystander(string(reader)); time.Sleep(time.Millisecond) { // The filter may have yet to start.
+			if time.Since(began) > 30*time.Second {
+				t.Fatalf("process %s is tied: %v", reader, err)
+			}
+		}
+		return
+	}
+	const script = `set -o pipefail; mkfifo "$READER_ID"; "$@" | cat | { printf $BASHPID >"$READER_ID"; while read -r line; do echo "$line"; done; }`
+	cmd := exec.Command("bash", "-c", script, "pgrep db", os.Args[0], "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), "READER_ID="+t.TempDir()+"/id", "GORACE=atexit_sleep_ms=0")
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %q", err, output)
 	}
 }

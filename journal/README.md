@@ -158,6 +158,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | open |
+| [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion fails ends its node's doubt for good | open |
+| [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | open |
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
@@ -721,7 +723,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [restore-drops-the-floor](bug-restore-drops-the-floor.md) | a laggard won after an orderly stop and a recovery | fixed |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | after power cuts in a reshape, a census waited for ever for an entry that only a newcomer had | fixed |
 | [election-prolongs-dead-sessions](bug-election-prolongs-dead-sessions.md) | a node kept dead connections to every voter for ten seconds | fixed |
-| [failed-promotions-leave-a-doubt](bug-failed-promotions-leave-a-doubt.md) | the only replica with every commit was kept out, though nobody had led since | fixed |
+| [failed-promotions-leave-a-doubt](bug-failed-promotions-leave-a-doubt.md) | the only replica with every commit was kept out, though nobody had led since | partly fixed |
+| [failed-promotion-vouches-for-a-fork](bug-failed-promotion-vouches-for-a-fork.md) | any node's failed promotion let a former primary beat its successor | fixed |
 | [few-pauses-excuse-a-hung-disk](bug-few-pauses-excuse-a-hung-disk.md) | a leader that had been paused a few times stayed for seconds with a hung disk | fixed |
 | [pg-slow-gate-fills-up](bug-pg-slow-gate-fills-up.md) | under many connections a former primary still keeps libpq from its successor | open |
 | [hold-refuses-roots-tmux](bug-hold-refuses-roots-tmux.md) | another user's tmux or flock was taken for the database | fixed |

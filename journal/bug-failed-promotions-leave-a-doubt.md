@@ -1,6 +1,6 @@
 # failed-promotions-leave-a-doubt: the only replica with every commit was kept out, though nobody had led since
 
-**Fixed.** A model saw `TestAcceptancePostgresIsInDoubtWhenTheKernelHasTakenItsMemory` fail once, on a busy machine. It came with [the rule that a doubt is a reason to wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait).
+**Partly fixed.** A model saw `TestAcceptancePostgresIsInDoubtWhenTheKernelHasTakenItsMemory` fail once, on a busy machine. It came with [the rule that a doubt is a reason to wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait).
 
 **How it showed.** PostgreSQL's primary crashed. Both standbys were granted the shard in turn, and rightly refused their promotions, since they lacked commits. The primary returned, and nothing was granted again.
 
@@ -13,3 +13,6 @@ We did not simply drop the doubts of a failed promotion. A former holder that ha
 **Test.** `TestPromotionsThatFailGiveUpNoWrites` in `internal/core/placement`.
 
 **Cost.** A field in the record of a doubt.
+
+**What is left.** A model that tested `41cb1156` found two ways in which the shard still waits, each in 3 runs of 3. `e5991674` and `6091f358` have neither, and no fix has been tried.
+A standby may replay further during its failed promotion, which passes for a write: `TestAStandbyThatReplaysInAFailedPromotionKeepsNobodyOut` is expected to fail. Or all servers restart, and probably forget how the last lease ended. That has no test.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAForkThatEndsAtTheSamePositionIsNotChosen` in `internal/core/placement` is expected to fail.
 
-**Another loss, which is undiagnosed.** In seed 397 of the same search a replica at 4044 is granted the shard 0.2 s after the last holder has returned at 4098. That is no tie, and has no test of its own.
+The same search has found [other losses](bug-rare-histories-lose-writes.md).

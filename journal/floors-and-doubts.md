@@ -57,7 +57,7 @@ So a doubted replica is chosen only if that is right in either history, and is p
 | those of 6091f358, with the holder's readings 3 s old and no drains | 3,888 | 87 | none for an operator |
 | these, likewise | 3,617 | 2 | 691 |
 
-It showed that a doubted replica which wins as the only one alive leaves all others in doubt from where *it* may have parted: without that rule 31 of 1,000 runs lost writes. [Two losses are left](bug-forks-end-level.md), both with stale readings. In seed 158 two histories end at the very same number. Seed 397 is undiagnosed.
+It showed that a doubted replica which wins as the only one alive leaves all others in doubt from where *it* may have parted: without that rule 31 of 1,000 runs lost writes. [Two losses are left](bug-forks-end-level.md), both with stale readings. In seed 158 two histories end at the very same number. In seed 397 [the furthest has had its tries](bug-rare-histories-lose-writes.md).
 
 Doubts cost an entry for each failover and each verdict, and a reading a second from the shard's replicas while a doubted one is live. They are logged ahead of the grant. And they cost [a wait](bug-doubt-stops-a-failover.md).
 

@@ -113,7 +113,7 @@ func (c *Chooser) inHistory(now mono.Instant, v *vacancy, b *bid) bool {
 	s, d, r := c.office.Shard(v.shard), c.doubt(v.shard, b.node), c.reports[v.shard]
 	sound := []uint64{v.furthestUndoubted(), r.position, c.floor(now, v)}
 	last := v.bid(s.LastHolder)
-	heard := r.stopped || s.Ending == lease.NeverLed || last != nil && last.bidden && s.Continuous // It may have written after any other report.
+	heard := r.stopped || last != nil && last.bidden && s.Continuous // It may have written after any other report.
 	switch {
 	case slices.Contains(sound, b.position):
 		return true
@@ -121,7 +121,7 @@ func (c *Chooser) inHistory(now mono.Instant, v *vacancy, b *bid) bool {
 		return true
 	case b.position == d.AbandonedAt:
 		return false
-	case heard && slices.Max(sound) <= d.Beyond:
+	case heard && s.Ending != lease.NeverLed && slices.Max(sound) <= d.Beyond: // One that never led cannot speak for those that did.
 		return true
 	}
 	return slices.ContainsFunc(sound, func(p uint64) bool { return near(b.position, p, d.Beyond) })

@@ -435,3 +435,44 @@ func TestAForkThatEndsAtTheSamePositionIsNotChosen(t *testing.T) {
 		bug.Errorf("n1 is chosen, and only n3 has what n2 wrote")
 	}
 }
+
+func TestAFailedPromotionDoesNotShowThatEarlierHoldersNeverWrote(t *testing.T) {
+	for _, n3 := range []int{declines, 4} {
+		f := failedOver(t)
+		f.proveDead("n2") // It has written to 50.
+		f.goesTo("n3", 10*time.Second, mute, mute, 4)
+		f.restart("n1")
+		f.restart("n2")
+		f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+		f.waits(gaveUp, 10*time.Second, 1000, 50, n3)
+	}
+}
+
+func TestADoubtOutlastsItsNodesFailedPromotion(t *testing.T) {
+	bug := known.Bug(t, "failed-grant-ends-a-doubt")
+	f := failedOver(t)
+	f.restart("n1")
+	f.drain("n1")
+	f.answer(3*time.Second, 1000, 50, 4)
+	f.proveDead("n2")
+	f.goesTo("n1", 10*time.Second, 1000, mute, declines)
+	f.restart("n2")
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	if f.answer(10*time.Second, 1000, 50, declines) == "n1" {
+		bug.Errorf("n1 is chosen again, though it has not led and n2 is back with its writes")
+	}
+}
+
+func TestAStandbyThatReplaysInAFailedPromotionKeepsNobodyOut(t *testing.T) {
+	bug := known.Bug(t, "failed-promotions-leave-a-doubt")
+	f := held(t)
+	f.proveDead("n1")
+	f.goesTo("n2", time.Second, mute, 800, 700)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.restart("n1")
+	if holder := f.answer(10*time.Second, 1000, 900, 700); holder == "" {
+		bug.Errorf("nobody is chosen, though n1 has every write")
+	} else if holder != "n1" {
+		t.Errorf("%s is chosen, and lacks what n1 wrote", holder)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 )
 
 var histories = flag.Uint64("histories", 100, "how many of each kind TestNoGrantLosesWritesThatALiveReplicaHas plays")
@@ -212,6 +213,24 @@ func TestNoGrantLosesWritesThatALiveReplicaHas(t *testing.T) {
 			t.Logf("%d grants, %d losses, %d needless waits", grants, losses, waits)
 			if grants < 3*int(*histories) || waits > grants/4 {
 				t.Error("the shard is led too seldom")
+			}
+		})
+	}
+}
+
+func TestRareHistoriesLoseNoWrites(t *testing.T) {
+	for name, c := range map[string]struct {
+		seed  uint64
+		stale int
+	}{
+		"the furthest has had its tries":    {397, 30},
+		"a laggard is just at an old floor": {907, 30},
+		"a fork replays past the holder":    {3799, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := known.Bug(t, "rare-histories-lose-writes")
+			if d := playHistory(t, c.seed, c.stale); d.losses > 0 {
+				bug.Errorf("%s", d.story[len(d.story)-1])
 			}
 		})
 	}

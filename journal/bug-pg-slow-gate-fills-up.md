@@ -11,3 +11,4 @@ We keep the gate, since without it [a standby shows a row that is later lost](bu
 **Test.** `TestAcceptancePostgresURLPassesOverAFormerPrimaryInAStorm`, by `make known`.
 
 **Lead.** `primary_conninfo` does not skip the delay, so to copy WAL from a former primary probably waits 3 s.
+To add the option changes the text of a saved role, which `role.follows` compares whole, so that needs a test of an upgrade.

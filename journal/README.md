@@ -730,3 +730,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [will-keeps-a-dead-forwarded-port](bug-will-keeps-a-dead-forwarded-port.md) | a coroner knows only one of its node's forwarded ports | open |
 | [hold-refuses-roots-tmux](bug-hold-refuses-roots-tmux.md) | another user's tmux or flock was taken for the database | fixed |
 | [silence-prolongs-the-wait-for-a-log](bug-silence-prolongs-the-wait-for-a-log.md) | a dead server's longer log was awaited for 3.2 s | fixed |
+
+## Other checks
+
+- [An hour under faults](an-hour-under-faults.md)
+- [Reports that have not been traced](untraced-reports.md)
+- [The tutorial's move failed](bug-tutorial-move-fails.md)

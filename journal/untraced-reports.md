@@ -1,0 +1,24 @@
+# Reports that have not been traced
+
+Models that tested 41cb1156 saw each of these. None has a known cause or a test.
+
+## Seen once, on real servers
+
+| what happened | at e5991674 |
+|---|---|
+| After `node forget` and another failover, a plain move promoted a drained former primary. This probably loses writes. The control passed. | passes |
+| After an orderly stop and start, a drained former primary kept a shard unled beside two replicas that were at its floor. | led |
+| A drained former primary whose position was between the standby's and the holder's stopped a failover. | led |
+| The target of `--accept-loss` failed its promotion, and a replica far behind it won. | the same |
+| Under a `max_lag`, a promotion that raised the epoch and failed left the shard unled. | the same |
+
+## Flagged by a checker of clients' records
+
+There were three runs of about 100 s, with no control.
+
+- A replica that was behind won in 11 of 224 cases in one run, 32 of 318 in another, and none in the third. The further replica was healthy, and had given its position. The guess is that the rig's positions never move, so that after a move the further replica passes for a former primary. If no move came first, it is a loss.
+- A shard stayed vacant for 6.6 to 12.8 s beside a sound majority, in every run. The guess is that the rig gave a random position at each reading.
+
+## The simulator
+
+At 41cb1156, one seed of 10001 to 20000 failed: 19586. After every server had lost power, and three of ten had returned, the nodes were not all served again within 6 s. That fails the lane `sim` of `make release-check`. A change to the core changes what a seed plays, so replay it at that commit.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -99,5 +100,20 @@ func TestAWillBeginsWithTheForwardedPortThatItsNodeUses(t *testing.T) {
 		if ctx.Err() != nil {
 			t.Fatalf("its will has %v", servers)
 		}
+	}
+}
+
+func TestAWillHasEveryForwardedPortOfItsNode(t *testing.T) {
+	c := newCluster(t)
+	ports := []string{"forwarded.test:1", "forwarded.test:2", "forwarded.test:3"}
+	way := client.Cluster{Servers: ports, Log: quiet, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		if i := slices.Index(ports, address); i >= 0 {
+			return c.way().Dialer(ctx, c.founders[i])
+		}
+		return nil, net.ErrClosed
+	}}
+	servers := c.join(t, client.Config{Name: "a", Cluster: way}).Will().Servers
+	if want := slices.Concat(ports, c.founders); !slices.Equal(slices.Sorted(slices.Values(servers)), slices.Sorted(slices.Values(want))) {
+		t.Errorf("its will has %v, and not %v", servers, want)
 	}
 }

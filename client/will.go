@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -54,8 +55,18 @@ func (n *Node) Will() Will {
 		w.Servers = append(w.Servers, server.Address)
 	}
 	rand.Shuffle(len(w.Servers), func(i, j int) { w.Servers[i], w.Servers[j] = w.Servers[j], w.Servers[i] })
-	if used := n.core.RenewsAt(); used != "" && !lists(n.servers, used) { // A forwarded port may be the only way in.
+	used := n.core.RenewsAt()
+	if lists(n.servers, used) {
+		return w
+	}
+	// Forwarded ports may be the only ways in. Those that are not in use come last, since they may be long out of date.
+	if used != "" {
 		w.Servers = append([]string{used}, w.Servers...)
+	}
+	for _, address := range n.cfg.Cluster.Servers {
+		if !slices.Contains(w.Servers, address) {
+			w.Servers = append(w.Servers, address)
+		}
 	}
 	return w
 }

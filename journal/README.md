@@ -727,7 +727,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [failed-promotion-vouches-for-a-fork](bug-failed-promotion-vouches-for-a-fork.md) | any node's failed promotion let a former primary beat its successor | fixed |
 | [few-pauses-excuse-a-hung-disk](bug-few-pauses-excuse-a-hung-disk.md) | a leader that had been paused a few times stayed for seconds with a hung disk | fixed |
 | [pg-slow-gate-fills-up](bug-pg-slow-gate-fills-up.md) | under many connections a former primary still keeps libpq from its successor | open |
-| [will-keeps-a-dead-forwarded-port](bug-will-keeps-a-dead-forwarded-port.md) | a coroner knows only one of its node's forwarded ports | open |
+| [will-keeps-a-dead-forwarded-port](bug-will-keeps-a-dead-forwarded-port.md) | a coroner knew only one of its node's forwarded ports | fixed |
 | [hold-refuses-roots-tmux](bug-hold-refuses-roots-tmux.md) | another user's tmux or flock was taken for the database | fixed |
 | [silence-prolongs-the-wait-for-a-log](bug-silence-prolongs-the-wait-for-a-log.md) | a dead server's longer log was awaited for 3.2 s | fixed |
 

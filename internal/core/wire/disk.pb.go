@@ -2660,7 +2660,15 @@ type Succession struct {
 	// The floor is final for a holder that will not say when it leads.
 	Untold bool `protobuf:"varint,8,opt,name=untold,proto3" json:"untold,omitempty"`
 	// The present lease has been revoked for its holder's lateness.
-	Late          bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
+	// The doubt of the holder, or of the node that is about to be. It counts again if that never leads.
+	Suspended *Doubt `protobuf:"bytes,10,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// What is left of the floor if the grant that is on its way accepts a loss.
+	AcceptedFloor uint64 `protobuf:"varint,11,opt,name=accepted_floor,json=acceptedFloor,proto3" json:"accepted_floor,omitempty"`
+	// The floor is its holder's last position, given once that had stopped writing.
+	Stopped bool `protobuf:"varint,12,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// A later holder may have led since the floor's.
+	Outlived      bool `protobuf:"varint,13,opt,name=outlived,proto3" json:"outlived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2754,6 +2762,34 @@ func (x *Succession) GetUntold() bool {
 func (x *Succession) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *Succession) GetSuspended() *Doubt {
+	if x != nil {
+		return x.Suspended
+	}
+	return nil
+}
+
+func (x *Succession) GetAcceptedFloor() uint64 {
+	if x != nil {
+		return x.AcceptedFloor
+	}
+	return 0
+}
+
+func (x *Succession) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *Succession) GetOutlived() bool {
+	if x != nil {
+		return x.Outlived
 	}
 	return false
 }
@@ -3390,7 +3426,10 @@ type Learned_Shard struct {
 	// The nodes to add to those that are vouched for.
 	Vouched []string `protobuf:"bytes,10,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	// It goes with promoting.
-	Untold        bool `protobuf:"varint,11,opt,name=untold,proto3" json:"untold,omitempty"`
+	Untold bool `protobuf:"varint,11,opt,name=untold,proto3" json:"untold,omitempty"`
+	// These two go ahead of a grant, and are those of the Succession.
+	Suspended     *Doubt `protobuf:"bytes,12,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	AcceptedFloor uint64 `protobuf:"varint,13,opt,name=accepted_floor,json=acceptedFloor,proto3" json:"accepted_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3500,6 +3539,20 @@ func (x *Learned_Shard) GetUntold() bool {
 		return x.Untold
 	}
 	return false
+}
+
+func (x *Learned_Shard) GetSuspended() *Doubt {
+	if x != nil {
+		return x.Suspended
+	}
+	return nil
+}
+
+func (x *Learned_Shard) GetAcceptedFloor() uint64 {
+	if x != nil {
+		return x.AcceptedFloor
+	}
+	return 0
 }
 
 type Pauses_Pause struct {
@@ -3805,12 +3858,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\xae\x03\n" +
+	"\b_max_lag\"\x87\x04\n" +
 	"\aLearned\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.tenure.wire.Learned.ShardR\x06shards\x12\x1e\n" +
 	"\n" +
 	"positioned\x18\x02 \x03(\tR\n" +
-	"positioned\x1a\xce\x02\n" +
+	"positioned\x1a\xa7\x03\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
@@ -3825,7 +3878,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04mute\x18\t \x01(\bR\x04mute\x12\x18\n" +
 	"\avouched\x18\n" +
 	" \x03(\tR\avouched\x12\x16\n" +
-	"\x06untold\x18\v \x01(\bR\x06untoldB\r\n" +
+	"\x06untold\x18\v \x01(\bR\x06untold\x120\n" +
+	"\tsuspended\x18\f \x01(\v2\x12.tenure.wire.DoubtR\tsuspended\x12%\n" +
+	"\x0eaccepted_floor\x18\r \x01(\x04R\racceptedFloorB\r\n" +
 	"\v_unmeasuredB\f\n" +
 	"\n" +
 	"_promoting\"\xb7\x01\n" +
@@ -3994,7 +4049,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xff\x01\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"\x8e\x03\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x1f\n" +
@@ -4008,7 +4063,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04mute\x18\x06 \x01(\bR\x04mute\x12\x18\n" +
 	"\avouched\x18\a \x03(\tR\avouched\x12\x16\n" +
 	"\x06untold\x18\b \x01(\bR\x06untold\x12\x12\n" +
-	"\x04late\x18\t \x01(\bR\x04late\"\x91\x01\n" +
+	"\x04late\x18\t \x01(\bR\x04late\x120\n" +
+	"\tsuspended\x18\n" +
+	" \x01(\v2\x12.tenure.wire.DoubtR\tsuspended\x12%\n" +
+	"\x0eaccepted_floor\x18\v \x01(\x04R\racceptedFloor\x12\x18\n" +
+	"\astopped\x18\f \x01(\bR\astopped\x12\x1a\n" +
+	"\boutlived\x18\r \x01(\bR\boutlived\"\x91\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +
@@ -4166,17 +4226,19 @@ var file_wire_disk_proto_depIdxs = []int32{
 	31, // 41: tenure.wire.Shard.known:type_name -> tenure.wire.Known
 	32, // 42: tenure.wire.Shard.succession:type_name -> tenure.wire.Succession
 	33, // 43: tenure.wire.Succession.doubts:type_name -> tenure.wire.Doubt
-	54, // 44: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	52, // 45: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	39, // 46: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	21, // 47: tenure.wire.Identity.commit_hint:type_name -> tenure.wire.EntryID
-	55, // 48: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	33, // 49: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	33, // 44: tenure.wire.Succession.suspended:type_name -> tenure.wire.Doubt
+	54, // 45: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	52, // 46: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	39, // 47: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	21, // 48: tenure.wire.Identity.commit_hint:type_name -> tenure.wire.EntryID
+	55, // 49: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	33, // 50: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
+	33, // 51: tenure.wire.Learned.Shard.suspended:type_name -> tenure.wire.Doubt
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }

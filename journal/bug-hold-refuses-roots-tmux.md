@@ -10,6 +10,6 @@ A shell was seen to read the log only if it did so directly.
 
 **The fix** (`bystanders.go`). A name ends before its role, `flock` is a wrapper, and the log is followed through a shell's siblings. All nineteen launchers now work.
 
-**The tests.** `TestAnotherUsersLauncherIsKnownByItsName`, which needs root, and `TestAShellFarDownTheLogsPipelineIsNotTied` fail without the fix.
+**The test.** `TestAnotherUsersLauncherIsKnownByItsName`, which needs root, fails without the fix. To spare the loop was a mistake, which [has been undone](bug-log-reader-is-the-database.md).
 
 **The cost.** Another user's program of an unknown name, such as root's `xargs`, is still refused. We considered leaving out any that has one thread and one child, but a database can look so, and [to leave one out could make two primaries](bug-database-passes-for-a-launcher.md).

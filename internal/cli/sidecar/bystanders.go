@@ -36,7 +36,7 @@ func (db database) isBystander(pid string) bool {
 		return waits && strings.Contains(readProc(pid, "status"), "\nThreads:\t1\n") && len(children) == 1 && db.leadsToHold(children[0])
 	}
 	// The database is of our user. What another's shell does cannot be seen.
-	if isAnothers(pid) || !isAncestor(pid) && readsOurLog(pid) {
+	if isAnothers(pid) {
 		return true
 	}
 	// A script that serves is running, reading, or waiting for some later command.
@@ -58,12 +58,6 @@ func awaited(pid string) (children []string, waits bool) {
 }
 
 func childrenOf(pid string) []string { return strings.Fields(readProc(pid, "task/"+pid+"/children")) }
-
-// readsOurLog looks at a process's siblings too, since the log may pass through them first.
-func readsOurLog(pid string) bool {
-	id, _ := strconv.Atoi(pid) // What is no process has no parent.
-	return !slices.Contains(withoutLogReaders(append(childrenOf(strconv.Itoa(parentOf(id))), pid)), pid)
-}
 
 // withoutLogReaders follows our log down a pipeline, whose commands must be given in order.
 func withoutLogReaders(pids []string) (others []string) {

@@ -90,22 +90,22 @@ func TestAnotherUsersLauncherIsKnownByItsName(t *testing.T) {
 	}
 }
 
-// The test runs itself again at the head of a pipeline, whose last shell leaves its id in a pipe.
-func TestAShellFarDownTheLogsPipelineIsNotTied(t *testing.T) {
+// The test runs itself again at the head of a pipeline, whose last shell leaves its id in a pipe. That shell may be applying what others write there.
+func TestAShellThatReadsTheLogIsTied(t *testing.T) {
 	if file, again := os.LookupEnv("READER_ID"); again {
 		reader, err := os.ReadFile(file)
 		db := database{host: quietHost(), Hooks: Hooks{Pids: "pgrep db"}}
-		for began := time.Now(); !db.isBystander(string(reader)); time.Sleep(time.Millisecond) { // The filter may have yet to start.
-			if time.Since(began) > 30*time.Second {
-				t.Fatalf("process %s is tied: %v", reader, err)
-			}
+		if err != nil || !strings.Contains(readProc(string(reader), "cmdline"), db.Pids) || db.isBystander(string(reader)) {
+			t.Fatalf("process %s is not tied: %v", reader, err)
 		}
 		return
 	}
-	const script = `set -o pipefail; mkfifo "$READER_ID"; "$@" | cat | { printf $BASHPID >"$READER_ID"; while read -r line; do echo "$line"; done; }`
-	cmd := exec.Command("bash", "-c", script, "pgrep db", os.Args[0], "-test.run=^"+t.Name()+"$")
-	cmd.Env = append(os.Environ(), "READER_ID="+t.TempDir()+"/id", "GORACE=atexit_sleep_ms=0")
-	if output, err := cmd.CombinedOutput(); err != nil {
-		t.Errorf("%v: %q", err, output)
+	for _, filter := range []string{"", "| cat"} {
+		script := `set -o pipefail; mkfifo "$READER_ID"; "$@" ` + filter + ` | { printf $BASHPID >"$READER_ID"; while read -r line; do echo "$line"; done; }`
+		cmd := exec.Command("bash", "-c", script, "pgrep db", os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), "READER_ID="+t.TempDir()+"/id", "GORACE=atexit_sleep_ms=0")
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%q: %v: %q", filter, err, output)
+		}
 	}
 }

@@ -115,9 +115,6 @@ const (
 // Vital reports whether a node that held back the class's calls could lose its leases.
 func (c Class) Vital() bool { return c <= enabling }
 
-// Reads reports whether the class is that of reads.
-func (c Class) Reads() bool { return c == reading }
-
 func classOf(op *Op) Class {
 	switch kind := op.Call.Kind(); {
 	case op.purpose == ToRenew:

@@ -148,8 +148,6 @@ func (t *Table) Waiting(c Class) bool { return t.ready[c].len() > 0 }
 func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 	if s := streamFor(writing); s != nil {
 		t.credit = s.credit
-	}
-	if s := streamFor(reading); s != nil {
 		t.reads.watch(now, s)
 	}
 	t.refuseBacklog(now)

@@ -50,7 +50,7 @@ type Heart interface {
 	Beat(now mono.Instant) (started bool)
 }
 
-// A Router has a node's sessions. Its carriers are among the open ones, and are nil if none of those is sound.
+// A Router has a node's sessions. Its carriers are among the open ones, and are nil if none of those is sound, or busy with large answers.
 type Router struct {
 	cfg      Config
 	patience time.Duration
@@ -62,7 +62,6 @@ type Router struct {
 
 	open      []*session
 	carrier   [calls.Lanes]*session
-	reader    *session // The carrier of data, or a former one that is busy with large answers.
 	noticesBy *session // The leader's notices follow the latest heartbeat. It may have been closed.
 
 	leader, term uint64 // From the view with the highest term.
@@ -138,6 +137,11 @@ func (r *Router) judge(now mono.Instant) {
 
 // steer gives a lane to the session that ranks highest, and with it the calls that beaten ones owe.
 func (r *Router) steer(now mono.Instant, l calls.Lane) {
+	if s := r.carrier[l]; l == calls.Data && s != nil && s.usable() && !s.refusing && now < s.stream.BusyUntil {
+		// The narrow link may be the node's own. Its reads would then fill the other session too, and leave renewals no way.
+		r.alarm.Set(s.stream.BusyUntil)
+		return
+	}
 	var best *session
 	for _, s := range r.open {
 		if s.sound && (best == nil || r.rank(s, l) > r.rank(best, l)) {
@@ -145,9 +149,6 @@ func (r *Router) steer(now mono.Instant, l calls.Lane) {
 		}
 	}
 	r.carrier[l] = best
-	if l == calls.Data {
-		r.steerReads(now, best)
-	}
 	for _, s := range r.open {
 		w := &s.ways[l]
 		if s == best || best == nil || !w.beaten && !s.ways[calls.Leases].beaten {
@@ -165,20 +166,6 @@ func (r *Router) steer(now mono.Instant, l calls.Lane) {
 			best.keptUntil = now.Add(probeEvery)
 		}
 	}
-}
-
-// steerReads has reads follow writes, but not while large answers are arriving. The narrow link may be the node's own.
-// Its reads would then fill the other session too, and leave renewals no way.
-func (r *Router) steerReads(now mono.Instant, carrier *session) {
-	s := r.reader
-	if s != nil && s.usable() && !s.refusing && now < s.stream.BusyUntil {
-		r.alarm.Set(s.stream.BusyUntil)
-		return
-	}
-	if s != nil {
-		s.ways[calls.Data].movedTo = nil // Only its writes have moved.
-	}
-	r.reader = carrier
 }
 
 // rank is higher for a sound session that would carry a lane's calls better. One that is late with renewals is no good for anything.
@@ -241,9 +228,6 @@ func (r *Router) keepNotices(now mono.Instant) {
 // streamFor returns the stream for the next call of a class, or nil if it must wait. For want of a sound session the others
 // get vital calls alone, one at a time: a cluster in trouble is spared the backlog.
 func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
-	if c.Reads() && r.reader != nil {
-		return r.reader.stream
-	}
 	if s := r.carrier[c.Lane()]; s != nil {
 		return s.stream
 	}

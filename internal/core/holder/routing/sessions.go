@@ -76,7 +76,7 @@ func (r *Router) session(id calls.SessionID) *session {
 	return nil
 }
 
-// Receiving takes a part of a large message. The rest is expected for long enough that TCP can repair a loss. But reads wait
+// Receiving takes a part of a large message. The rest is expected for long enough that TCP can repair a loss. But calls wait
 // behind one message for only so long, since it may be the server's link that is bad.
 func (r *Router) Receiving(now mono.Instant, id calls.SessionID) {
 	if s := r.session(id); s != nil {
@@ -143,9 +143,6 @@ func (r *Router) hangUp(s *session) {
 		if r.carrier[l] == s {
 			r.carrier[l] = nil
 		}
-	}
-	if r.reader == s {
-		r.reader = nil
 	}
 	r.out.Hangups = append(r.out.Hangups, s.id)
 }

@@ -14,3 +14,18 @@
 
 **What is left.** Each whole message starts that second again, so a queue of answers that each take less still keeps the writes. With six readers in each node and a link of 20 Mbit/s, `19d87751` made no write for 3.9 and 4.4 s in two runs, and small calls failed. `6091f358` took 0.41 and 0.26 s, and none failed.
 `TestSeveralLargeReadsKeepNoWriteFromAnotherServer` in `internal/core/holder` is expected to fail.
+
+**What failed: keeping only the reads.** `1e08594f` lets writes leave such a session as they would any other. It passes that test, and keeps the leases of [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md).
+We ran the finder's script five times with each client, side by side on a crowded machine, and then again without its small reads.
+
+| | as it is | only reads are kept |
+|---|---|---|
+| without small reads: the longest time with no write | 5.2 s | 0.33 s |
+| without small reads: writes that failed | 14 | 0 |
+| with them: writes that failed | 2 | 0 |
+| with them: small reads that failed | 3 | 29 |
+| with them: large reads that failed | 17 | 46 |
+| with them: runs in which a small call failed | 2 | 5 |
+
+The script reads after each write, so some of the wait only moved from the one to the other. We did not trace the rest, and undid the change.
+A whole cure must move small reads too, and a node knows neither the size of an answer nor whose link is narrow.

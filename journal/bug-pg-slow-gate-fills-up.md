@@ -7,6 +7,7 @@
 **Cause.** Each login waits 3 s at the gate, and has a slot meanwhile. Once `max_connections` are waiting the next is refused at once, and libpq tries no other host.
 
 We keep the gate, since without it [a standby shows a row that is later lost](bug-pg-standby-shows-a-lost-row.md). The other page has the options that we considered.
+We built neither of two more. `pre_auth_delay` comes before a session can ask to skip it, so the nodes' own would time out too. A higher `max_connections` only raises the rate at which the gate fills.
 
 **Test.** `TestAcceptancePostgresURLPassesOverAFormerPrimaryInAStorm`, by `make known`.
 

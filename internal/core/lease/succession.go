@@ -77,9 +77,15 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 		next.FloorToken = news.Token
 		next.Final = held && (next.Final || news.Final)
 	}
-	if held && news.Promoting != nil && next.Floor > 0 && next.FloorToken != news.Token {
+	if held && news.Promoting != nil && (next.Floor > 0 || next.Suspended != nil) && next.FloorToken != news.Token {
 		next.Final = *news.Promoting
 		next.Untold = news.Untold
+	}
+	if s.Token == 0 && news.Suspended != nil {
+		next.Suspended = proto.CloneOf(news.Suspended)
+	}
+	if s.Token == 0 && news.AcceptedFloor > 0 {
+		next.AcceptedFloor = news.AcceptedFloor
 	}
 	next.Mute = next.Mute || held && news.Mute
 	if held && news.Unmeasured != nil {
@@ -94,9 +100,9 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 		}
 	}
 	next.Doubts = withoutDoubtOf(next.Doubts, news.Cleared...)
-	if len(news.Doubts) > 0 { // A forgotten node may come back, but such names must not pile up.
-		next.Doubts = slices.DeleteFunc(next.Doubts, func(d *wire.Doubt) bool { return t.NodeNamed(d.Node) == nil })
-		next.Doubts = next.Doubts[max(0, len(next.Doubts)-maxCandidates):]
+	for len(next.Doubts) > maxCandidates { // A forgotten node may come back, but such names must not pile up.
+		first := max(0, slices.IndexFunc(next.Doubts, func(d *wire.Doubt) bool { return t.NodeNamed(d.Node) == nil }))
+		next.Doubts = slices.Delete(next.Doubts, first, first+1)
 	}
 	for _, name := range news.Vouched {
 		next.Vouched = slices.DeleteFunc(next.Vouched, func(other string) bool { return other == name || t.NodeNamed(other) == nil })
@@ -108,7 +114,7 @@ func withoutDoubtOf(doubts []*wire.Doubt, nodes ...string) []*wire.Doubt {
 	return slices.DeleteFunc(doubts, func(d *wire.Doubt) bool { return slices.Contains(nodes, d.Node) })
 }
 
-// succeed takes a grant, and whether an operator has accepted what it may lose. The holder's history is now the shard's.
+// succeed takes a grant, and whether an operator has accepted what it may lose. The holder's history is now the shard's, unless it never leads.
 func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
 	if !t.Shard(id).succession {
 		return
@@ -116,9 +122,16 @@ func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
 	t.editSuccession(id, func(next *wire.Succession) {
 		next.Doubts = withoutDoubtOf(next.Doubts, holder.Name)
 		next.Unmeasured = ""
-		if accepted {
-			next.Floor, next.FloorToken = 0, 0
+		if accepted || next.Suspended.GetNode() != holder.Name {
+			next.Suspended = nil
 		}
+		if accepted {
+			next.Floor = min(next.Floor, next.AcceptedFloor)
+		}
+		if next.Floor == 0 {
+			next.FloorToken = 0
+		}
+		next.AcceptedFloor = 0
 	})
 }
 
@@ -129,13 +142,17 @@ func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 		return
 	}
 	t.editSuccession(id, func(next *wire.Succession) {
+		if promoting := next.Final && !next.Untold && next.FloorToken != uint64(token); next.Suspended != nil && (promoting || how == NeverLed) {
+			next.Doubts = append(next.Doubts, next.Suspended)
+		}
+		next.Suspended = nil
 		if planned := how == HandedOver && next.FloorToken == uint64(token); !planned && !next.Final && how != NeverLed {
 			next.Floor, next.FloorToken = 0, 0
 		}
 		next.Final, next.Mute, next.Untold, next.Late = false, false, false, false
 		if how != NeverLed {
 			for _, d := range next.Doubts {
-				d.UnwrittenTo = 0
+				d.Older, d.UnwrittenTo = d.UnwrittenTo == 0, 0
 			}
 		}
 		if released := how != Lost && how != TooLate && how != Ousted; released { // An earlier `tenure hold` declines all through a demotion.
@@ -169,6 +186,9 @@ func ownCopy(record *wire.Succession) *wire.Succession {
 	own := proto.CloneOf(record)
 	own.Unmeasured = strings.Clone(own.Unmeasured)
 	for _, d := range own.Doubts {
+		d.Node = strings.Clone(d.Node)
+	}
+	if d := own.Suspended; d != nil {
 		d.Node = strings.Clone(d.Node)
 	}
 	for i, name := range own.Vouched {

@@ -21,7 +21,7 @@ const nearness = 1000
 
 // doubt returns nil unless the node's replica is doubted. Where the log may have missed a failover, any replica is until it is vouched for.
 func (c *Chooser) doubt(id lease.ShardID, n lease.NodeID) *wire.Doubt {
-	if d := c.loggedDoubt(id, n); d != nil || !c.office.MayLackDoubts() {
+	if d := c.loggedDoubt(id, c.office.Node(n).Name); d != nil || !c.office.MayLackDoubts() {
 		return d
 	}
 	s, node := c.office.Shard(id), c.office.Node(n)
@@ -31,13 +31,55 @@ func (c *Chooser) doubt(id lease.ShardID, n lease.NodeID) *wire.Doubt {
 	return &wire.Doubt{Node: node.Name, Slight: true}
 }
 
-func (c *Chooser) loggedDoubt(id lease.ShardID, n lease.NodeID) *wire.Doubt {
+func (c *Chooser) loggedDoubt(id lease.ShardID, node string) *wire.Doubt {
 	for _, d := range c.office.Succession(id).GetDoubts() {
-		if d.Node == c.office.Node(n).Name {
+		if d.Node == node {
 			return d
 		}
 	}
 	return nil
+}
+
+// prepareGrant logs what must be known again if the winner never leads: its own doubt, and how much of the floor nobody has given up.
+func (c *Chooser) prepareGrant(v *vacancy, won *bid) {
+	if d := c.doubt(v.shard, won.node); d != nil && won.doubted && !won.sure {
+		c.learn(v.shard, &wire.Learned_Shard{Suspended: d})
+	}
+	if floor := c.office.Succession(v.shard).GetFloor(); floor > 0 && won.node == c.office.Shard(v.shard).Heir() {
+		if position, known := v.lastOffer(won); known {
+			floor = min(floor, position)
+		}
+		c.learn(v.shard, &wire.Learned_Shard{AcceptedFloor: floor})
+	}
+	c.raiseDoubts(v, won)
+}
+
+// lastOffer returns a node's position. An heir is invited without a bid, but may have made one in the canvass before.
+func (v *vacancy) lastOffer(b *bid) (position uint64, known bool) {
+	if !b.bidden && v.lastBids != nil {
+		if i := slices.IndexFunc(*v.lastBids, func(earlier bid) bool { return earlier.node == b.node }); i >= 0 {
+			b = &(*v.lastBids)[i]
+		}
+	}
+	return b.position, b.bidden
+}
+
+// mayBePassed names the replicas that a grant may leave behind. Those that have been forgotten may come back too.
+func (c *Chooser) mayBePassed(v *vacancy) (names []string) {
+	s := c.office.Shard(v.shard)
+	add := func(name string) {
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for _, d := range c.office.Succession(v.shard).GetDoubts() {
+		add(d.Node)
+	}
+	for _, each := range slices.Concat(s.Candidates, s.Kept()) {
+		add(c.office.Node(each.Node).Name)
+	}
+	add(v.lastHolder)
+	return names
 }
 
 // raiseDoubts takes the bid that wins a vacancy, which may be nil.
@@ -46,29 +88,33 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 	if won == nil || won.hasEveryWrite || !won.positioned && (won.bidden || !c.canLag(s)) {
 		return
 	}
-	others := slices.Concat(s.Candidates, s.Kept())
-	if last := c.office.NodeNamed(v.lastHolder); last != nil && !slices.ContainsFunc(others, func(o lease.Candidate) bool { return o.Node == last.ID }) {
-		others = append(others, lease.Candidate{Node: last.ID})
-	}
 	parted := won.position
 	if won.doubted && !won.sure {
 		parted = min(parted, won.parted)
 	}
+	begun := parted
+	if !won.bidden {
+		begun, _ = v.lastOffer(won)
+	}
 	var doubts []*wire.Doubt
-	for _, other := range others {
-		b := v.bid(other.Node)
+	for _, name := range c.mayBePassed(v) {
+		var b *bid
+		logged := c.loggedDoubt(v.shard, name)
+		was := logged
+		if n := c.office.NodeNamed(name); n != nil {
+			b, was = v.bid(n.ID), c.doubt(v.shard, n.ID)
+		}
 		if b == won || b != nil && b.bidden && b.position <= parted {
 			continue
 		}
-		n := c.office.Node(other.Node)
-		d := &wire.Doubt{Node: n.Name, Beyond: parted, Slight: won.reachedFloor, UnwrittenTo: parted}
-		if was := c.doubt(v.shard, n.ID); was != nil && (b == nil || !b.sure) {
-			d = &wire.Doubt{Node: n.Name, Beyond: min(was.Beyond, d.Beyond), Slight: was.Slight && d.Slight, AbandonedAt: was.AbandonedAt}
+		d := &wire.Doubt{Node: name, Beyond: parted, Slight: won.reachedFloor, UnwrittenTo: begun}
+		if was != nil && (b == nil || !b.sure) {
+			d = &wire.Doubt{Node: name, Beyond: min(was.Beyond, d.Beyond), Slight: was.Slight && d.Slight, AbandonedAt: was.AbandonedAt, Older: was.Older}
 			if was.UnwrittenTo > 0 {
-				d.UnwrittenTo = max(was.UnwrittenTo, parted)
+				d.UnwrittenTo = max(was.UnwrittenTo, begun)
 			}
 		}
-		if was := c.loggedDoubt(v.shard, n.ID); was == nil || d.Beyond != was.Beyond || d.Slight != was.Slight || d.UnwrittenTo != was.UnwrittenTo {
+		if logged == nil || d.Beyond != logged.Beyond || d.Slight != logged.Slight || d.UnwrittenTo != logged.UnwrittenTo {
 			doubts = append(doubts, d)
 		}
 	}
@@ -87,15 +133,24 @@ func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 		b.reachedFloor = floor > 0 && b.position >= floor && c.planned(now, v)
 		d := c.doubt(v.shard, b.node)
 		b.parted = d.GetBeyond()
-		b.doubted = d != nil && b.node != c.office.Shard(v.shard).LastHolder &&
+		b.doubted = d != nil && !c.speaksForTheShard(v, b.node) &&
 			(!d.Slight || c.office.Node(b.node).Drained || c.standsApart(v.shard, b.node, b.position))
 	}
 	for i := range v.bids {
 		b := &v.bids[i]
 		b.sure = b.doubted && b.stage == offered && c.inHistory(now, v, b)
 		b.disputed = b.doubted && b.stage == offered && !b.sure && c.disputes(now, v, b)
-		b.abandoned = b.disputed && (ended && v.furthestUndoubted() == end || c.disowned(now, v, b))
+		b.abandoned = b.disputed && (ended && end > b.parted && v.furthestUndoubted() == end || c.disowned(now, v, b))
 	}
+}
+
+// speaksForTheShard reports whether a node is the last holder, and not one whose doubt has come back since it may never have led.
+func (c *Chooser) speaksForTheShard(v *vacancy, n lease.NodeID) bool {
+	if n == 0 || n != c.office.Shard(v.shard).LastHolder {
+		return false
+	}
+	d := c.loggedDoubt(v.shard, c.office.Node(n).Name)
+	return d == nil || d.UnwrittenTo > 0 // That is from a grant which was not made.
 }
 
 func (v *vacancy) furthestUndoubted() (position uint64) {
@@ -111,9 +166,12 @@ func (v *vacancy) furthestUndoubted() (position uint64) {
 // or the last holder never got beyond the position at which the two may have parted.
 func (c *Chooser) inHistory(now mono.Instant, v *vacancy, b *bid) bool {
 	s, d, r := c.office.Shard(v.shard), c.doubt(v.shard, b.node), c.reports[v.shard]
-	sound := []uint64{v.furthestUndoubted(), r.position, c.floor(now, v)}
-	last := v.bid(s.LastHolder)
-	heard := r.stopped || last != nil && last.bidden && s.Continuous // It may have written after any other report.
+	sound := []uint64{v.furthestUndoubted(), c.floor(now, v)}
+	heard := false
+	if last := v.bid(s.LastHolder); s.LastHolder == 0 || c.speaksForTheShard(v, s.LastHolder) {
+		sound = append(sound, r.position)
+		heard = r.stopped || last != nil && last.bidden && s.Continuous // It may have written after any other report.
+	}
 	switch {
 	case slices.Contains(sound, b.position):
 		return true
@@ -121,7 +179,7 @@ func (c *Chooser) inHistory(now mono.Instant, v *vacancy, b *bid) bool {
 		return true
 	case b.position == d.AbandonedAt:
 		return false
-	case heard && s.Ending != lease.NeverLed && slices.Max(sound) <= d.Beyond: // One that never led cannot speak for those that did.
+	case heard && s.Ending != lease.NeverLed && !d.Older && slices.Max(sound) <= d.Beyond: // It cannot speak for the holders before it.
 		return true
 	}
 	return slices.ContainsFunc(sound, func(p uint64) bool { return near(b.position, p, d.Beyond) })

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -449,17 +450,104 @@ func TestAFailedPromotionDoesNotShowThatEarlierHoldersNeverWrote(t *testing.T) {
 }
 
 func TestADoubtOutlastsItsNodesFailedPromotion(t *testing.T) {
-	bug := known.Bug(t, "failed-grant-ends-a-doubt")
+	for name, meanwhile := range map[string]func(*fleet){
+		"nothing else happens":  func(*fleet) {},
+		"there is an election":  (*fleet).elect,
+		"it gives its position": func(f *fleet) { f.send("n1", &pb.BidRequest_Bid{Position: 1000, Following: true}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := failedOver(t)
+			f.restart("n1")
+			f.drain("n1")
+			f.answer(3*time.Second, 1000, 50, 4)
+			f.proveDead("n2")
+			f.goesTo("n1", 10*time.Second, 1000, mute, declines)
+			f.restart("n2")
+			meanwhile(f)
+			f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+			f.goesTo("n2", 10*time.Second, 1000, 50, declines)
+		})
+	}
+}
+
+// tells is goesTo for a node that says that it is following, and so will be asked about its promotion.
+func (f *fleet) tells(node string, position uint64) {
+	f.t.Helper()
+	for range 10 * time.Second / tick {
+		for _, n := range f.office.Nodes() {
+			if !n.Deregistered {
+				f.send(n.Name, &pb.BidRequest_Bid{Position: position, Following: true, Decline: n.Name != node})
+			}
+		}
+		if f.run(tick); f.permits("a", node) {
+			f.acquire(node, "a")
+			f.commit()
+			return
+		}
+	}
+	f.t.Fatal(f.explain())
+}
+
+func TestADoubtEndsOnlyOnceItsNodeHasLed(t *testing.T) {
+	for _, led := range []bool{false, true} {
+		f := failedOver(t)
+		f.restart("n1")
+		f.proveDead("n2")
+		f.tells("n1", 1000)
+		f.restart("n2")
+		f.send("n1", &pb.BidRequest_Bid{Position: 1000, Following: !led})
+		f.commit()
+		if f.expire(); led {
+			f.goesTo("n1", 10*time.Second, 1000, 50, 4)
+		} else {
+			f.waits(gaveUp, 10*time.Second, 1000, 50, 4)
+		}
+	}
+}
+
+func TestAPromotionThatLapsesDoesNotShowThatEarlierHoldersNeverWrote(t *testing.T) {
 	f := failedOver(t)
+	f.proveDead("n2") // It has written to 50.
+	f.goesTo("n3", 10*time.Second, mute, mute, 4)
 	f.restart("n1")
-	f.drain("n1")
-	f.answer(3*time.Second, 1000, 50, 4)
-	f.proveDead("n2")
-	f.goesTo("n1", 10*time.Second, 1000, mute, declines)
 	f.restart("n2")
-	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
-	if f.answer(10*time.Second, 1000, 50, declines) == "n1" {
-		bug.Errorf("n1 is chosen again, though it has not led and n2 is back with its writes")
+	f.expire()
+	f.waits(gaveUp, 10*time.Second, 1000, 50, 4)
+}
+
+func TestADoubtOutlastsItsNodesBeingForgotten(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		f := held(t)
+		forget := func() { f.apply(pb.CallOf(&pb.ForgetRequest{Node: "n1"})) }
+		offer := func(winner string, positions map[string]uint64) {
+			for range 50 {
+				for _, n := range []string{"n1", "n2", "n3"} {
+					if position, up := positions[n]; up {
+						f.send(n, &pb.BidRequest_Bid{Position: position})
+					}
+				}
+				if f.run(tick); winner != "" && f.permits("a", winner) {
+					f.acquire(winner, "a")
+					f.commit()
+					return
+				}
+			}
+			if winner != "" || !strings.Contains(f.explain().WhyUnled, gaveUp) {
+				t.Fatalf("forgotten before the first grant: %v; want %q: %v", early, winner, f.explain())
+			}
+		}
+		if f.proveDead("n1"); early {
+			forget()
+		}
+		if offer("n2", map[string]uint64{"n2": 800, "n3": 700}); !early {
+			forget()
+		}
+		f.proveDead("n2")
+		offer("n3", map[string]uint64{"n3": 750})
+		f.restart("n1")
+		f.restart("n2")
+		f.proveDead("n3")
+		offer("", map[string]uint64{"n1": 1000, "n2": 790})
 	}
 }
 

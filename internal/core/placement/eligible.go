@@ -119,12 +119,15 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 			return false
 		}
 		if !b.accepted {
-			c.raiseDoubts(v, b) // Ahead of the grant, or the next leader might know only of that.
+			c.prepareGrant(v, b) // Ahead of the grant, or the next leader might know only of that.
 		}
 		b.accepted = true
 		return true
 	}
 	if heir := c.heir(now, v, s); heir != 0 && !v.isIgnored() {
+		if node == heir && v != nil {
+			c.prepareGrant(v, &bid{node: heir})
+		}
 		return node == heir
 	}
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {

@@ -99,6 +99,31 @@ func TestOnlyAMoveThatSaysSoAcceptsALoss(t *testing.T) {
 	f.goesTo("n3", time.Second, mute, mute, 1)
 }
 
+func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
+	for name, c := range map[string]struct {
+		heir int
+		end  func(*fleet)
+	}{
+		"the heir is mended":        {990, func(f *fleet) { f.goesTo("n2", 10*time.Second, mute, 990, 700) }},
+		"the last holder returns":   {990, func(f *fleet) { f.restart("n1"); f.goesTo("n1", 10*time.Second, 1000, declines, 700) }},
+		"the heir gave no position": {declines, func(f *fleet) { f.restart("n1"); f.goesTo("n1", 10*time.Second, 1000, declines, 700) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := held(t)
+			f.stop(1000)
+			f.answer(time.Second, mute, c.heir, 700)
+			if f.moveAccepting("n2", true); !f.permits("a", "n2") {
+				t.Fatal(f.explain())
+			}
+			f.acquire("n2", "a")
+			f.elect()
+			f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+			f.waits("--accept-loss", 20*time.Second, mute, declines, 700)
+			c.end(f)
+		})
+	}
+}
+
 func TestAMaxLagHoldsThoughTheHolderHasStoppedGivingItsPosition(t *testing.T) {
 	f := bounded(t)
 	f.answer(20*time.Second, declines) // It goes on writing.

@@ -33,6 +33,7 @@ type database struct {
 	history  []int // That of the last primary.
 	reign    int
 	busy     bool
+	failing  bool  // Some promotions fail.
 	stale    int   // The primary's own readings are so many steps old.
 	readings []int // Its position at each step of its reign.
 	story    []string
@@ -107,6 +108,19 @@ func (d *database) promote(r *replica) {
 	d.primary, d.history, d.readings = r, r.log, []int{len(r.log)}
 }
 
+// failToPromote has the replicas that are down return as they were, while the promotion lasts.
+func (d *database) failToPromote(r *replica) {
+	d.note("%s is granted it, and never leads", r.name)
+	d.acquire(r.name, "a")
+	for _, other := range d.replicas {
+		if !other.up {
+			other.up = true
+			d.restart(other.name)
+		}
+	}
+	d.releaseAs(pb.ReleaseRequest_NEVER_LED)
+}
+
 func (d *database) obey() {
 	for d.takeNotices(); len(d.told) > 0; d.takeNotices() {
 		told := d.told
@@ -118,7 +132,11 @@ func (d *database) obey() {
 			case words[1] == "canvass":
 				d.send(r.name, &pb.BidRequest_Bid{Position: d.position(r)})
 			case words[1] == "invite" && d.primary == nil && d.permits("a", r.name):
-				d.promote(r)
+				if d.failing && d.rng.IntN(5) == 0 {
+					d.failToPromote(r)
+				} else {
+					d.promote(r)
+				}
 			case words[1] == "yield" && r == d.primary:
 				d.stepDown()
 			}
@@ -176,8 +194,8 @@ func (d *database) doubtsASoundReplica() bool {
 	})
 }
 
-func playHistory(t *testing.T, seed uint64, stale int) *database {
-	d := &database{fleet: newFleet(t), rng: rand.New(rand.NewPCG(seed, 0)), stale: stale, busy: true, history: []int{0}}
+func playHistory(t *testing.T, seed uint64, stale int, failing bool) *database {
+	d := &database{fleet: newFleet(t), rng: rand.New(rand.NewPCG(seed, 0)), stale: stale, failing: failing, busy: true, history: []int{0}}
 	for _, n := range d.office.Nodes() {
 		d.replicas = append(d.replicas, &replica{name: n.Name, log: []int{0}, up: true, lag: d.rng.IntN(400)})
 		d.stand(&pb.Candidacy{Shard: "a"}, n.Name)
@@ -199,12 +217,15 @@ func playHistory(t *testing.T, seed uint64, stale int) *database {
 }
 
 func TestNoGrantLosesWritesThatALiveReplicaHas(t *testing.T) {
-	for name, stale := range map[string]int{"fresh readings": 0, "the holder's readings are 3 s old": 30} {
+	for name, c := range map[string]struct {
+		stale   int
+		failing bool
+	}{"fresh readings": {}, "the holder's readings are 3 s old": {stale: 30}, "promotions fail": {failing: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var grants, losses, waits int
 			for seed := range *histories {
-				d := playHistory(t, seed, stale)
+				d := playHistory(t, seed, c.stale, c.failing)
 				grants, losses, waits = grants+d.grants, losses+d.losses, waits+d.waits
 				if d.losses > 0 && losses <= 3 {
 					t.Errorf("seed %d:\n%s", seed, strings.Join(d.story[max(0, len(d.story)-14):], "\n"))
@@ -229,7 +250,7 @@ func TestRareHistoriesLoseNoWrites(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bug := known.Bug(t, "rare-histories-lose-writes")
-			if d := playHistory(t, c.seed, c.stale); d.losses > 0 {
+			if d := playHistory(t, c.seed, c.stale, false); d.losses > 0 {
 				bug.Errorf("%s", d.story[len(d.story)-1])
 			}
 		})

@@ -27,7 +27,7 @@ type promotions struct {
 func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID) {
 	s := c.office.Shard(id)
 	tells := c.node(s.Holder).tells
-	if c.office.Succession(id).GetFloor() > 0 { // It must outlast a death in the promotion.
+	if logged := c.office.Succession(id); logged.GetFloor() > 0 || logged.GetSuspended() != nil && tells { // Either must outlast a death in the promotion.
 		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Promoting: new(true), Untold: !tells})
 	}
 	if tells {
@@ -35,7 +35,7 @@ func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID) {
 	}
 }
 
-// floorAwaitsPromotion reports whether an earlier holder's floor binds until the present one is known to lead.
+// floorAwaitsPromotion reports whether an earlier holder's floor, or the present one's doubt, stays until that is known to lead.
 func (c *Chooser) floorAwaitsPromotion(id lease.ShardID) bool {
 	logged := c.office.Succession(id)
 	return logged.GetFinal() && logged.FloorToken != uint64(c.office.Shard(id).Token)

@@ -142,7 +142,7 @@ func (c *Chooser) endOfWrites(now mono.Instant, v *vacancy) (position uint64, kn
 	}
 	s := c.office.Shard(v.shard)
 	failed := s.Ending == lease.NeverLed || s.Ending == lease.ReplicaDown || s.Ending == lease.Released && !c.planned(now, v)
-	if b := v.bid(s.LastHolder); b != nil && b.stage == offered && s.Continuous && !failed {
+	if b := v.bid(s.LastHolder); b != nil && b.stage == offered && s.Continuous && !failed && c.speaksForTheShard(v, b.node) {
 		return c.reports[v.shard].atLeast(v.ended, b.position), true
 	}
 	return 0, false
@@ -157,7 +157,7 @@ func (c *Chooser) planned(now mono.Instant, v *vacancy) bool {
 // sidelined reports whether a node is asked only to compare. Its position may be abandoned, so it must not become the known one.
 func (c *Chooser) sidelined(v *vacancy, n lease.NodeID) bool {
 	s := c.office.Shard(v.shard)
-	return (c.office.Node(n).Drained || c.doubt(v.shard, n) != nil || s.Successor != 0 && n != s.Successor) && n != s.LastHolder
+	return (c.office.Node(n).Drained || c.doubt(v.shard, n) != nil || s.Successor != 0 && n != s.Successor) && !c.speaksForTheShard(v, n)
 }
 
 // mayBeat reports whether a bid that is no offer now might be a better one than the best. An equal of one that has failed has one more chance.

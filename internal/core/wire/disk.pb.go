@@ -2661,7 +2661,7 @@ type Succession struct {
 	Untold bool `protobuf:"varint,8,opt,name=untold,proto3" json:"untold,omitempty"`
 	// The present lease has been revoked for its holder's lateness.
 	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
-	// The doubt of the holder, or of the node that is about to be. It counts again if that never leads.
+	// The doubt of the holder, or of the node that is about to be. It counts again unless that gets as far as leading.
 	Suspended *Doubt `protobuf:"bytes,10,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// What is left of the floor if the grant that is on its way accepts a loss.
 	AcceptedFloor uint64 `protobuf:"varint,11,opt,name=accepted_floor,json=acceptedFloor,proto3" json:"accepted_floor,omitempty"`
@@ -2805,7 +2805,9 @@ type Doubt struct {
 	// No loss is known of, so the doubt counts only while the node is drained.
 	Slight bool `protobuf:"varint,4,opt,name=slight,proto3" json:"slight,omitempty"`
 	// The furthest position at which a promotion has begun since. It is zero once a lease has ended under which the holder may have led.
-	UnwrittenTo   uint64 `protobuf:"varint,5,opt,name=unwritten_to,json=unwrittenTo,proto3" json:"unwritten_to,omitempty"`
+	UnwrittenTo uint64 `protobuf:"varint,5,opt,name=unwritten_to,json=unwrittenTo,proto3" json:"unwritten_to,omitempty"`
+	// A holder before the last may have led since.
+	Older         bool `protobuf:"varint,6,opt,name=older,proto3" json:"older,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2873,6 +2875,13 @@ func (x *Doubt) GetUnwrittenTo() uint64 {
 		return x.UnwrittenTo
 	}
 	return 0
+}
+
+func (x *Doubt) GetOlder() bool {
+	if x != nil {
+		return x.Older
+	}
+	return false
 }
 
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
@@ -4068,13 +4077,14 @@ const file_wire_disk_proto_rawDesc = "" +
 	" \x01(\v2\x12.tenure.wire.DoubtR\tsuspended\x12%\n" +
 	"\x0eaccepted_floor\x18\v \x01(\x04R\racceptedFloor\x12\x18\n" +
 	"\astopped\x18\f \x01(\bR\astopped\x12\x1a\n" +
-	"\boutlived\x18\r \x01(\bR\boutlived\"\x91\x01\n" +
+	"\boutlived\x18\r \x01(\bR\boutlived\"\xa7\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +
 	"\fabandoned_at\x18\x03 \x01(\x04R\vabandonedAt\x12\x16\n" +
 	"\x06slight\x18\x04 \x01(\bR\x06slight\x12!\n" +
-	"\funwritten_to\x18\x05 \x01(\x04R\vunwrittenTo\"o\n" +
+	"\funwritten_to\x18\x05 \x01(\x04R\vunwrittenTo\x12\x14\n" +
+	"\x05older\x18\x06 \x01(\bR\x05older\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +

@@ -3231,6 +3231,16 @@ func (m *Doubt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Older {
+		i--
+		if m.Older {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.UnwrittenTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnwrittenTo))
 		i--
@@ -5029,6 +5039,9 @@ func (m *Doubt) SizeVT() (n int) {
 	}
 	if m.UnwrittenTo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnwrittenTo))
+	}
+	if m.Older {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12324,6 +12337,26 @@ func (m *Doubt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Older", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Older = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

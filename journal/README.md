@@ -158,7 +158,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | open |
-| [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion fails ends its node's doubt for good | open |
+| [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
+| [forget-ends-a-doubt](bug-forget-ends-a-doubt.md) | a former primary that had been forgotten came back undoubted | fixed |
+| [lapsed-promotion-vouches-for-a-fork](bug-lapsed-promotion-vouches-for-a-fork.md) | a promotion that lapsed or was revoked let a former primary beat its successor | fixed |
 | [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | open |
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |

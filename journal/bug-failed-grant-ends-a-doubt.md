@@ -1,12 +1,19 @@
-# failed-grant-ends-a-doubt: a grant whose promotion fails ends its node's doubt for good
+# failed-grant-ends-a-doubt: a grant whose promotion failed ended its node's doubt for good
 
-**Open.** Found by a model that tested `41cb1156`. `6091f358` has it too, and `e5991674` does not.
+**Fixed.** Found by a model that tested `41cb1156`. `6091f358` has it too, and `e5991674` does not.
 
-**How it shows.** A primary crashes at 1000. Its successor writes from 800 to 900. The former primary is drained, and returns without a rebuild. The successor crashes, so the former primary, now alone, is granted the shard. Its promotion fails, and by then the successor is back.
-The former primary is granted the shard again, and the successor's writes are lost, in 3 runs of 3.
+**How it showed.** A primary crashed at 1000. Its successor wrote from 800 to 900. The former primary was drained, and returned without a rebuild. The successor crashed, so the former primary, now alone, was granted the shard. Its promotion failed, and by then the successor was back.
+The former primary was granted the shard again, and the successor's writes were lost, in 3 runs of 3.
 
-**Cause, from reading the code.** `Table.succeed` drops the holder's [doubt](floors-and-doubts.md) at the grant, and `judgeDoubts` exempts the last holder though that never led.
+Likewise an operator accepted a loss from 1000 down to 990, that node failed its promotion, and a replica at 700 was promoted.
 
-**What to do.** Rebuild a former primary before it returns. No fix has been tried. The doubt could last until the holder has led, as the floor does, which changes what a grant's entry does.
+**Cause.** `Table.succeed` dropped the holder's [doubt](floors-and-doubts.md), and an accepted floor, at the grant. And the last holder was never doubted, though it had not led.
 
-**Test.** `TestADoubtOutlastsItsNodesFailedPromotion` in `internal/core/placement` is expected to fail.
+**Fix.** A grant only suspends its node's doubt, which counts again if the node releases as `NEVER_LED`, or if it tells of its promotions and the lease ends before it has said that it leads. Until then its positions bear nobody out.
+An accepted loss lowers the floor to the heir's last offer. If the leader has heard none, the floor stays until the heir has led.
+
+The leader logs both ahead of the grant, in new fields, so an earlier log's grants do as they did. We did not have the table restore every doubt: one that the vacancy had refuted would have come back without its evidence, and stopped a second try.
+
+**Test.** `TestADoubtOutlastsItsNodesFailedPromotion`, `TestADoubtEndsOnlyOnceItsNodeHasLed` and `TestALossIsAcceptedOnlyDownToTheHeir` in `internal/core/placement`. The search of histories has a third kind, in which one promotion in five fails.
+
+**Cost.** A doubted holder that dies in the second after its promotion is doubted again, so the shard may wait. An operator must accept the loss again if an heir that had made no offer fails its promotion.

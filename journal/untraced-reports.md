@@ -6,10 +6,8 @@ Models that tested 41cb1156 saw each of these. None has a known cause or a test.
 
 | what happened | at e5991674 |
 |---|---|
-| After `node forget` and another failover, a plain move promoted a drained former primary. This probably loses writes. The control passed. | passes |
 | After an orderly stop and start, a drained former primary kept a shard unled beside two replicas that were at its floor. | led |
 | A drained former primary whose position was between the standby's and the holder's stopped a failover. | led |
-| The target of `--accept-loss` failed its promotion, and a replica far behind it won. | the same |
 | Under a `max_lag`, a promotion that raised the epoch and failed left the shard unled. | the same |
 
 ## Flagged by a checker of clients' records

@@ -33,7 +33,7 @@ type database struct {
 	history  []int // That of the last primary.
 	reign    int
 	busy     bool
-	failing  bool  // Some promotions fail.
+	failing  bool  // Some promotions fail. No replica replays then, and one that has had its tries may be passed over.
 	stale    int   // The primary's own readings are so many steps old.
 	readings []int // Its position at each step of its reign.
 	story    []string
@@ -98,7 +98,8 @@ func (d *database) promote(r *replica) {
 	has := func(r *replica) int { return min(shared(r.log, d.history), int(d.position(r))) }
 	for _, other := range d.replicas {
 		disowned := d.office.NodeNamed(other.name).Drained && shared(other.log, d.history) < len(other.log)
-		if other.up && other.replays == 0 && !disowned && has(other) > has(r) {
+		tried := d.failing && d.chooser.trouble(d.office.ShardNamed("a")).by(d.office.NodeNamed(other.name).ID).spent()
+		if other.up && other.replays == 0 && !disowned && !tried && has(other) > has(r) {
 			d.losses = 1
 		}
 	}
@@ -151,7 +152,7 @@ func (d *database) befall() {
 	case !r.up:
 		if r.up = true; event < 5 {
 			r.log = slices.Clone(d.history[:max(1, len(d.history)-d.rng.IntN(300))])
-		} else if event < 7 {
+		} else if event < 7 && !d.failing {
 			r.replays = d.rng.IntN(min(len(r.log), 600))
 		}
 		d.note("%s returns, with %d to replay", r.name, r.replays)

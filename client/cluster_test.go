@@ -25,7 +25,9 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/timing"
 	"tenure/internal/server"
+	"tenure/verify/bubble"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -49,6 +51,21 @@ func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// inBulk makes a call about thousands of shards, which must succeed. Under the race detector its goroutines can keep the servers,
+// which share their scheduler, from running for long enough to cost an election. There alone the call is made again if it says,
+// no sooner than it may, that no leader has answered. journal/bug-bulk-close-starves-its-test.md has the figures.
+func inBulk(t testing.TB, call func(context.Context) error) {
+	t.Helper()
+	for ctx := patient(t); ; {
+		began := time.Now()
+		err := call(ctx)
+		if !bubble.RaceDetector || !errors.Is(err, client.ErrNoAnswer) || time.Since(began) < timing.LastMoment {
+			check(t, err)
+			return
+		}
 	}
 }
 
@@ -88,7 +105,7 @@ func newCluster(t *testing.T) *cluster {
 	return loneCluster(t)
 }
 
-// loneCluster is for tests with large values, and no other test runs beside it. The race detector takes about a thousand
+// loneCluster is for tests with large values or thousands of leases, and no other test runs beside it. The race detector takes about a thousand
 // page faults to copy a mebibyte, and half of them interrupt every core on which the process is running.
 func loneCluster(t *testing.T) *cluster {
 	c, err := startCluster(t.TempDir())

@@ -30,13 +30,13 @@ func (c *cluster) dense(t *testing.T, cfg client.Config, awaited int) *client.No
 	for i := range candidacies {
 		candidacies[i].Shard = fmt.Sprint("shard", i)
 	}
-	check(t, n.Stand(patient(t), candidacies...))
+	inBulk(t, func(ctx context.Context) error { return n.Stand(ctx, candidacies...) })
 	granted.Wait()
 	return n
 }
 
 func TestADenseNodeThatHandsOverLeavesEachHolderItsMargin(t *testing.T) {
-	c := newCluster(t)
+	c := loneCluster(t)
 	var acting sync.Map // The shards for which the old holder is still at work.
 	var ended, overlaps atomic.Int64
 	old := c.dense(t, client.Config{Name: "old", TTL: time.Minute, Margin: 500 * time.Millisecond, OnLease: func(l *client.Lease) {
@@ -56,7 +56,7 @@ func TestADenseNodeThatHandsOverLeavesEachHolderItsMargin(t *testing.T) {
 		taken <- struct{}{}
 	}}, 0)
 
-	check(t, old.Close(patient(t)))
+	inBulk(t, old.Close)
 	for range denseLeases {
 		receive(t, taken)
 	}

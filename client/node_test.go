@@ -257,7 +257,7 @@ func TestCandidatesAreChosenMovedAndSucceeded(t *testing.T) {
 }
 
 func TestACandidateForThousandsOfShardsGetsThemAll(t *testing.T) {
-	c := newCluster(t)
+	c := loneCluster(t)
 	candidacies := make([]client.Candidacy, pb.MaxShards+100)
 	for i := range candidacies {
 		candidacies[i].Shard = fmt.Sprint("shard-", i)
@@ -267,11 +267,11 @@ func TestACandidateForThousandsOfShardsGetsThemAll(t *testing.T) {
 		Name: "a", OnLease: func(l *client.Lease) { leases <- l },
 		Position: func(context.Context, string) (uint64, error) { return 1, nil },
 	})
-	check(t, node.Stand(patient(t), candidacies...))
+	inBulk(t, func(ctx context.Context) error { return node.Stand(ctx, candidacies...) })
 	for range candidacies {
 		receive(t, leases)
 	}
-	check(t, node.Close(patient(t)))
+	inBulk(t, node.Close)
 	status, err := c.Cluster.Status(patient(t), &pb.StatusRequest{})
 	check(t, err)
 	if status.Leases != 0 || status.Unled != 0 {

@@ -2,4 +2,5 @@
 
 package bubble
 
-const raceDetector = true
+// RaceDetector says whether this program was built with it.
+const RaceDetector = true

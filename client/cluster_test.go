@@ -56,7 +56,7 @@ func check(t testing.TB, err error) {
 
 // inBulk makes a call about thousands of shards, which must succeed. Under the race detector its goroutines can keep the servers,
 // which share their scheduler, from running for long enough to cost an election. There alone the call is made again if it says,
-// no sooner than it may, that no leader has answered. journal/bug-bulk-close-starves-its-test.md has the figures.
+// no sooner than it may, that no leader has answered. journal/bug-positions-crowd-out-heartbeats.md has the figures.
 func inBulk(t testing.TB, call func(context.Context) error) {
 	t.Helper()
 	for ctx := patient(t); ; {

@@ -102,7 +102,7 @@ func (n *Node) releaseOnceStopped(ctx context.Context, token holder.Token, g *gr
 		}
 		if n.awaitStopped(ctx, stopping) == nil {
 			n.tellLastPositions(ctx, token)
-			_ = n.release(ctx, token, Planned) // It goes on by itself.
+			n.stepWithOthers(func(now Instant) { n.core.ReleaseAs(now, token, Planned) })
 		}
 	}()
 }

@@ -32,6 +32,7 @@ type Node struct {
 	file        *stateFile
 	stamps      *stampFile
 	readings    readings
+	crowd       crowd
 	reshaped    mailbox.Bell   // Rung when servers has changed.
 	coroner     sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
 

@@ -45,10 +45,10 @@ func (n *Node) answerCanvass(now Instant, shards []string) {
 
 // bid ends a canvass exactly once.
 func (n *Node) bid(shard string) {
-	answer := func(r holder.Reading) { n.step(func(Instant) { n.core.Answer(shard, r) }) }
+	answer := func(r holder.Reading) { n.stepWithOthers(func(Instant) { n.core.Answer(shard, r) }) }
 	n.readUnlessHung(n.life, shard, answer, func() {
 		if n.Err() == nil {
-			n.step(func(Instant) { n.core.Hung(shard) })
+			n.stepWithOthers(func(Instant) { n.core.Hung(shard) })
 			n.bid(shard)
 		}
 	})
@@ -66,7 +66,7 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 		defer cancel()
 	}
 	var reading []<-chan struct{}
-	n.step(func(Instant) {
+	n.stepWithOthers(func(Instant) {
 		for _, token := range tokens {
 			switch g := n.grants[token]; {
 			case g == nil:
@@ -94,7 +94,7 @@ func (n *Node) readLast(ctx context.Context, token holder.Token, shard string) (
 	go func() {
 		defer end()
 		defer context.AfterFunc(n.life, end)()
-		n.readUnlessHung(ctx, shard, func(last holder.Reading) { n.step(func(Instant) { n.core.TellLast(token, last) }) }, end)
+		n.readUnlessHung(ctx, shard, func(last holder.Reading) { n.stepWithOthers(func(Instant) { n.core.TellLast(token, last) }) }, end)
 	}()
 	return ctx.Done()
 }

@@ -266,6 +266,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings kept a busy Go node from its heartbeats | fixed |
 | [survey-loses-its-connection](bug-survey-loses-its-connection.md) | `cluster status` said that a running server did not answer | fixed |
 | [emptied-by-demotion-ends-the-wait](bug-emptied-by-demotion-ends-the-wait.md) | a holder that its demotion had emptied let a laggard win | fixed |
 | [furthest-is-taken-for-abandoned](bug-furthest-is-taken-for-abandoned.md) | a drain passed over the furthest replica | fixed |

@@ -1,0 +1,22 @@
+# Positions crowded out a Go node's heartbeats
+
+**Found by** CI at 671975ec, in the lane `race`. The same commit had passed on another machine.
+
+**How it showed.** In `TestACandidateForThousandsOfShardsGetsThemAll`, `Close` said that the cluster did not answer. With four copies of the race build on two busy cores, the test failed in 13 runs of 16.
+Ten failed as in CI, one failed so in `Stand`, and in two no lease came for 30 s.
+
+**Causes.** There were two.
+
+1. Each reading of a position has a goroutine, and each took the node's lock to give its answer. So did each release of a `Close` that had taken over a second. Once a Go mutex has had a long wait it is handed on in order of arrival, and on a busy
+   machine each handover waits for the kernel's scheduler. A dump showed 3,896 goroutines in that queue after 15 s. The heartbeats were in it too, so the leader took the node for silent, dropped its bids, and asked again.
+2. The test's three servers share a process with the node, and shared it with three other tests. Under the race detector the node's 4,196 goroutines kept them from running, and they accused their leader. Without the detector `Close` takes
+   0.16 s; with it 1.0 to 1.4 s on idle cores, and 1.4 to 8 s on busy ones. `Close` may fail after 2 s with no leader, and the program is told to call it again.
+
+**Fix.** Goroutines that come in crowds share one turn at the lock (`client/crowd.go`). That alone left the unchanged test failing in 3 runs of 10 on the crowded cores, by the second cause.
+So the test now runs by itself, and under the race detector alone it calls `Stand` or `Close` again if they report, after the full wait, that no leader has answered. In the lane `test` it is as strict as it was. The test of a dense node's margin was changed likewise.
+
+**Wrong guess.** That `Close` charged the wait for a request to hand over against the wait for its releases. That wait was zero in each failure.
+
+**Not tried.** A second lock in front of the first, which would let heartbeats pass, but leave a handover for each reading.
+
+**Test.** `TestPositionsThatComeTogetherTakeOneTurnAtTheNodesLock` in `client`. Without the fix, 300 goroutines wait for the lock.

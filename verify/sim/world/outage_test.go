@@ -82,3 +82,35 @@ func keepBusy(w *World, n *Node) {
 	}
 	step(0)
 }
+
+// A machine that comes back knows nothing of its old connections, and says so only when it is sent something.
+func TestANodeThatIsPatientWithStarvedServersFindsThatTheyHaveRestarted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		w := New(seed + 1)
+		w.Found("s1", "s2", "s3")
+		w.Run(time.Second)
+		w.Lag = time.Second // So they ask for the longest gap.
+		joinTogether(w, 1, 10*time.Second)
+		w.Run(6 * time.Second)
+		for _, s := range w.Servers {
+			s.Pause() // Its kernel takes what the node sends, and a dial.
+		}
+		w.Run(3*time.Second + time.Duration(seed)*200*time.Millisecond)
+		w.Lag = 0
+		for _, s := range w.Servers {
+			s.PowerOff()
+			s.Start()
+		}
+		var read *holder.Op
+		for began := w.Now(); read == nil || read.Answer == nil; w.Run(20 * time.Millisecond) {
+			if w.Now()-began > 3*time.Second || w.Err() != nil { // The time between two knocks, and a dial.
+				t.Fatalf("seed %d: the node is not served after %v: %v", seed+1, w.Now()-began, w.Err())
+			}
+			if read == nil || read.Done() {
+				read = &holder.Op{Call: pb.CallOf(&pb.GetLeaseRequest{Shard: "a"})}
+				w.Nodes[0].Do(func(h *holder.Node, now mono.Instant) { h.Submit(now, read) })
+			}
+		}
+	}
+}

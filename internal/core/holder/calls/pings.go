@@ -87,6 +87,9 @@ func (t *Table) Probe(now mono.Instant, s *Stream, l Lane) {
 	t.pack(&parcel{}, s, t.copyFor(now, s, op))
 }
 
+// Knock puts a message with no calls on a stream. No answer is owed for it.
+func (t *Table) Knock(s *Stream) { t.out.Sends = append(t.out.Sends, Send{s.session, &pb.Calls{}}) }
+
 // Afford takes the price of a ping or a dial out of turn from a retry budget, and reports whether there was enough.
 func (t *Table) Afford() bool {
 	b := &t.budgets[Renewing] // Renewals themselves are free.

@@ -179,6 +179,16 @@ func (r *Router) deadAt(s *session) mono.Instant {
 	return min(at, s.stream.OwedSince().Add(deadCall))
 }
 
+// knockAt is when a silent session that is still waited for is sent an empty message. A machine that has restarted resets
+// a connection from before only when something arrives by it, and its address is not dialed while the session lasts.
+func (r *Router) knockAt(s *session) mono.Instant {
+	at := max(s.stream.QuietSince(), s.knockedAt).Add(deadSilence)
+	if s.idle() || r.deadAt(s) < at.Add(dialPatience) {
+		return mono.Never
+	}
+	return at
+}
+
 // squeezed reports whether any server asks for a gap, in which case calls are late for want of CPU, and handshakes would hurt.
 func (r *Router) squeezed() bool { return r.widestGap() > 0 }
 

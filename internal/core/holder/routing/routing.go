@@ -122,6 +122,9 @@ func (r *Router) judge(now mono.Instant) {
 	for _, s := range slices.Backward(r.open) {
 		if now >= r.deadAt(s) {
 			r.fail(now, s, errSilent)
+		} else if now >= r.knockAt(s) {
+			s.knockedAt = now
+			r.calls.Knock(s.stream)
 		}
 	}
 	for _, s := range r.open {
@@ -260,6 +263,7 @@ func (r *Router) setAlarm(now mono.Instant) {
 		if s.idle() {
 			continue
 		}
+		set(r.knockAt(s))
 		set(r.silentAt(s))
 		set(r.stuckAt(s))
 		for l := range calls.Lanes {

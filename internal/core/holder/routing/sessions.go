@@ -30,6 +30,7 @@ type session struct {
 	crowded   bool         // Its server has just said so.
 	retryAt   mono.Instant // After a refusal, it is sent no ping before this.
 	probeAt   mono.Instant
+	knockedAt mono.Instant
 	keptUntil mono.Instant // It has lately done what a home could not.
 }
 

@@ -244,12 +244,30 @@ func (s *Spec) unretire(r *pb.RetireRequest) outcome {
 	return s.carriedOut(r)
 }
 
-// mayKeepOut reports whether a leader may refuse a retirement so without logging it. One that has started since its date knows of no lease before that.
-func (s *state) mayKeepOut(r *pb.RetireRequest, reason pb.Reason) bool {
-	return !r.Undo && !r.KeepMetadata && r.IfNoneSince != nil && slices.ContainsFunc(r.Shards, func(shard string) bool {
-		held := s.leases[shard].token != 0
-		return s.retired[shard] == 0 && (held && reason == pb.Reason_HELD || !held && reason == pb.Reason_TOO_OLD && since(r.IfNoneSince, s.revision))
-	})
+// Elected takes the winner of a new term, by the revision of the state that its replica started from.
+func (s *Spec) Elected(startedAt uint64) { s.leaderStarts = append(s.leaderStarts, startedAt) }
+
+// mayKeepOut reports whether a leader may refuse a retirement so without logging it: for a shard that is held, or has
+// been used since its date. A leader that has started since then cannot tell that one has not. No run has more shards than it remembers.
+func (s *Spec) mayKeepOut(st *state, w Window, reason pb.Reason) bool {
+	r := w.call.GetRetire()
+	if r == nil || r.Undo || r.KeepMetadata || r.IfNoneSince == nil {
+		return false
+	}
+	for _, shard := range r.Shards {
+		ended := func(c *pb.WatchResponse_Change) bool { // Before version 9 movedAt does not tell.
+			return c.Lease.Shard == shard && c.Revision <= st.revision && since(r.IfNoneSince, c.Revision)
+		}
+		switch {
+		case st.retired[shard] != 0:
+		case st.leases[shard].token != 0:
+			return reason == pb.Reason_HELD
+		case reason != pb.Reason_TOO_OLD:
+		case since(r.IfNoneSince, max(st.movedAt[shard], slices.Max(s.leaderStarts[w.leader:]))), slices.ContainsFunc(s.changes, ended):
+			return true
+		}
+	}
+	return false
 }
 
 // triesRetire returns why a dry run is refused, or zero.

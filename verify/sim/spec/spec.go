@@ -59,6 +59,8 @@ type Spec struct {
 	keyMemory   keyMemory
 	successions map[string][]succession // By shard.
 
+	leaderStarts []uint64 // See Elected. The first stands for no leader.
+
 	copies   map[string]*copies // By request.
 	saidLate map[process]bool   // At any time.
 	told     uint64             // The highest revision in any answer.
@@ -100,7 +102,7 @@ func New(violate func(promise, format string, args ...any)) *Spec {
 	return &Spec{
 		violate: violate, table: table, steps: []step{{state: emptyState(table.Revision())}},
 		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{}, saidLate: map[process]bool{},
-		keyMemory: keyMemory{floors: map[uint64]uint64{}, outcomes: map[[2]uint64]*pb.KeyspaceResponse{}},
+		leaderStarts: []uint64{0}, keyMemory: keyMemory{floors: map[uint64]uint64{}, outcomes: map[[2]uint64]*pb.KeyspaceResponse{}},
 	}
 }
 
@@ -125,11 +127,12 @@ type Window struct {
 	arrived time.Duration
 	told    int    // The last step that anybody had heard of.
 	term    uint64 // The highest in any answer from the keyspace before it.
+	leader  int    // The last of leaderStarts before it.
 }
 
 // Arrived opens a call's window. The spec must have been given all that is committed.
 func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
-	w := Window{call: call, from: len(s.steps) - 1, arrived: now, told: s.stepAt(s.told), term: s.keyMemory.term}
+	w := Window{call: call, from: len(s.steps) - 1, arrived: now, told: s.stepAt(s.told), term: s.keyMemory.term, leader: len(s.leaderStarts) - 1}
 	if call.Kind().Is(pb.Logged) {
 		w.request = identify(call)
 		c := s.copiesOf(w.request)
@@ -186,7 +189,7 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 		return true
 	}
 	for i, st := range s.steps[w.from:] {
-		if i > 0 && st.answers(w, a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) {
+		if i > 0 && st.answers(w, a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) || s.mayKeepOut(&st.state, w, a.GetRefusal().GetReason()) {
 			return true
 		}
 	}

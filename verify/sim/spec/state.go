@@ -163,12 +163,9 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	case *pb.Call_ListMeta:
 		return proto.Equal(a.GetListMeta(), s.listMeta(r.ListMeta))
 	case *pb.Call_Retire: // A kept candidacy shows that a name is right too.
-		if s.mayKeepOut(r.Retire, reason) {
-			return true
-		}
 		want := s.triesRetire(r.Retire)
 		return r.Retire.DryRun && (reason != 0 || proto.Equal(a.GetRetire(), s.wouldErase(r.Retire))) &&
-			(reason == want || want == pb.Reason_NOT_FOUND && !r.Retire.Undo && (reason == 0 || reason == pb.Reason_HELD || reason == pb.Reason_TOO_OLD))
+			(reason == want || want == pb.Reason_NOT_FOUND && !r.Retire.Undo && (reason == 0 || reason == pb.Reason_HELD))
 	case *pb.Call_FindLeases:
 		return s.finds(r.FindLeases, a)
 	case *pb.Call_Failovers:

@@ -31,6 +31,8 @@ type host struct {
 	storer  *state.Storer
 	feed    *watch.Feed // Nil, like store, until there is a state.
 
+	startedAt uint64 // The revision of the state that the replica was given.
+
 	// Writes that the replica has asked for, and that have not landed.
 	appends  []replica.Append
 	updates  []*state.Update
@@ -82,7 +84,8 @@ func (s *Server) boot(disk replica.Disk) {
 	h.testify()
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
-		h.feed = watch.NewFeed(disk.State.Leases.Revision())
+		h.startedAt = disk.State.Leases.Revision()
+		h.feed = watch.NewFeed(h.startedAt)
 	}
 	var tick func()
 	tick = func() {

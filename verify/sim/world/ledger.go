@@ -183,6 +183,9 @@ func (l *Ledger) leads(h *host, term uint64) {
 
 func (l *Ledger) elected(h *host, term uint64) {
 	l.leaders[term] = election{h, h.disk.promises().end}
+	if spec := l.world.spec; spec != nil && term > l.lastLedTerm {
+		spec.Elected(h.startedAt)
+	}
 	l.lastLedTerm = max(l.lastLedTerm, term)
 	index := l.Committed()
 	for index > 0 && l.committed[index].by >= term {

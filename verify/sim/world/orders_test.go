@@ -61,6 +61,30 @@ func TestATransferThatIsUnderWayUndoesNoneToTheSittingLeader(t *testing.T) {
 	}
 }
 
+// The voter has restarted, so it no longer has the message that tells it to campaign.
+func TestATransferToTheSittingLeaderCostsNoElectionAfterOneThatFailed(t *testing.T) {
+	t.Parallel()
+	bug, s := known.Bug(t, "stay-costs-an-election"), newStory(t)
+	s.Run(Promptly)
+	leader, other := s.Leader(), s.followers()[0]
+	term, first := leader.Term(), s.datedTransfer(other)
+	other.Pause()
+	var failed *pb.Answer
+	leader.Call(first, func(a *pb.Answer) { failed = a })
+	s.Run(5 * time.Second)
+	other.Kill()
+	other.Start()
+	if s.Run(5 * time.Second); failed.GetRefusal() == nil || s.Leader() != leader || leader.Term() != term {
+		t.Fatalf("the first transfer is answered {%v}, and %v leads", failed, s.Leader())
+	}
+	if answer := s.ask(leader, s.datedTransfer(leader)); answer.GetTransfer() == nil {
+		t.Fatalf("the answer is {%v}", answer)
+	}
+	if leader.Term() != term {
+		bug.Errorf("the term went from %d to %d", term, leader.Term())
+	}
+}
+
 func TestALateReshapeUndoesNoCallThatFoundNothingToDo(t *testing.T) {
 	t.Parallel()
 	for what, later := range map[string]func(story) *pb.Call{

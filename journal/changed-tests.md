@@ -167,5 +167,5 @@ A model that had written none of these read them at `41cb1156`, and ran the test
 | `TestServersThatAreFrozenForSecondsSettleOnALeader` | Sound. The old test stopped at its first bad world. All 1,378 were played again: none breaks a rule, one has 8 terms and five have 7. The 40 that are kept would miss a relapse that was rare and did not lengthen other runs |
 | the two tests of `internal/cli/loss_test.go` | Each now has a planted bug, and fails with it. They test two functions, and not that the command calls them |
 
-Three expected failures pass whether or not their bug shows. Those of `calm-returns-late` and `pg-resumed-memory-image` showed theirs. The three seeds of `sick-leaders-in-a-row` no longer did.
+Three expected failures pass whether or not their bug shows. Those of `calm-returns-late` and `pg-resumed-memory-image` showed theirs. The three seeds of `sick-leaders-in-a-row` no longer did. Nine of some 2,500 worlds with their troubles do, and the test now also plays three of those.
 None can be required to fail: one runs on the real clock, and a change to the core redraws the other two.

@@ -597,7 +597,16 @@ func TestALeaderIsNotDeposedByTheReturnOfAQuickFollower(t *testing.T) {
 
 func TestTwoLossyLeadersInARowCostNoMoreThanThePromise(t *testing.T) {
 	t.Parallel()
-	requireSeeds(known.Sometimes(t, "sick-leaders-in-a-row"), 4000036, 4003420, 4009072)
+	bug := known.Sometimes(t, "sick-leaders-in-a-row")
+	requireSeeds(bug, 4000036, 4003420, 4009072)
+	// About one world in 300 with these troubles shows it, and a change to the core redraws them.
+	for _, w := range []struct{ seed, luck uint64 }{{4000036, 974}, {4003420, 111}, {4009072, 577}} {
+		for _, r := range runWith(w.seed, w.luck, nil, false) {
+			if r.Err != nil {
+				bug.Errorf("seed %d in world %d: %v", w.seed, w.luck, r.Err)
+			}
+		}
+	}
 }
 
 // Three followers lose each other's large packets, which is forgotten for a second when one of them restarts.

@@ -55,6 +55,19 @@ func TestALogThatAnUnfinishedInstallHasOvertakenIsNotCalledDamaged(t *testing.T)
 	}
 }
 
+func TestABackupShowsNoValueToWhoeverHasTheFile(t *testing.T) {
+	bug, secret := known.Bug(t, "backups-in-the-clear"), []byte("a password of another team's")
+	d := found(t, disktest.On(vfs.NewMem()), "data", "cluster")
+	defer d.Close()
+	must(t, d.Store().Update(func(w state.Writer) error { w.Set([]byte("morders\x00dsn"), secret); return nil }))
+	var file bytes.Buffer
+	_, err := Write(&file, d.Store(), takenAt)
+	must(t, err)
+	if bytes.Contains(file.Bytes(), secret) {
+		bug.Errorf("the file has %q", secret)
+	}
+}
+
 func TestABackupAtVersion8KeepsTheKnownPositions(t *testing.T) {
 	bug := known.Bug(t, "recover-at-8-forgets-max-lag")
 	d, key := disktest.On(vfs.NewMem()), []byte("sorders")

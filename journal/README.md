@@ -260,6 +260,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lossy-leader-stays](bug-lossy-leader-stays.md) | calls wait for a lossy leader, and long round trips have relayed writes refused | partly fixed |
 | [too-many-heartbeats](bug-too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
 | [first-start-stalls](bug-first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
+| [restarted-servers-are-waited-for](bug-restarted-servers-are-waited-for.md) | a node waited on connections that their machines had forgotten | partly fixed |
+| [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 
 ### Fixed

@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
+	"tenure/verify/known"
 )
 
 // Half of the nodes only renew, so that nothing but their own heartbeats can tell them of the loss.
@@ -98,19 +99,44 @@ func TestANodeThatIsPatientWithStarvedServersFindsThatTheyHaveRestarted(t *testi
 		}
 		w.Run(3*time.Second + time.Duration(seed)*200*time.Millisecond)
 		w.Lag = 0
-		for _, s := range w.Servers {
-			s.PowerOff()
-			s.Start()
-		}
-		var read *holder.Op
-		for began := w.Now(); read == nil || read.Answer == nil; w.Run(20 * time.Millisecond) {
-			if w.Now()-began > 3*time.Second || w.Err() != nil { // The time between two knocks, and a dial.
-				t.Fatalf("seed %d: the node is not served after %v: %v", seed+1, w.Now()-began, w.Err())
-			}
-			if read == nil || read.Done() {
-				read = &holder.Op{Call: pb.CallOf(&pb.GetLeaseRequest{Shard: "a"})}
-				w.Nodes[0].Do(func(h *holder.Node, now mono.Instant) { h.Submit(now, read) })
-			}
+		if took := timeToServeAfterReboots(w); took > knockAndDial || w.Err() != nil {
+			t.Fatalf("seed %d: the node is served after %v: %v", seed+1, took, w.Err())
 		}
 	}
+}
+
+func TestANodeThatIsShakingHandsWithEveryServerFindsThatTheyHaveRestarted(t *testing.T) {
+	t.Parallel()
+	bug, w := known.Bug(t, "restarted-servers-are-waited-for"), New(1)
+	w.Found("s1", "s2", "s3")
+	w.Run(time.Second)
+	for _, s := range w.Servers {
+		s.Pause()
+	}
+	w.StartNode(holder.Config{Name: "n", Known: w.Config(), TTL: 10 * time.Second}, 0)
+	w.Run(3 * time.Second)
+	if took := timeToServeAfterReboots(w); took >= time.Minute || w.Err() != nil {
+		t.Fatalf("the node is not served: %v", w.Err())
+	} else if took > knockAndDial {
+		bug.Errorf("the node is served after %v", took)
+	}
+}
+
+const knockAndDial = 3 * time.Second
+
+// timeToServeAfterReboots restarts every server's machine, and has the first node read until it is answered, for a minute at most.
+func timeToServeAfterReboots(w *World) time.Duration {
+	for _, s := range w.Servers {
+		s.PowerOff()
+		s.Start()
+	}
+	var read *holder.Op
+	began := w.Now()
+	for ; (read == nil || read.Answer == nil) && w.Now()-began < time.Minute && w.Err() == nil; w.Run(20 * time.Millisecond) {
+		if read == nil || read.Done() {
+			read = &holder.Op{Call: pb.CallOf(&pb.GetLeaseRequest{Shard: "a"})}
+			w.Nodes[0].Do(func(h *holder.Node, now mono.Instant) { h.Submit(now, read) })
+		}
+	}
+	return w.Now() - began
 }

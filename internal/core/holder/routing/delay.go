@@ -183,7 +183,7 @@ func (r *Router) deadAt(s *session) mono.Instant {
 // a connection from before only when something arrives by it, and its address is not dialed while the session lasts.
 func (r *Router) knockAt(s *session) mono.Instant {
 	at := max(s.stream.QuietSince(), s.knockedAt).Add(deadSilence)
-	if s.idle() || r.deadAt(s) < at.Add(dialPatience) {
+	if s.idle() || r.deadAt(s) < at.Add(dialPatience) { // It is about to be hung up anyway.
 		return mono.Never
 	}
 	return at

@@ -169,3 +169,9 @@ A model that had written none of these read them at `41cb1156`, and ran the test
 
 Three expected failures pass whether or not their bug shows. Those of `calm-returns-late` and `pg-resumed-memory-image` showed theirs. The three seeds of `sick-leaders-in-a-row` no longer did. Nine of some 2,500 worlds with their troubles do, and the test now also plays three of those.
 None can be required to fail: one runs on the real clock, and a change to the core redraws the other two.
+
+## The spec of a late retirement
+
+`357756d3` let the simulator's spec accept `TOO_OLD` for any retirement of an unheld shard, once any revision followed its date. It now accepts that only if the shard itself has been used since,
+or if a leader that could have answered started from a later state. The planted bug `needless-late-retire` shows the difference: seed 188 finds it.
+Each of that commit's seven tests has since been seen to fail, six with a planted bug and one with the code from before it.

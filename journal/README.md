@@ -261,6 +261,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [too-many-heartbeats](bug-too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
 | [first-start-stalls](bug-first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
 | [restarted-servers-are-waited-for](bug-restarted-servers-are-waited-for.md) | a node waited on connections that their machines had forgotten | partly fixed |
+| [stay-costs-an-election](bug-stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 | [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 

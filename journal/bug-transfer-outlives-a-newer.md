@@ -18,4 +18,4 @@ The finder's script showed no move in 30 rounds.
 
 A model that tested this fix measured that election. It follows any failed transfer of the term, even if the target has since restarted, and stops renewals for two syncs: 4.1 s with syncs of 2 s, against 0.2 s before.
 In 35 rounds under load the lead never moved after the answer. Once, of five voters, another server won, and the command named it and exited with 0.
-It now fails in that case (`TestATransferFailsIfAnotherServerIsElected` in `internal/cli`). It does not try again, since that could undo a newer transfer. The election remains, as stay-costs-an-election, which `TestATransferToTheSittingLeaderCostsNoElectionAfterOneThatFailed` shows.
+It now fails in that case (`TestATransferFailsIfAnotherServerIsElected` in `internal/cli`). It does not try again, since that could undo a newer transfer. The election remains, as [stay-costs-an-election](bug-stay-costs-an-election.md).

@@ -495,7 +495,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | fixed |
 | [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
 | [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | fixed |
-| [short-gap-hides-freezes](bug-short-gap-hides-freezes.md) | servers that are frozen in turn may not elect on a crowded machine | fixed |
+| [short-gap-hides-freezes](bug-short-gap-hides-freezes.md) | servers that are frozen in turn may not elect on a crowded machine | partly fixed |
 | [frozen-in-turn](bug-frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | partly fixed |
 | [one-lease-costs-the-others](bug-one-lease-costs-the-others.md) | revoking or releasing one lease held up its node's other renewals | fixed |
 | [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | fixed |

@@ -8,7 +8,7 @@ Our own pages had admitted some or all of it, and a reviewer of `e249da6` named 
 **Fix.** Two servers that never run together are each frozen, and a server already measures its own pauses. Its links now stretch their limits to three of those (`Links.ExpectPauses`). It goes by its own and not by what others report,
 so one throttled server does not slow everybody's recovery from a cut.
 
-**Test.** `TestServersThatAreFrozenInTurnElect` in `verify/e2e`. They elect in about 20 s, of which twelve go on learning the pauses.
+**Test.** `TestServersThatAreFrozenInTurnElect` in `verify/e2e`. They elect in about 20 s, of which twelve go on learning the pauses. `TestALinkOutlastsThePausesThatItExpects` in `internal/server/transport` holds the links to the same in simulated time.
 
 **Cost.** A server that is regularly frozen for over a third of a second replaces a cut link later.
 

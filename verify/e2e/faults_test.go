@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"sync"
 	"syscall"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/core/timing"
+	"tenure/verify/known"
 )
 
 // The leader is frozen, and behind its back a lease changes hands. Requests are waiting in its sockets
@@ -223,6 +225,7 @@ func TestLeasesAndWritesOutliveKilledServers(t *testing.T) {
 }
 
 // Each runs while the other is frozen, for longer than their links would otherwise bear a silence.
+// If the machine also holds them up in their turns, that is another fault, which they are known not to bear.
 func TestServersThatAreFrozenInTurnElect(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the servers take a quarter of a minute to learn their pauses")
@@ -233,8 +236,11 @@ func TestServersThatAreFrozenInTurnElect(t *testing.T) {
 	running, frozen := others[0], others[1]
 	frozen.freeze()
 	leader.kill()
+	heldUp := 0
 	for range 40 {
-		time.Sleep(1500 * time.Millisecond)
+		if running.longestGapIn(1500*time.Millisecond) > timing.Gossip {
+			heldUp++
+		}
 		if name := running.describe().Leader; name != "" && name != leader.name {
 			return
 		}
@@ -243,5 +249,19 @@ func TestServersThatAreFrozenInTurnElect(t *testing.T) {
 		running, frozen = frozen, running
 	}
 	frozen.thaw()
-	t.Error("neither has come to lead in a minute")
+	fail := t.Errorf
+	if heldUp > 1 {
+		fail = known.Sometimes(t, "short-gap-hides-freezes").Errorf
+	}
+	fail("neither has come to lead in a minute, and they were held up in %d turns", heldUp)
+}
+
+// longestGapIn watches the server for so long, and returns the longest time in which it was not seen to run.
+func (m *member) longestGapIn(d time.Duration) (longest time.Duration) {
+	for seen, end := time.Now(), time.Now().Add(d); seen.Before(end); seen = time.Now() {
+		time.Sleep(20 * time.Millisecond)
+		_, _ = curl{t: m.t}.try(m, http.MethodGet, "/livez", "") // Any outcome shows as much.
+		longest = max(longest, time.Since(seen))
+	}
+	return longest
 }

@@ -324,7 +324,7 @@ func TestANewControlConnectionBeginsWithNoBacklog(t *testing.T) {
 }
 
 // startBehindAQueue starts links whose every dial takes so long, and returns what reaches the other end. It is for a synctest bubble.
-func startBehindAQueue(t *testing.T, dialTakes time.Duration) (*Links, <-chan *wire.Envelope) {
+func startBehindAQueue(t *testing.T, dialTakes, pulsesApart time.Duration) (*Links, <-chan *wire.Envelope) {
 	delivered := make(chan *wire.Envelope, 16)
 	start := func(id uint64, dial func(context.Context, string) (net.Conn, error)) *Links {
 		own := &pb.Description{Server: &pb.Server{Id: id}}
@@ -349,7 +349,7 @@ func startBehindAQueue(t *testing.T, dialTakes time.Duration) (*Links, <-chan *w
 			if conn, g, err := far.welcome(theirs); err == nil {
 				far.running.Go(func() { // The real pulses go by a timer that is outside the bubble.
 					for writeOne(conn, pulseFrame, nil) == nil {
-						time.Sleep(pulseEvery)
+						time.Sleep(pulsesApart)
 					}
 				})
 				far.receive(conn, g)
@@ -372,7 +372,7 @@ const slowDial = 700 * time.Millisecond
 func TestCallsAndAnswersOutwaitASlowDial(t *testing.T) {
 	for lane := wire.Relay; lane <= wire.Bulk; lane++ {
 		bubble.Test(t, func(t *testing.T) {
-			links, delivered := startBehindAQueue(t, slowDial)
+			links, delivered := startBehindAQueue(t, slowDial, pulseEvery)
 			links.Send(2, "far", lane, &wire.Envelope{})
 			await(t, delivered, "the envelope that caused the dial")
 		})
@@ -381,7 +381,7 @@ func TestCallsAndAnswersOutwaitASlowDial(t *testing.T) {
 
 func TestEveryLaneIsDialledAsSoonAsAServerIsReached(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		links, delivered := startBehindAQueue(t, slowDial)
+		links, delivered := startBehindAQueue(t, slowDial, pulseEvery)
 		links.Send(2, "far", wire.Control, &wire.Envelope{})
 		time.Sleep(2*slowDial + timing.Pulse)
 		for lane := wire.Entries; lane <= wire.Bulk; lane++ {
@@ -390,6 +390,27 @@ func TestEveryLaneIsDialledAsSoonAsAServerIsReached(t *testing.T) {
 			await(t, delivered, "a lane's first envelope")
 			if took := time.Since(sent); took > timing.Pulse {
 				t.Errorf("the first envelope of lane %d took %v", lane, took)
+			}
+		}
+	})
+}
+
+// Between two servers that never run together, a greeting takes four turns and a pulse two.
+func TestALinkOutlastsThePausesThatItExpects(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const turn = 1500 * time.Millisecond
+		links, delivered := startBehindAQueue(t, 4*turn, 2*turn)
+		links.ExpectPauses(turn)
+		links.Send(2, "far", wire.Control, &wire.Envelope{})
+		time.Sleep(5 * turn)
+		for range 10 {
+			burst := cap(delivered) + 4 // The far end is then stuck, and sends no echo.
+			for range burst {
+				links.Send(2, "far", wire.Control, &wire.Envelope{})
+			}
+			time.Sleep(2 * turn)
+			for range burst {
+				await(t, delivered, "what was sent during a pause")
 			}
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tenure/internal/core/mono"
+	"tenure/verify/known"
 )
 
 func TestOneStallIsNotTakenForASlowDisk(t *testing.T) {
@@ -20,6 +21,14 @@ func TestOneStallIsNotTakenForASlowDisk(t *testing.T) {
 }
 
 func TestAShortGapBetweenFreezesDoesNotHideThem(t *testing.T) {
+	gapBetweenFreezes(70*time.Millisecond, t.Errorf)
+}
+
+func TestALongerGapBetweenFreezesDoesNotHideThem(t *testing.T) {
+	gapBetweenFreezes(400*time.Millisecond, known.Bug(t, "short-gap-hides-freezes").Errorf)
+}
+
+func gapBetweenFreezes(gap time.Duration, fail func(string, ...any)) {
 	const freeze = 1500 * time.Millisecond
 	var p pauses
 	now := mono.Instant(time.Hour)
@@ -28,7 +37,7 @@ func TestAShortGapBetweenFreezesDoesNotHideThem(t *testing.T) {
 		p.note(now, freeze)
 	}
 	now = now.Add(freeze / 2)
-	if p.note(now, 70*time.Millisecond); p.likely(now) != freeze {
-		t.Errorf("it expects a pause of %v", p.likely(now))
+	if p.note(now, gap); p.likely(now) != freeze {
+		fail("it expects a pause of %v", p.likely(now))
 	}
 }

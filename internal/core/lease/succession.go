@@ -71,11 +71,12 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 	held := s.Token != 0 && s.Token == Token(news.Token)
 	if news.Floor > 0 && (held || s.Token == 0) && news.Token >= next.FloorToken {
 		if news.Token > next.FloorToken { // With no max_lag, positions may start again at a promotion.
-			next.Floor, next.Final = 0, false
+			next.Floor, next.Final, next.Stopped, next.Outlived = 0, false, false, false
 		}
 		next.Floor = max(next.Floor, news.Floor)
 		next.FloorToken = news.Token
 		next.Final = held && (next.Final || news.Final)
+		next.Stopped = next.Stopped || news.Final
 	}
 	if held && news.Promoting != nil && (next.Floor > 0 || next.Suspended != nil) && next.FloorToken != news.Token {
 		next.Final = *news.Promoting
@@ -95,8 +96,11 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 		}
 	}
 	for _, d := range news.Doubts {
+		if d = proto.CloneOf(d); news.Token != 0 && !held { // Its lease has ended meanwhile.
+			d.UnwrittenTo = 0
+		}
 		if d.Node != t.name(s.Holder) {
-			next.Doubts = append(withoutDoubtOf(next.Doubts, d.Node), proto.CloneOf(d))
+			next.Doubts = append(withoutDoubtOf(next.Doubts, d.Node), d)
 		}
 	}
 	next.Doubts = withoutDoubtOf(next.Doubts, news.Cleared...)
@@ -126,10 +130,7 @@ func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
 			next.Suspended = nil
 		}
 		if accepted {
-			next.Floor = min(next.Floor, next.AcceptedFloor)
-		}
-		if next.Floor == 0 {
-			next.FloorToken = 0
+			next.Floor, next.Stopped = min(next.Floor, next.AcceptedFloor), false
 		}
 		next.AcceptedFloor = 0
 	})
@@ -147,10 +148,11 @@ func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 		}
 		next.Suspended = nil
 		if planned := how == HandedOver && next.FloorToken == uint64(token); !planned && !next.Final && how != NeverLed {
-			next.Floor, next.FloorToken = 0, 0
+			next.Floor = 0
 		}
 		next.Final, next.Mute, next.Untold, next.Late = false, false, false, false
 		if how != NeverLed {
+			next.Outlived = next.FloorToken != uint64(token)
 			for _, d := range next.Doubts {
 				d.Older, d.UnwrittenTo = d.UnwrittenTo == 0, 0
 			}
@@ -165,7 +167,10 @@ func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 func (t *Table) editSuccession(id ShardID, change func(*wire.Succession)) {
 	next := &wire.Succession{}
 	proto.Merge(next, t.Succession(id))
-	if change(next); next.SizeVT() == 0 {
+	if change(next); next.Floor == 0 {
+		next.FloorToken, next.Stopped, next.Outlived = 0, false, false
+	}
+	if next.SizeVT() == 0 {
 		next = nil
 	}
 	t.editShard(id)

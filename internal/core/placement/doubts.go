@@ -119,7 +119,7 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 		}
 	}
 	if len(doubts) > 0 {
-		c.learn(v.shard, &wire.Learned_Shard{Doubts: doubts})
+		c.learn(v.shard, &wire.Learned_Shard{Token: uint64(s.Token), Doubts: doubts})
 	}
 }
 
@@ -136,11 +136,14 @@ func (c *Chooser) judgeDoubts(now mono.Instant, v *vacancy) {
 		b.doubted = d != nil && !c.speaksForTheShard(v, b.node) &&
 			(!d.Slight || c.office.Node(b.node).Drained || c.standsApart(v.shard, b.node, b.position))
 	}
+	if !ended && c.office.Succession(v.shard).GetStopped() { // The log remembers what an earlier leader or vacancy was told.
+		end = c.ownFloor(v)
+	}
 	for i := range v.bids {
 		b := &v.bids[i]
 		b.sure = b.doubted && b.stage == offered && c.inHistory(now, v, b)
 		b.disputed = b.doubted && b.stage == offered && !b.sure && c.disputes(now, v, b)
-		b.abandoned = b.disputed && (ended && end > b.parted && v.furthestUndoubted() == end || c.disowned(now, v, b))
+		b.abandoned = b.disputed && (end > b.parted && v.furthestUndoubted() == end || c.disowned(v, b))
 	}
 }
 
@@ -175,7 +178,7 @@ func (c *Chooser) inHistory(now mono.Instant, v *vacancy, b *bid) bool {
 	switch {
 	case slices.Contains(sound, b.position):
 		return true
-	case s.Ending == lease.NeverLed && d.UnwrittenTo > 0 && v.furthestUndoubted() <= d.UnwrittenTo: // Nobody has led since.
+	case (s.Ending == lease.NeverLed || s.Ending == lease.Unknown) && d.UnwrittenTo > 0 && v.furthestUndoubted() <= d.UnwrittenTo: // Nobody has led since.
 		return true
 	case b.position == d.AbandonedAt:
 		return false
@@ -207,8 +210,8 @@ func (c *Chooser) disputes(now mono.Instant, v *vacancy, b *bid) bool {
 
 // disowned reports whether a replica stood still ahead of the holder, and an operator has drained it or the best of the others is just at the floor.
 // The floor is all that a new leader has of the last holder's word. While nothing can be logged, the drain is enough.
-func (c *Chooser) disowned(now mono.Instant, v *vacancy, b *bid) bool {
-	drained, floor := c.office.Node(b.node).Drained, c.floor(now, v)
+func (c *Chooser) disowned(v *vacancy, b *bid) bool {
+	drained, floor := c.office.Node(b.node).Drained, c.ownFloor(v)
 	if !c.office.Learns() {
 		return drained
 	}

@@ -551,6 +551,53 @@ func TestADoubtOutlastsItsNodesBeingForgotten(t *testing.T) {
 	}
 }
 
+func TestWhereAHolderStoppedIsKnownToTheNextLeader(t *testing.T) {
+	f := failedOver(t)
+	f.stop(50)
+	f.elect()
+	f.restart("n1")
+	f.goesTo("n3", 10*time.Second, 1000, mute, 50)
+}
+
+// The floor of 5 stays for a minute, since n3 does not tell of its promotion.
+func TestAnEarlierHoldersFloorCondemnsNobody(t *testing.T) {
+	f := held(t)
+	f.proveDead("n1")
+	f.goesTo("n2", tick, mute, 4, 4)
+	f.answer(time.Second)
+	f.stop(5)
+	f.goesTo("n3", time.Second, mute, mute, 5)
+	f.restart("n1")
+	f.restart("n2")
+	f.answer(3*time.Second, 1000, 5, 900) // n1 has been rebuilt, and n3's reading is old.
+	f.proveDead("n3")
+	f.waits(gaveUp, 10*time.Second, 1000, 5, mute)
+}
+
+func TestServersThatRestartRememberThatNobodyHasLed(t *testing.T) {
+	f := held(t)
+	f.proveDead("n1")
+	f.goesTo("n3", 10*time.Second, mute, declines, 800)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.goesTo("n2", 10*time.Second, mute, 900, 800)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	s := f.office.Shard(f.office.ShardNamed("a"))
+	s.LastHolder, s.Ending, s.Continuous = 0, lease.Unknown, false // These are not stored.
+	f.elect()
+	f.restart("n1")
+	f.goesTo("n1", 10*time.Second, 1000, 900, 800)
+}
+
+func TestALateDoubtDoesNotSayThatNobodyHasLed(t *testing.T) {
+	f := failedOver(t)
+	token := f.explain().Token
+	f.proveDead("n2")
+	f.office.Learn(&wire.Learned{Shards: []*wire.Learned_Shard{{Name: "a", Token: token, Doubts: []*wire.Doubt{{Node: "n1", Beyond: 5, UnwrittenTo: 5}}}}})
+	if f.commit(); f.chooser.loggedDoubt(f.office.ShardNamed("a"), "n1").UnwrittenTo != 0 {
+		t.Error("n2 may have written")
+	}
+}
+
 func TestAStandbyThatReplaysInAFailedPromotionKeepsNobodyOut(t *testing.T) {
 	bug := known.Bug(t, "failed-promotions-leave-a-doubt")
 	f := held(t)

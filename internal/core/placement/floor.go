@@ -32,9 +32,19 @@ func (c *Chooser) requiredPosition(now mono.Instant, v *vacancy) uint64 {
 
 // logFloor takes a vacancy whose last holder may have said more than the log has.
 func (c *Chooser) logFloor(now mono.Instant, v *vacancy) {
-	if floor := c.floor(now, v); floor != c.office.Succession(v.shard).GetFloor() {
-		c.learn(v.shard, &wire.Learned_Shard{Token: uint64(v.ended), Floor: floor})
+	logged := c.office.Succession(v.shard)
+	last, given := c.lastPosition(v)
+	if floor := c.floor(now, v); floor != logged.GetFloor() || given && last > 0 && !logged.GetStopped() {
+		c.learn(v.shard, &wire.Learned_Shard{Token: uint64(v.ended), Floor: floor, Final: given && last > 0})
 	}
+}
+
+// ownFloor is the floor if nobody can have led since its holder, and otherwise zero.
+func (c *Chooser) ownFloor(v *vacancy) uint64 {
+	if logged := c.office.Succession(v.shard); !logged.GetOutlived() {
+		return logged.GetFloor()
+	}
+	return 0
 }
 
 // learn gathers what is to be logged, until logLearned.

@@ -245,9 +245,8 @@ func TestRareHistoriesLoseNoWrites(t *testing.T) {
 		seed  uint64
 		stale int
 	}{
-		"the furthest has had its tries":    {397, 30},
-		"a laggard is just at an old floor": {907, 30},
-		"a fork replays past the holder":    {3799, 0},
+		"the furthest has had its tries": {397, 30},
+		"a fork replays past the holder": {3799, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bug := known.Bug(t, "rare-histories-lose-writes")

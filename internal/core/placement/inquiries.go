@@ -159,7 +159,7 @@ func (c *Chooser) compare(id lease.ShardID, n lease.NodeID, withHolder bool) {
 		r.goal = q.furthest
 		q.chases[n] = r
 	case ahead && r.still && withHolder && q.furthest > d.Beyond:
-		c.learn(id, &wire.Learned_Shard{Doubts: []*wire.Doubt{{Node: d.Node, Beyond: d.Beyond, Slight: d.Slight, UnwrittenTo: d.UnwrittenTo, AbandonedAt: r.position}}})
+		c.learn(id, &wire.Learned_Shard{Token: uint64(q.token), Doubts: []*wire.Doubt{{Node: d.Node, Beyond: d.Beyond, Slight: d.Slight, UnwrittenTo: d.UnwrittenTo, AbandonedAt: r.position}}})
 	}
 }
 

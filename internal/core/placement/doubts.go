@@ -46,22 +46,22 @@ func (c *Chooser) prepareGrant(v *vacancy, won *bid) {
 		c.learn(v.shard, &wire.Learned_Shard{Suspended: d})
 	}
 	if floor := c.office.Succession(v.shard).GetFloor(); floor > 0 && won.node == c.office.Shard(v.shard).Heir() {
-		if position, known := v.lastOffer(won); known {
-			floor = min(floor, position)
+		if last := v.lastOffer(won); last.bidden {
+			floor = min(floor, last.position)
 		}
 		c.learn(v.shard, &wire.Learned_Shard{AcceptedFloor: floor})
 	}
 	c.raiseDoubts(v, won)
 }
 
-// lastOffer returns a node's position. An heir is invited without a bid, but may have made one in the canvass before.
-func (v *vacancy) lastOffer(b *bid) (position uint64, known bool) {
+// lastOffer is for an heir, which is invited without an offer, but may have made one in the canvass before.
+func (v *vacancy) lastOffer(b *bid) *bid {
 	if !b.bidden && v.lastBids != nil {
 		if i := slices.IndexFunc(*v.lastBids, func(earlier bid) bool { return earlier.node == b.node }); i >= 0 {
 			b = &(*v.lastBids)[i]
 		}
 	}
-	return b.position, b.bidden
+	return b
 }
 
 // mayBePassed names the replicas that a grant may leave behind. Those that have been forgotten may come back too.
@@ -88,13 +88,10 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 	if won == nil || won.hasEveryWrite || !won.positioned && (won.bidden || !c.canLag(s)) {
 		return
 	}
-	parted := won.position
-	if won.doubted && !won.sure {
-		parted = min(parted, won.parted)
-	}
-	begun := parted
-	if !won.bidden {
-		begun, _ = v.lastOffer(won)
+	last := v.lastOffer(won)
+	parted := last.position
+	if last.doubted && !last.sure {
+		parted = min(parted, last.parted)
 	}
 	var doubts []*wire.Doubt
 	for _, name := range c.mayBePassed(v) {
@@ -107,11 +104,11 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 		if b == won || b != nil && b.bidden && b.position <= parted {
 			continue
 		}
-		d := &wire.Doubt{Node: name, Beyond: parted, Slight: won.reachedFloor, UnwrittenTo: begun}
+		d := &wire.Doubt{Node: name, Beyond: parted, Slight: won.reachedFloor, UnwrittenTo: parted}
 		if was != nil && (b == nil || !b.sure) {
 			d = &wire.Doubt{Node: name, Beyond: min(was.Beyond, d.Beyond), Slight: was.Slight && d.Slight, AbandonedAt: was.AbandonedAt, Older: was.Older}
 			if was.UnwrittenTo > 0 {
-				d.UnwrittenTo = max(was.UnwrittenTo, begun)
+				d.UnwrittenTo = max(was.UnwrittenTo, parted)
 			}
 		}
 		if logged == nil || d.Beyond != logged.Beyond || d.Slight != logged.Slight || d.UnwrittenTo != logged.UnwrittenTo {

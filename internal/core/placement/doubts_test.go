@@ -551,6 +551,24 @@ func TestADoubtOutlastsItsNodesBeingForgotten(t *testing.T) {
 	}
 }
 
+func TestAnAcceptedLossDoubtsTheOthersOnlyBeyondTheHeir(t *testing.T) {
+	for want, positions := range map[string][]int{"n1": {1000, mute, 800}, "n3": {1<<40 + 80, mute, 1<<40 + 90}} {
+		f := held(t)
+		f.stop(1000)
+		f.answer(time.Second, mute, 800, 700)
+		for len(f.chooser.vacancies.at(f.office.ShardNamed("a")).bids) > 0 { // The move comes between two canvasses.
+			f.answer(tick, mute, 800, 700)
+		}
+		f.moveAccepting("n2", true)
+		f.goesTo("n2", time.Second, mute, 800, mute)
+		f.answer(untoldPromotion + 2*probeEvery)
+		f.restart("n1")
+		f.send("n2", &pb.BidRequest_Bid{Position: uint64(positions[2])})
+		f.proveDead("n2")
+		f.goesTo(want, 10*time.Second, positions...)
+	}
+}
+
 func TestWhereAHolderStoppedIsKnownToTheNextLeader(t *testing.T) {
 	f := failedOver(t)
 	f.stop(50)

@@ -168,6 +168,21 @@ func TestAMaxLagHoldsThoughAHolderThatGaveNoPositionReleases(t *testing.T) {
 	}
 }
 
+func TestAnEpochThatNeverLedDoesNotKeepTheLastHolderOut(t *testing.T) {
+	bug := known.Bug(t, "failed-epoch-stops-a-bounded-shard")
+	f := bounded(t)
+	f.stop(100)
+	f.goesTo("n2", 6*time.Second, mute, 100, 100)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.goesTo("n2", 6*time.Second, mute, 1<<40, 100) // Its promotion had raised the epoch.
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.proveDead("n2")
+	f.restart("n1")
+	if f.answer(20*time.Second, 100, mute, 100) == "" {
+		bug.Errorf("nobody is chosen, though n1 has every write")
+	}
+}
+
 func TestAFloorFromBeforeAnUpgradeIsLoggedAfterIt(t *testing.T) {
 	f := held(t)
 	f.office.GoBy(wire.RulesAt(wire.Oldest))

@@ -2798,7 +2798,7 @@ func (x *Succession) GetOutlived() bool {
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The position of that other, or zero if an operator accepted the loss.
+	// The position of that other, or zero if that is not known.
 	Beyond uint64 `protobuf:"varint,2,opt,name=beyond,proto3" json:"beyond,omitempty"`
 	// The position at which it was last seen to stand still, apart from the holder, or zero.
 	AbandonedAt uint64 `protobuf:"varint,3,opt,name=abandoned_at,json=abandonedAt,proto3" json:"abandoned_at,omitempty"`

@@ -14,6 +14,7 @@ An accepted loss lowers the floor to the heir's last offer. If the leader has he
 
 The leader logs both ahead of the grant, in new fields, so an earlier log's grants do as they did. We did not have the table restore every doubt: one that the vacancy had refuted would have come back without its evidence, and stopped a second try.
 
-**Test.** `TestADoubtOutlastsItsNodesFailedPromotion`, `TestADoubtEndsOnlyOnceItsNodeHasLed` and `TestALossIsAcceptedOnlyDownToTheHeir` in `internal/core/placement`. The search of histories has a third kind, in which one promotion in five fails.
+**Test.** `TestADoubtOutlastsItsNodesFailedPromotion`, `TestADoubtEndsOnlyOnceItsNodeHasLed` and `TestALossIsAcceptedOnlyDownToTheHeir` in `internal/core/placement`. The search of histories has a third kind, in which one promotion in five fails. In 1,200 runs of it the losses went from 9 to 1, in which two forks ended [one apart](bug-forks-end-level.md).
+That kind has no replays, and lets a replica be passed over that has had its tries. With both counted, the losses went from 21 to 12. The three that we read were [known](bug-rare-histories-lose-writes.md).
 
 **Cost.** A doubted holder that dies in the second after its promotion is doubted again, so the shard may wait. An operator must accept the loss again if an heir that had made no offer fails its promotion.

@@ -14,5 +14,8 @@ We did not simply drop the doubts of a failed promotion. A former holder that ha
 
 **Cost.** A field in the record of a doubt.
 
-**What is left.** A model that tested `41cb1156` found two ways in which the shard still waits, each in 3 runs of 3. `e5991674` and `6091f358` have neither, and no fix has been tried.
-A standby may replay further during its failed promotion, which passes for a write: `TestAStandbyThatReplaysInAFailedPromotionKeepsNobodyOut` is expected to fail. Or all servers restart, and probably forget how the last lease ended. That has no test.
+**A second fix.** A model that tested `41cb1156` found two ways in which the shard still waited, each in 3 runs of 3. `e5991674` and `6091f358` have neither.
+In one, all servers had restarted, and forgotten how the last lease ended. The doubt's record is now enough there. So that it is true, a doubt that reaches the log after its lease has ended does not say that nobody has led. The tests are `TestServersThatRestartRememberThatNobodyHasLed` and `TestALateDoubtDoesNotSayThatNobodyHasLed`.
+
+**What is left.** A standby may replay further during its failed promotion, which passes for a write: `TestAStandbyThatReplaysInAFailedPromotionKeepsNobodyOut` is expected to fail.
+We did not take `NEVER_LED` alone for proof that nothing was written. A promotion hook can fail after its database has begun to take writes, and the wait would then become a loss.

@@ -2,14 +2,6 @@
 
 Models that tested 41cb1156 saw each of these. None has a known cause or a test.
 
-## Seen once, on real servers
-
-| what happened | at e5991674 |
-|---|---|
-| After an orderly stop and start, a drained former primary kept a shard unled beside two replicas that were at its floor. | led |
-| A drained former primary whose position was between the standby's and the holder's stopped a failover. | led |
-| Under a `max_lag`, a promotion that raised the epoch and failed left the shard unled. | the same |
-
 ## Flagged by a checker of clients' records
 
 There were three runs of about 100 s, with no control.

@@ -19,3 +19,4 @@ In one, all servers had restarted, and forgotten how the last lease ended. The d
 
 **What is left.** A standby may replay further during its failed promotion, which passes for a write: `TestAStandbyThatReplaysInAFailedPromotionKeepsNobodyOut` is expected to fail.
 We did not take `NEVER_LED` alone for proof that nothing was written. A promotion hook can fail after its database has begun to take writes, and the wait would then become a loss.
+The shard also waited in 3 runs of 5, both before and after the second fix, when a standby's `hold` was killed among its promotions. A lease that ends so may have been led.

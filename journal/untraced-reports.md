@@ -6,8 +6,9 @@ Models that tested 41cb1156 saw each of these. None has a known cause or a test.
 
 There were three runs of about 100 s, with no control.
 
-- A replica that was behind won in 11 of 224 cases in one run, 32 of 318 in another, and none in the third. The further replica was healthy, and had given its position. The guess is that the rig's positions never move, so that after a move the further replica passes for a former primary. If no move came first, it is a loss.
 - A shard stayed vacant for 6.6 to 12.8 s beside a sound majority, in every run. The guess is that the rig gave a random position at each reading.
+
+That checker also flagged replicas that won though they were behind, in 43 cases. A model that tested 671975ec traced those to the rig. It had moved vacant shards without giving `accept_loss`, which accepts the loss, and the further replica's position never moved, so it stayed doubted.
 
 ## The simulator
 

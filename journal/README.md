@@ -739,6 +739,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [will-keeps-a-dead-forwarded-port](bug-will-keeps-a-dead-forwarded-port.md) | a coroner knew only one of its node's forwarded ports | fixed |
 | [hold-refuses-roots-tmux](bug-hold-refuses-roots-tmux.md) | another user's tmux or flock was taken for the database | fixed |
 | [log-reader-is-the-database](bug-log-reader-is-the-database.md) | a shell loop in the pipeline of `hold`'s output was left off the fuse | fixed |
+| [decline-replaces-the-last-position](bug-decline-replaces-the-last-position.md) | a Go node could release a shard without telling its last position | fixed |
 | [silence-prolongs-the-wait-for-a-log](bug-silence-prolongs-the-wait-for-a-log.md) | a dead server's longer log was awaited for 3.2 s | fixed |
 
 ## Other checks

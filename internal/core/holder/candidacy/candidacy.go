@@ -31,12 +31,13 @@ type Candidate struct {
 	retired   bool // It has withdrawn for good.
 
 	canvassed map[string]canvass // The application is finding its position.
-	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
+	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts, unless it has a last position here.
 	bids    gathering[bid]
 	bidding bool
 	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
-	// A last position is among the bids that have gathered, or in the call that is under way.
-	toTell, telling bool
+	// The shards whose last positions are among the bids that have gathered, and whether the call that is under way may have one.
+	toTell  map[string]bool
+	telling bool
 	// Invitations gather in the same way.
 	invitations gathering[struct{}]
 }
@@ -71,7 +72,7 @@ type change struct {
 func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table,
-		fit: map[string]bool{}, canvassed: map[string]canvass{},
+		fit: map[string]bool{}, canvassed: map[string]canvass{}, toTell: map[string]bool{},
 	}
 }
 
@@ -204,7 +205,7 @@ func (c *Candidate) Answer(shard string, r Reading) {
 	case !r.None:
 		b.canvassedAt, b.position = asked.revision, r.Position
 	}
-	c.bids.add(shard, b)
+	c.gather(shard, b)
 }
 
 // Hung has canvasses of the shard declined until the application answers.
@@ -218,7 +219,7 @@ func (c *Candidate) Hung(shard string) {
 func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
 	if !r.None && !r.Failed {
 		c.bids.add(shard, bid{position: r.Position, canvassedAt: token, last: true})
-		c.toTell = true
+		c.toTell[shard] = true
 		if _, finding := c.canvassed[shard]; finding {
 			c.canvassed[shard] = canvass{overtaken: true}
 		}
@@ -226,7 +227,14 @@ func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
 }
 
 func (c *Candidate) decline(shard string, revision uint64) {
-	c.bids.add(shard, bid{canvassedAt: revision, decline: true})
+	c.gather(shard, bid{canvassedAt: revision, decline: true})
+}
+
+// gather lets no bid take the place of a last position, or the release would go without it. A notice that is left unanswered is repeated.
+func (c *Candidate) gather(shard string, b bid) {
+	if !c.toTell[shard] {
+		c.bids.add(shard, b)
+	}
 }
 
 // SendBids starts one call with the bids that have gathered, unless one is under way.
@@ -241,7 +249,9 @@ func (c *Candidate) SendBids(now mono.Instant) {
 	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: uint64(c.calls.Incarnation())}
 	all := make([]pb.BidRequest_Bid, min(len(c.bids.items), pb.MaxShards))
 	request.Bids = make([]*pb.BidRequest_Bid, 0, len(all))
+	c.telling = len(c.toTell) > 0
 	for shard, b := range c.bids.take {
+		delete(c.toTell, shard)
 		next := &all[len(request.Bids)]
 		next.Shard, next.Position, next.CanvassedAt, next.Decline = shard, b.position, b.canvassedAt, b.decline
 		next.Following, next.Last = b.following, b.last
@@ -250,8 +260,6 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		}
 	}
 	c.bidding = true
-	c.telling = c.toTell
-	c.toTell = c.toTell && !c.bids.empty()
 	c.bidAt = 0
 	purpose := calls.ToBid
 	if c.telling {
@@ -264,4 +272,4 @@ func (c *Candidate) SendBids(now mono.Instant) {
 func (c *Candidate) BidsFinished() { c.bidding, c.telling = false, false }
 
 // Telling reports whether the cluster has yet to hear of a last position.
-func (c *Candidate) Telling() bool { return c.toTell || c.telling }
+func (c *Candidate) Telling() bool { return len(c.toTell) > 0 || c.telling }

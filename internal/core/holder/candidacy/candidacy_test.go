@@ -1,6 +1,9 @@
 package candidacy
 
-import "testing"
+import (
+	"maps"
+	"testing"
+)
 
 func TestASlowReplicaSaysNothingAndAHungOneDeclinesUntilItAnswers(t *testing.T) {
 	c := New(true, nil, nil)
@@ -21,5 +24,23 @@ func TestASlowReplicaSaysNothingAndAHungOneDeclinesUntilItAnswers(t *testing.T) 
 	}
 	if c.Answer("a", Reading{Position: 9}); canvass() {
 		t.Error("it declines after it has answered")
+	}
+}
+
+func TestNothingTakesThePlaceOfALastPositionThatWaitsToBeSent(t *testing.T) {
+	shard := []string{"a"}
+	probe := func(c *Candidate, held bool) { c.Canvassed(shard, 8, func(string) bool { return held }) }
+	for name, follows := range map[string]func(*Candidate){
+		"a probe after the release": func(c *Candidate) { probe(c, false) },
+		"an invitation":             func(c *Candidate) { c.Invited(shard, 8) },
+		"a reading":                 func(c *Candidate) { probe(c, true); c.Answer("a", Reading{Position: 9}) },
+		"a reading that fails":      func(c *Candidate) { probe(c, true); c.Answer("a", Reading{Failed: true}) },
+	} {
+		c := New(true, nil, nil)
+		c.TellLast("a", 7, Reading{Position: 9})
+		follows(c)
+		if got := maps.Collect(c.bids.take)["a"]; got != (bid{position: 9, canvassedAt: 7, last: true}) {
+			t.Errorf("after %s the bid is %+v", name, got)
+		}
 	}
 }

@@ -190,8 +190,16 @@ func TestARouterAgesWhileNobodyVouchesAndListsAgainIfNobodyHasItsChanges(t *test
 			s.Restart()
 		}
 		wantNewsWithin(t, 3*time.Second, c, routers)
-		if routers[0].Age() > 300*time.Millisecond {
-			t.Errorf("its age stays at %v", routers[0].Age())
+		// A server asks the leader every 110 ms, and passes on the last answer every 250 ms. Where a router is in that cycle is chance.
+		for _, router := range routers {
+			var ages []time.Duration
+			for range 1000 {
+				ages = append(ages, router.Age())
+				time.Sleep(time.Millisecond)
+			}
+			if slices.Min(ages) > 115*time.Millisecond || slices.Max(ages) > 365*time.Millisecond {
+				t.Errorf("its age goes from %v to %v", slices.Min(ages), slices.Max(ages))
+			}
 		}
 	})
 }

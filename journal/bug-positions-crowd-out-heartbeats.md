@@ -2,8 +2,8 @@
 
 **Found by** CI at 671975ec, in the lane `race`. The same commit had passed on another machine.
 
-**How it showed.** In `TestACandidateForThousandsOfShardsGetsThemAll`, `Close` said that the cluster did not answer. With four copies of the race build on two busy cores, the test failed in 13 runs of 16.
-Ten failed as in CI, one failed so in `Stand`, and in two no lease came for 30 s.
+**How it showed.** In `TestACandidateForThousandsOfShardsGetsThemAll`, `Close` said that the cluster did not answer. With four copies of the race build on two busy cores, the test failed in 12 runs of 16.
+Nine failed as in CI, one failed so in `Stand`, and in two no lease came for 30 s.
 
 **Causes.** There were two.
 

@@ -165,6 +165,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stopped-holder-is-forgotten](bug-stopped-holder-is-forgotten.md) | a former primary kept a shard unled beside replicas that were just where the holder had stopped | fixed |
 | [accepted-loss-doubts-everybody](bug-accepted-loss-doubts-everybody.md) | after an accepted loss, the next failover waited for an operator | fixed |
 | [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | open |
+| [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | open |
+| [silent-heir-gives-up-the-floor](bug-silent-heir-gives-up-the-floor.md) | a loss that is accepted for a node with no offer is accepted for every replica | open |
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |

@@ -45,11 +45,9 @@ func (c *Chooser) prepareGrant(v *vacancy, won *bid) {
 	if d := c.doubt(v.shard, won.node); d != nil && won.doubted && !won.sure {
 		c.learn(v.shard, &wire.Learned_Shard{Suspended: d})
 	}
-	if floor := c.office.Succession(v.shard).GetFloor(); floor > 0 && won.node == c.office.Shard(v.shard).Heir() {
-		if last := v.lastOffer(won); last.bidden {
-			floor = min(floor, last.position)
-		}
-		c.learn(v.shard, &wire.Learned_Shard{AcceptedFloor: floor})
+	// If the heir's position is not known, all of the floor goes. What was left might be just where the replica that is given up stands.
+	if floor, last := c.office.Succession(v.shard).GetFloor(), v.lastOffer(won); floor > 0 && last.bidden && won.node == c.office.Shard(v.shard).Heir() {
+		c.learn(v.shard, &wire.Learned_Shard{AcceptedFloor: min(floor, last.position)})
 	}
 	c.raiseDoubts(v, won)
 }

@@ -551,6 +551,18 @@ func TestADoubtOutlastsItsNodesBeingForgotten(t *testing.T) {
 	}
 }
 
+func TestAHolderThatIsForgottenBeforeAnElectionIsDoubted(t *testing.T) {
+	bug := known.Bug(t, "forgotten-holder-is-not-doubted")
+	f := held(t)
+	f.proveDead("n1")
+	f.apply(pb.CallOf(&pb.ForgetRequest{Node: "n1"}))
+	f.elect()
+	f.tells("n2", 800)
+	if f.chooser.loggedDoubt(f.office.ShardNamed("a"), "n1") == nil {
+		bug.Errorf("n1 may come back with writes that n2 lacks, and is not doubted")
+	}
+}
+
 func TestAnAcceptedLossDoubtsTheOthersOnlyBeyondTheHeir(t *testing.T) {
 	for want, positions := range map[string][]int{"n1": {1000, mute, 800}, "n3": {1<<40 + 80, mute, 1<<40 + 90}} {
 		f := held(t)

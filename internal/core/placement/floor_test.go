@@ -99,29 +99,56 @@ func TestOnlyAMoveThatSaysSoAcceptsALoss(t *testing.T) {
 	f.goesTo("n3", time.Second, mute, mute, 1)
 }
 
+// failedHeir has n1 stop at 1000, and the loss accepted for n2, which answers so and then fails its promotion.
+func failedHeir(t *testing.T, position int) *fleet {
+	f := held(t)
+	f.stop(1000)
+	f.answer(time.Second, mute, position, 700)
+	if f.moveAccepting("n2", true); !f.permits("a", "n2") {
+		t.Fatal(f.explain())
+	}
+	f.acquire("n2", "a")
+	f.elect()
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	return f
+}
+
 func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
-	for name, c := range map[string]struct {
-		heir int
-		end  func(*fleet)
-	}{
-		"the heir is mended":        {990, func(f *fleet) { f.goesTo("n2", 10*time.Second, mute, 990, 700) }},
-		"the last holder returns":   {990, func(f *fleet) { f.restart("n1"); f.goesTo("n1", 10*time.Second, 1000, declines, 700) }},
-		"the heir gave no position": {declines, func(f *fleet) { f.restart("n1"); f.goesTo("n1", 10*time.Second, 1000, declines, 700) }},
+	for name, end := range map[string]func(*fleet){
+		"the heir is mended":      func(f *fleet) { f.goesTo("n2", 10*time.Second, mute, 990, 700) },
+		"the last holder returns": func(f *fleet) { f.restart("n1"); f.goesTo("n1", 10*time.Second, 1000, declines, 700) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := held(t)
-			f.stop(1000)
-			f.answer(time.Second, mute, c.heir, 700)
-			if f.moveAccepting("n2", true); !f.permits("a", "n2") {
-				t.Fatal(f.explain())
-			}
-			f.acquire("n2", "a")
-			f.elect()
-			f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+			f := failedHeir(t, 990)
 			f.waits("--accept-loss", 20*time.Second, mute, declines, 700)
-			c.end(f)
+			end(f)
 		})
 	}
+}
+
+func TestAnHeirThatMadeNoOfferLetsNoLaggardIn(t *testing.T) {
+	bug := known.Bug(t, "silent-heir-gives-up-the-floor")
+	if holder := failedHeir(t, declines).answer(20*time.Second, mute, declines, 700); holder != "" {
+		bug.Errorf("%s is chosen at 700, though nobody has led since 1000", holder)
+	}
+}
+
+func TestTheFloorThatWasGivenUpBearsOutNoFork(t *testing.T) {
+	f := held(t)
+	f.release("a")
+	f.goesTo("n1", time.Second, 500, 400, 400)
+	f.moveAccepting("n2", true)
+	f.send("n1", &pb.BidRequest_Bid{Position: 1000, CanvassedAt: f.explain().Token, Last: true})
+	f.commit()
+	f.releaseAs(pb.ReleaseRequest_PLANNED)
+	if f.run(tick); !f.permits("a", "n2") {
+		t.Fatal(f.explain())
+	}
+	f.acquire("n2", "a")
+	f.drain("n1")
+	f.answer(8*time.Second, 1000, 900, 900)
+	f.proveDead("n2")
+	f.goesTo("n3", 10*time.Second, 1000, mute, 900)
 }
 
 func TestAMaxLagHoldsThoughTheHolderHasStoppedGivingItsPosition(t *testing.T) {

@@ -25,9 +25,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
-	"tenure/internal/core/timing"
 	"tenure/internal/server"
-	"tenure/verify/bubble"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -51,21 +49,6 @@ func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-// inBulk makes a call about thousands of shards, which must succeed. Under the race detector its goroutines can keep the servers,
-// which share their scheduler, from running for long enough to cost an election. There alone the call is made again if it says,
-// no sooner than it may, that no leader has answered. journal/bug-positions-crowd-out-heartbeats.md has the figures.
-func inBulk(t testing.TB, call func(context.Context) error) {
-	t.Helper()
-	for ctx := patient(t); ; {
-		began := time.Now()
-		err := call(ctx)
-		if !bubble.RaceDetector || !errors.Is(err, client.ErrNoAnswer) || time.Since(began) < timing.LastMoment {
-			check(t, err)
-			return
-		}
 	}
 }
 

@@ -47,7 +47,7 @@ func TestPositionsThatComeTogetherTakeOneTurnAtTheNodesLock(t *testing.T) {
 	for i := range candidacies {
 		candidacies[i].Shard = fmt.Sprint("shard-", i)
 	}
-	inBulk(t, func(ctx context.Context) error { return node.Stand(ctx, candidacies...) })
+	check(t, node.Stand(patient(t), candidacies...))
 	asked.Wait()
 	go node.Get(patient(t), "other", "key")
 	receive(t, stall.stalled)

@@ -30,7 +30,7 @@ func (c *cluster) dense(t *testing.T, cfg client.Config, awaited int) *client.No
 	for i := range candidacies {
 		candidacies[i].Shard = fmt.Sprint("shard", i)
 	}
-	inBulk(t, func(ctx context.Context) error { return n.Stand(ctx, candidacies...) })
+	check(t, n.Stand(patient(t), candidacies...))
 	granted.Wait()
 	return n
 }
@@ -56,7 +56,7 @@ func TestADenseNodeThatHandsOverLeavesEachHolderItsMargin(t *testing.T) {
 		taken <- struct{}{}
 	}}, 0)
 
-	inBulk(t, old.Close)
+	check(t, old.Close(patient(t)))
 	for range denseLeases {
 		receive(t, taken)
 	}

@@ -267,11 +267,11 @@ func TestACandidateForThousandsOfShardsGetsThemAll(t *testing.T) {
 		Name: "a", OnLease: func(l *client.Lease) { leases <- l },
 		Position: func(context.Context, string) (uint64, error) { return 1, nil },
 	})
-	inBulk(t, func(ctx context.Context) error { return node.Stand(ctx, candidacies...) })
+	check(t, node.Stand(patient(t), candidacies...))
 	for range candidacies {
 		receive(t, leases)
 	}
-	inBulk(t, node.Close)
+	check(t, node.Close(patient(t)))
 	status, err := c.Cluster.Status(patient(t), &pb.StatusRequest{})
 	check(t, err)
 	if status.Leases != 0 || status.Unled != 0 {

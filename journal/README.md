@@ -167,6 +167,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | open |
 | [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | open |
 | [silent-heir-gives-up-the-floor](bug-silent-heir-gives-up-the-floor.md) | a loss that is accepted for a node with no offer is accepted for every replica | open |
+| [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings keep a starved Go node from its heartbeats | in part |
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
@@ -274,7 +275,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
-| [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings kept a busy Go node from its heartbeats | fixed |
 | [survey-loses-its-connection](bug-survey-loses-its-connection.md) | `cluster status` said that a running server did not answer | fixed |
 | [emptied-by-demotion-ends-the-wait](bug-emptied-by-demotion-ends-the-wait.md) | a holder that its demotion had emptied let a laggard win | fixed |
 | [furthest-is-taken-for-abandoned](bug-furthest-is-taken-for-abandoned.md) | a drain passed over the furthest replica | fixed |

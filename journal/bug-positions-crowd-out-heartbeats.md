@@ -1,6 +1,6 @@
-# Positions crowded out a Go node's heartbeats
+# Positions crowd out a Go node's heartbeats
 
-**Found by** CI at 671975ec, in the lane `race`. The same commit had passed on another machine.
+**Fixed in part.** **Found by** CI at 671975ec, in the lane `race`. The same commit had passed on another machine.
 
 **How it showed.** In `TestACandidateForThousandsOfShardsGetsThemAll`, `Close` said that the cluster did not answer. With four copies of the race build on two busy cores, the test failed in 12 runs of 16.
 Nine failed as in CI, one failed so in `Stand`, and in two no lease came for 30 s.
@@ -13,10 +13,25 @@ Nine failed as in CI, one failed so in `Stand`, and in two no lease came for 30 
    0.16 s; with it 1.0 to 1.4 s on idle cores, and 1.4 to 8 s on busy ones. `Close` may fail after 2 s with no leader, and the program is told to call it again.
 
 **Fix.** Goroutines that come in crowds share one turn at the lock (`client/crowd.go`). That alone left the unchanged test failing in 3 runs of 10 on the crowded cores, by the second cause.
-So the test now runs by itself, and under the race detector alone it calls `Stand` or `Close` again if they report, after the full wait, that no leader has answered. In the lane `test` it is as strict as it was. The test of a dense node's margin was changed likewise.
+So the test, and that of a dense node's margin, now run with no other test in their process. Their calls, limits and assertions are the same.
+
+**What we took back.** For a while those tests called `Stand` or `Close` again after `ErrNoAnswer`, under the race detector alone. A model that checked the change found that less strict. It also counted the absence of other tests as less load, which we kept.
 
 **Wrong guess.** That `Close` charged the wait for a request to hand over against the wait for its releases. That wait was zero in each failure.
 
 **Not tried.** A second lock in front of the first, which would let heartbeats pass, but leave a handover for each reading.
 
 **Test.** `TestPositionsThatComeTogetherTakeOneTurnAtTheNodesLock` in `client`. Without the fix, 300 goroutines wait for the lock.
+
+## What is left
+
+A model that tested 6fe61428 gave a node two shared cores of a busy machine, with busy loops beside it, and readings of up to 50 ms. Heartbeats were due every 0.5 s.
+
+| shards, ttl, busy loops | 6fe61428 | 41cb1156 |
+|---|---|---|
+| 20,000, 3 s, 8 | a gap of 1.3 s, and no lapse | 2.8 s, and 4,190 lapses |
+| the same with a `max_lag` | 36,014 lapses | 25,136 |
+| 50,000, 10 s, 8 | 6.6 s, and 6,910 led after 45 s | 6.6 s, and 6,455 |
+| 20,000, 10 s, 4, with a `max_lag`: all led in 20 s | 0 runs of 5 | 3 of 5 |
+
+With 10,000 shards and four loops all were led in 2 s. The runs that stalled made up to 800,000 readings, so the leader seems to ask again faster than it is answered. That was not traced, and has no test.

@@ -14,7 +14,7 @@ import (
 func Test(t *testing.T, f func(*testing.T)) {
 	t.Helper()
 	t.Setenv("BUBBLE", t.Name()) // This panics in a parallel test, whose neighbours would lose their cores.
-	if RaceDetector {
+	if raceDetector {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	}
 	synctest.Test(t, f)

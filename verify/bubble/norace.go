@@ -2,5 +2,4 @@
 
 package bubble
 
-// RaceDetector says whether this program was built with it.
-const RaceDetector = false
+const raceDetector = false

@@ -35,3 +35,6 @@ A model that tested 6fe61428 gave a node two shared cores of a busy machine, wit
 | 20,000, 10 s, 4, with a `max_lag`: all led in 20 s | 0 runs of 5 | 3 of 5 |
 
 With 10,000 shards and four loops all were led in 2 s. The runs that stalled made up to 800,000 readings, so the leader seems to ask again faster than it is answered. That was not traced, and has no test.
+
+We ran the last row again, in eight alternating pairs with and without the shared turn. All were led in a median of 7.3 s with it and 5.4 s without, and one run of each did not finish in 20 s. So the fix may cost time there:
+an answer that waited for the lock used to keep a repeated question from starting another reading. We kept it for the lapses that it spares, and for `Close`, whose longest gap went from 1.3 to 1.6 s to between 0.7 and 1.0 s.

@@ -14,6 +14,8 @@ For the same reason every other replica is doubted from position zero, so the ne
 - Another found that after the heir's failed promotion nobody was ever chosen. `TestAcceptancePostgresDoesNotWaitForASuccessorThatCannotStart` failed in 6 runs of 8.
 - In the simulator's seed 867 the floor kept its own holder out, after two leases of a node that gives no positions.
 
+That second fault stayed after the floor was dropped, if the standby was a little behind the former primary. The doubts said that somebody might have led, since the position at which the promotion began was zero. They now give the floor for that.
+
 **Not tried.** Asking the heir for its position before it is invited. An heir that gives none must still get the shard, so that needs a limit on the wait.
 
-**Tests.** `TestAnHeirThatMadeNoOfferLetsNoLaggardIn` in `internal/core/placement` is expected to fail. `TestTheFloorThatWasGivenUpBearsOutNoFork` there fails with the whole floor kept.
+**Tests.** `TestAnHeirThatMadeNoOfferLetsNoLaggardIn` in `internal/core/placement` is expected to fail. `TestTheFloorThatWasGivenUpBearsOutNoFork` there fails with the whole floor kept, and `TestTheFormerHolderIsChosenOnceAnHeirThatMadeNoOfferHasFailed` without the floor in the doubts.

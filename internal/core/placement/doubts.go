@@ -91,6 +91,10 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 	if last.doubted && !last.sure {
 		parted = min(parted, last.parted)
 	}
+	unwrittenTo := parted
+	if !last.bidden { // Zero would say that somebody may have led.
+		unwrittenTo = c.office.Succession(v.shard).GetFloor()
+	}
 	var doubts []*wire.Doubt
 	for _, name := range c.mayBePassed(v) {
 		var b *bid
@@ -102,7 +106,7 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 		if b == won || b != nil && b.bidden && b.position <= parted {
 			continue
 		}
-		d := &wire.Doubt{Node: name, Beyond: parted, Slight: won.reachedFloor, UnwrittenTo: parted}
+		d := &wire.Doubt{Node: name, Beyond: parted, Slight: won.reachedFloor, UnwrittenTo: unwrittenTo}
 		if was != nil && (b == nil || !b.sure) {
 			d = &wire.Doubt{Node: name, Beyond: min(was.Beyond, d.Beyond), Slight: was.Slight && d.Slight, AbandonedAt: was.AbandonedAt, Older: was.Older}
 			if was.UnwrittenTo > 0 {

@@ -133,7 +133,14 @@ func TestAnHeirThatMadeNoOfferLetsNoLaggardIn(t *testing.T) {
 	}
 }
 
-func TestTheFloorThatWasGivenUpBearsOutNoFork(t *testing.T) {
+func TestTheFormerHolderIsChosenOnceAnHeirThatMadeNoOfferHasFailed(t *testing.T) {
+	f := movedAtALoss(t)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.goesTo("n1", 10*time.Second, 1010, declines, 1005)
+}
+
+// movedAtALoss has n1 lead to 1000, and the shard moved from it to n2, whose position nobody asks for.
+func movedAtALoss(t *testing.T) *fleet {
 	f := held(t)
 	f.release("a")
 	f.goesTo("n1", time.Second, 500, 400, 400)
@@ -145,6 +152,11 @@ func TestTheFloorThatWasGivenUpBearsOutNoFork(t *testing.T) {
 		t.Fatal(f.explain())
 	}
 	f.acquire("n2", "a")
+	return f
+}
+
+func TestTheFloorThatWasGivenUpBearsOutNoFork(t *testing.T) {
+	f := movedAtALoss(t)
 	f.drain("n1")
 	f.answer(8*time.Second, 1000, 900, 900)
 	f.proveDead("n2")

@@ -163,10 +163,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lapsed-promotion-vouches-for-a-fork](bug-lapsed-promotion-vouches-for-a-fork.md) | a promotion that lapsed or was revoked let a former primary beat its successor | fixed |
 | [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | partly fixed |
 | [stopped-holder-is-forgotten](bug-stopped-holder-is-forgotten.md) | a former primary kept a shard unled beside replicas that were just where the holder had stopped | fixed |
-| [accepted-loss-doubts-everybody](bug-accepted-loss-doubts-everybody.md) | after an accepted loss, the next failover waited for an operator | fixed |
 | [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | open |
 | [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | open |
-| [silent-heir-gives-up-the-floor](bug-silent-heir-gives-up-the-floor.md) | a loss that is accepted for a node with no offer is accepted for every replica | open |
+| [heir-is-not-asked](bug-heir-is-not-asked.md) | a loss that is accepted for one replica is accepted for all | open |
 | [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings keep a starved Go node from its heartbeats | in part |
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |

@@ -45,7 +45,7 @@ The lanes that only compute are in the kernel's idle class, which an earlier ver
 | `TestAcceptancePostgresFollowsNoOutsider` | It moved the shard back 0.4 s after a demotion, when that node's PostgreSQL had not started again | It waits for that |
 | `TestFleetInParts`, under the race detector on two cores | Each of the lab's workers began by growing its heap to 2 GB. On one core, joining took 2.5 s of the 5 s that there are, and 0.7 s without that | The heap grows by the worker's nodes. The test is unchanged |
 | the same and `TestEachMachinePlaysItsPart`, once, before there was such a heap | Their servers are pinned to one core each, and shared those with eleven end-to-end tests and with other work | Fewer tests run at once. **Both still have a fixed time in which to get ready** |
-| `TestServersThatAreFrozenInTurnElect`, with stalls added on purpose | [A bug](bug-short-gap-hides-freezes.md): a stall of 0.4 s makes a server forget its freezes | The test watches the running server. With no leader after the same minute it fails as before, unless that server was held up in two turns or more, which is the known bug. A new test of the links needs no real clock |
+| `TestServersThatAreFrozenInTurnElect`, with stalls added on purpose | [A bug](bug-short-gap-hides-freezes.md): a stall of 0.4 s makes a server forget its freezes | The test watches the running server. With no leader after the same minute it fails as before, unless that server was held up for over 0.3 s in two turns or more, which is the known bug. A new test of the links needs no real clock |
 | `TestARouterAgesWhileNobodyVouchesAndListsAgainIfNobodyHasItsChanges`, in simulated time | A healthy router's age climbs to 361 ms and falls again, since it counts from when the server asked the leader. The test read it once, at a point of that cycle which random delays chose, and allowed 300 ms. Of 2,000 readings 102 were above that | It follows each router for a second, and holds both ends of the cycle to what the two periods give. 4,200 runs passed |
 
 One seed of 64 of the power cuts also failed, and that is no accident of the machine. A server had rebooted while another returned as a copy of its directory, and

@@ -238,7 +238,7 @@ func TestServersThatAreFrozenInTurnElect(t *testing.T) {
 	leader.kill()
 	heldUp := 0
 	for range 40 {
-		if running.longestGapIn(1500*time.Millisecond) > timing.Gossip {
+		if running.longestGapIn(1500*time.Millisecond) > 300*time.Millisecond { // A shorter stall does not make it forget its freezes.
 			heldUp++
 		}
 		if name := running.describe().Leader; name != "" && name != leader.name {

@@ -85,9 +85,6 @@ func (t *Table) takeNews(s *Shard, news *wire.Learned_Shard, next *wire.Successi
 	if s.Token == 0 && news.Suspended != nil {
 		next.Suspended = proto.CloneOf(news.Suspended)
 	}
-	if s.Token == 0 && news.AcceptedFloor > 0 {
-		next.AcceptedFloor = news.AcceptedFloor
-	}
 	next.Mute = next.Mute || held && news.Mute
 	if held && news.Unmeasured != nil {
 		next.Unmeasured = ""
@@ -130,9 +127,8 @@ func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
 			next.Suspended = nil
 		}
 		if accepted {
-			next.Floor, next.Stopped = min(next.Floor, next.AcceptedFloor), false
+			next.Floor = 0
 		}
-		next.AcceptedFloor = 0
 	})
 }
 

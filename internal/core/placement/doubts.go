@@ -40,26 +40,12 @@ func (c *Chooser) loggedDoubt(id lease.ShardID, node string) *wire.Doubt {
 	return nil
 }
 
-// prepareGrant logs what must be known again if the winner never leads: its own doubt, and how much of the floor nobody has given up.
+// prepareGrant logs the doubts that a grant raises, and the winner's own, which counts again if it never leads.
 func (c *Chooser) prepareGrant(v *vacancy, won *bid) {
 	if d := c.doubt(v.shard, won.node); d != nil && won.doubted && !won.sure {
 		c.learn(v.shard, &wire.Learned_Shard{Suspended: d})
 	}
-	// If the heir's position is not known, all of the floor goes. What was left might be just where the replica that is given up stands.
-	if floor, last := c.office.Succession(v.shard).GetFloor(), v.lastOffer(won); floor > 0 && last.bidden && won.node == c.office.Shard(v.shard).Heir() {
-		c.learn(v.shard, &wire.Learned_Shard{AcceptedFloor: min(floor, last.position)})
-	}
 	c.raiseDoubts(v, won)
-}
-
-// lastOffer is for an heir, which is invited without an offer, but may have made one in the canvass before.
-func (v *vacancy) lastOffer(b *bid) *bid {
-	if !b.bidden && v.lastBids != nil {
-		if i := slices.IndexFunc(*v.lastBids, func(earlier bid) bool { return earlier.node == b.node }); i >= 0 {
-			b = &(*v.lastBids)[i]
-		}
-	}
-	return b
 }
 
 // mayBePassed names the replicas that a grant may leave behind. Those that have been forgotten may come back too.
@@ -86,13 +72,12 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 	if won == nil || won.hasEveryWrite || !won.positioned && (won.bidden || !c.canLag(s)) {
 		return
 	}
-	last := v.lastOffer(won)
-	parted := last.position
-	if last.doubted && !last.sure {
-		parted = min(parted, last.parted)
+	parted := won.position
+	if won.doubted && !won.sure {
+		parted = min(parted, won.parted)
 	}
 	unwrittenTo := parted
-	if !last.bidden { // Zero would say that somebody may have led.
+	if !won.bidden { // It is an heir. Zero would say that somebody may have led.
 		unwrittenTo = c.office.Succession(v.shard).GetFloor()
 	}
 	var doubts []*wire.Doubt

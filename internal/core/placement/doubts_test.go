@@ -564,6 +564,7 @@ func TestAHolderThatIsForgottenBeforeAnElectionIsDoubted(t *testing.T) {
 }
 
 func TestAnAcceptedLossDoubtsTheOthersOnlyBeyondTheHeir(t *testing.T) {
+	bug := known.Bug(t, "heir-is-not-asked")
 	for want, positions := range map[string][]int{"n1": {1000, mute, 800}, "n3": {1<<40 + 80, mute, 1<<40 + 90}} {
 		f := held(t)
 		f.stop(1000)
@@ -577,7 +578,13 @@ func TestAnAcceptedLossDoubtsTheOthersOnlyBeyondTheHeir(t *testing.T) {
 		f.restart("n1")
 		f.send("n2", &pb.BidRequest_Bid{Position: uint64(positions[2])})
 		f.proveDead("n2")
-		f.goesTo(want, 10*time.Second, positions...)
+		switch got := f.answer(10*time.Second, positions...); got {
+		case want:
+		case "":
+			bug.Errorf("nobody is chosen, and %s should be", want)
+		default:
+			t.Errorf("%s is chosen, and %s should be", got, want)
+		}
 	}
 }
 

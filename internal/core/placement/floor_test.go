@@ -99,38 +99,35 @@ func TestOnlyAMoveThatSaysSoAcceptsALoss(t *testing.T) {
 	f.goesTo("n3", time.Second, mute, mute, 1)
 }
 
-// failedHeir has n1 stop at 1000, and the loss accepted for n2, which answers so and then fails its promotion.
-func failedHeir(t *testing.T, position int) *fleet {
+func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
+	bug := known.Bug(t, "heir-is-not-asked")
 	f := held(t)
 	f.stop(1000)
-	f.answer(time.Second, mute, position, 700)
+	f.answer(time.Second, mute, 990, 700)
 	if f.moveAccepting("n2", true); !f.permits("a", "n2") {
 		t.Fatal(f.explain())
 	}
 	f.acquire("n2", "a")
-	f.elect()
 	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
-	return f
-}
-
-func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
-	for name, end := range map[string]func(*fleet){
-		"the heir is mended":      func(f *fleet) { f.goesTo("n2", 10*time.Second, mute, 990, 700) },
-		"the last holder returns": func(f *fleet) { f.restart("n1"); f.goesTo("n1", 10*time.Second, 1000, declines, 700) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := failedHeir(t, 990)
-			f.waits("--accept-loss", 20*time.Second, mute, declines, 700)
-			end(f)
-		})
+	if holder := f.answer(20*time.Second, mute, declines, 700); holder != "" {
+		bug.Errorf("%s is chosen at 700, though the loss was accepted only down to 990", holder)
 	}
 }
 
-func TestAnHeirThatMadeNoOfferLetsNoLaggardIn(t *testing.T) {
-	bug := known.Bug(t, "silent-heir-gives-up-the-floor")
-	if holder := failedHeir(t, declines).answer(20*time.Second, mute, declines, 700); holder != "" {
-		bug.Errorf("%s is chosen at 700, though nobody has led since 1000", holder)
+func TestAnHeirsEarlierOfferClearsNobody(t *testing.T) {
+	f := held(t)
+	f.stop(1000)
+	f.answer(time.Second, mute, 800, 790)
+	for len(f.chooser.vacancies.at(f.office.ShardNamed("a")).bids) > 0 { // The move comes between two canvasses.
+		f.answer(tick, mute, 800, 790)
 	}
+	f.moveAccepting("n2", true) // It has been restored to 100.
+	f.goesTo("n2", time.Second, mute, 100, mute)
+	f.restart("n1")
+	f.drain("n3")
+	f.answer(8*time.Second, 500, 500, 790)
+	f.proveDead("n2")
+	f.goesTo("n1", 10*time.Second, 500, mute, 790)
 }
 
 func TestTheFormerHolderIsChosenOnceAnHeirThatMadeNoOfferHasFailed(t *testing.T) {

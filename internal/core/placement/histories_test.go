@@ -33,8 +33,7 @@ type database struct {
 	history  []int // That of the last primary.
 	reign    int
 	busy     bool
-	failing  bool  // Some promotions fail. No replica replays then, and one that has had its tries may be passed over.
-	stale    int   // The primary's own readings are so many steps old.
+	kind
 	readings []int // Its position at each step of its reign.
 	story    []string
 
@@ -98,7 +97,7 @@ func (d *database) promote(r *replica) {
 	has := func(r *replica) int { return min(shared(r.log, d.history), int(d.position(r))) }
 	for _, other := range d.replicas {
 		disowned := d.office.NodeNamed(other.name).Drained && shared(other.log, d.history) < len(other.log)
-		tried := d.failing && d.chooser.trouble(d.office.ShardNamed("a")).by(d.office.NodeNamed(other.name).ID).spent()
+		tried := d.lenient && d.chooser.trouble(d.office.ShardNamed("a")).by(d.office.NodeNamed(other.name).ID).spent()
 		if other.up && other.replays == 0 && !disowned && !tried && has(other) > has(r) {
 			d.losses = 1
 		}
@@ -152,7 +151,7 @@ func (d *database) befall() {
 	case !r.up:
 		if r.up = true; event < 5 {
 			r.log = slices.Clone(d.history[:max(1, len(d.history)-d.rng.IntN(300))])
-		} else if event < 7 && !d.failing {
+		} else if event < 7 && !d.lenient {
 			r.replays = d.rng.IntN(min(len(r.log), 600))
 		}
 		d.note("%s returns, with %d to replay", r.name, r.replays)
@@ -195,8 +194,15 @@ func (d *database) doubtsASoundReplica() bool {
 	})
 }
 
-func playHistory(t *testing.T, seed uint64, stale int, failing bool) *database {
-	d := &database{fleet: newFleet(t), rng: rand.New(rand.NewPCG(seed, 0)), stale: stale, failing: failing, busy: true, history: []int{0}}
+// A kind is what sets some histories apart.
+type kind struct {
+	stale   int  // The primary's own readings are so many steps old.
+	failing bool // Some promotions fail.
+	lenient bool // No replica replays, and one that has had its tries may be passed over.
+}
+
+func playHistory(t *testing.T, seed uint64, k kind) *database {
+	d := &database{fleet: newFleet(t), rng: rand.New(rand.NewPCG(seed, 0)), kind: k, busy: true, history: []int{0}}
 	for _, n := range d.office.Nodes() {
 		d.replicas = append(d.replicas, &replica{name: n.Name, log: []int{0}, up: true, lag: d.rng.IntN(400)})
 		d.stand(&pb.Candidacy{Shard: "a"}, n.Name)
@@ -218,15 +224,12 @@ func playHistory(t *testing.T, seed uint64, stale int, failing bool) *database {
 }
 
 func TestNoGrantLosesWritesThatALiveReplicaHas(t *testing.T) {
-	for name, c := range map[string]struct {
-		stale   int
-		failing bool
-	}{"fresh readings": {}, "the holder's readings are 3 s old": {stale: 30}, "promotions fail": {failing: true}} {
+	for name, c := range map[string]kind{"fresh readings": {}, "the holder's readings are 3 s old": {stale: 30}, "promotions fail": {failing: true, lenient: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var grants, losses, waits int
 			for seed := range *histories {
-				d := playHistory(t, seed, c.stale, c.failing)
+				d := playHistory(t, seed, c)
 				grants, losses, waits = grants+d.grants, losses+d.losses, waits+d.waits
 				if d.losses > 0 && losses <= 3 {
 					t.Errorf("seed %d:\n%s", seed, strings.Join(d.story[max(0, len(d.story)-14):], "\n"))
@@ -242,15 +245,16 @@ func TestNoGrantLosesWritesThatALiveReplicaHas(t *testing.T) {
 
 func TestRareHistoriesLoseNoWrites(t *testing.T) {
 	for name, c := range map[string]struct {
-		seed  uint64
-		stale int
+		seed uint64
+		kind kind
 	}{
-		"the furthest has had its tries": {397, 30},
-		"a fork replays past the holder": {3799, 0},
+		"the furthest has had its tries":          {397, kind{stale: 30}},
+		"a fork replays past the holder":          {3799, kind{}},
+		"a fork that replays fails its promotion": {55, kind{failing: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bug := known.Bug(t, "rare-histories-lose-writes")
-			if d := playHistory(t, c.seed, c.stale, false); d.losses > 0 {
+			if d := playHistory(t, c.seed, c.kind); d.losses > 0 {
 				bug.Errorf("%s", d.story[len(d.story)-1])
 			}
 		})

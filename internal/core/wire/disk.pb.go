@@ -2663,8 +2663,6 @@ type Succession struct {
 	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
 	// The doubt of the holder, or of the node that is about to be. It counts again unless that gets as far as leading.
 	Suspended *Doubt `protobuf:"bytes,10,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// What is left of the floor if the grant that is on its way accepts a loss.
-	AcceptedFloor uint64 `protobuf:"varint,11,opt,name=accepted_floor,json=acceptedFloor,proto3" json:"accepted_floor,omitempty"`
 	// The floor is its holder's last position, given once that had stopped writing.
 	Stopped bool `protobuf:"varint,12,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// A later holder may have led since the floor's.
@@ -2771,13 +2769,6 @@ func (x *Succession) GetSuspended() *Doubt {
 		return x.Suspended
 	}
 	return nil
-}
-
-func (x *Succession) GetAcceptedFloor() uint64 {
-	if x != nil {
-		return x.AcceptedFloor
-	}
-	return 0
 }
 
 func (x *Succession) GetStopped() bool {
@@ -3436,9 +3427,8 @@ type Learned_Shard struct {
 	Vouched []string `protobuf:"bytes,10,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	// It goes with promoting.
 	Untold bool `protobuf:"varint,11,opt,name=untold,proto3" json:"untold,omitempty"`
-	// These two go ahead of a grant, and are those of the Succession.
+	// It goes ahead of a grant, and is that of the Succession.
 	Suspended     *Doubt `protobuf:"bytes,12,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	AcceptedFloor uint64 `protobuf:"varint,13,opt,name=accepted_floor,json=acceptedFloor,proto3" json:"accepted_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3555,13 +3545,6 @@ func (x *Learned_Shard) GetSuspended() *Doubt {
 		return x.Suspended
 	}
 	return nil
-}
-
-func (x *Learned_Shard) GetAcceptedFloor() uint64 {
-	if x != nil {
-		return x.AcceptedFloor
-	}
-	return 0
 }
 
 type Pauses_Pause struct {
@@ -3867,12 +3850,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\x87\x04\n" +
+	"\b_max_lag\"\xe6\x03\n" +
 	"\aLearned\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.tenure.wire.Learned.ShardR\x06shards\x12\x1e\n" +
 	"\n" +
 	"positioned\x18\x02 \x03(\tR\n" +
-	"positioned\x1a\xa7\x03\n" +
+	"positioned\x1a\x86\x03\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
@@ -3888,11 +3871,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\avouched\x18\n" +
 	" \x03(\tR\avouched\x12\x16\n" +
 	"\x06untold\x18\v \x01(\bR\x06untold\x120\n" +
-	"\tsuspended\x18\f \x01(\v2\x12.tenure.wire.DoubtR\tsuspended\x12%\n" +
-	"\x0eaccepted_floor\x18\r \x01(\x04R\racceptedFloorB\r\n" +
+	"\tsuspended\x18\f \x01(\v2\x12.tenure.wire.DoubtR\tsuspendedB\r\n" +
 	"\v_unmeasuredB\f\n" +
 	"\n" +
-	"_promoting\"\xb7\x01\n" +
+	"_promotingJ\x04\b\r\x10\x0e\"\xb7\x01\n" +
 	"\x06Pauses\x121\n" +
 	"\x06pauses\x18\x01 \x03(\v2\x19.tenure.wire.Pauses.PauseR\x06pauses\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x1a^\n" +
@@ -4058,7 +4040,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\"\x8e\x03\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"\xed\x02\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x1f\n" +
@@ -4074,10 +4056,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06untold\x18\b \x01(\bR\x06untold\x12\x12\n" +
 	"\x04late\x18\t \x01(\bR\x04late\x120\n" +
 	"\tsuspended\x18\n" +
-	" \x01(\v2\x12.tenure.wire.DoubtR\tsuspended\x12%\n" +
-	"\x0eaccepted_floor\x18\v \x01(\x04R\racceptedFloor\x12\x18\n" +
+	" \x01(\v2\x12.tenure.wire.DoubtR\tsuspended\x12\x18\n" +
 	"\astopped\x18\f \x01(\bR\astopped\x12\x1a\n" +
-	"\boutlived\x18\r \x01(\bR\boutlived\"\xa7\x01\n" +
+	"\boutlived\x18\r \x01(\bR\boutlivedJ\x04\b\v\x10\f\"\xa7\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06beyond\x18\x02 \x01(\x04R\x06beyond\x12!\n" +

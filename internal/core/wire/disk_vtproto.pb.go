@@ -1143,11 +1143,6 @@ func (m *Learned_Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AcceptedFloor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedFloor))
-		i--
-		dAtA[i] = 0x68
-	}
 	if m.Suspended != nil {
 		size, err := m.Suspended.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3105,11 +3100,6 @@ func (m *Succession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.AcceptedFloor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedFloor))
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.Suspended != nil {
 		size, err := m.Suspended.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4262,9 +4252,6 @@ func (m *Learned_Shard) SizeVT() (n int) {
 		l = m.Suspended.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AcceptedFloor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedFloor))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5004,9 +4991,6 @@ func (m *Succession) SizeVT() (n int) {
 	if m.Suspended != nil {
 		l = m.Suspended.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AcceptedFloor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedFloor))
 	}
 	if m.Stopped {
 		n += 2
@@ -7684,25 +7668,6 @@ func (m *Learned_Shard) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedFloor", wireType)
-			}
-			m.AcceptedFloor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AcceptedFloor |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12118,25 +12083,6 @@ func (m *Succession) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedFloor", wireType)
-			}
-			m.AcceptedFloor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AcceptedFloor |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stopped", wireType)

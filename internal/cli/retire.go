@@ -57,7 +57,11 @@ func (c *leaseRetire) Run(ctx context.Context, p *program, o *operator.Operator)
 		total.Deleted, err = r.erase(ctx, c.Force)
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nSome of the shards may have been retired, and some of their metadata deleted. The same command finishes that", err)
+		advice := "The same command finishes that"
+		if reason := pb.RefusalOf(err).GetReason(); reason == pb.Reason_TOO_OLD || reason == pb.Reason_HELD {
+			advice = "Look at `tenure meta list` before you run this again: that would delete whatever has been written or kept since this began"
+		}
+		return fmt.Errorf("%w\nSome of the shards may have been retired, and some of their metadata deleted. %s", err, advice)
 	}
 	return p.print(total, fmt.Sprintf("retired %s, and deleted %s of metadata", all, count(total.Deleted, "key")))
 }
@@ -96,6 +100,12 @@ func (r *retirement) endGrants(ctx context.Context) error {
 func (r *retirement) oust(ctx context.Context) error {
 	if err := r.endGrants(ctx); err != nil {
 		return err
+	}
+	for done := 0; done < len(r.shards); done += pb.MaxRetired { // No lease is revoked for a deletion that is too old.
+		_, err := r.Leases.Retire(ctx, &pb.RetireRequest{Shards: r.batch(done), DryRun: true, IfNoneSince: &r.date})
+		if err != nil && pb.RefusalOf(err).GetReason() != pb.Reason_HELD {
+			return err
+		}
 	}
 	revoking, ctx := errgroup.WithContext(ctx)
 	revoking.SetLimit(32)

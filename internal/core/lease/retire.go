@@ -24,7 +24,8 @@ type retirements struct {
 	// The oldest first, and then by name. One that is not as in the map has been undone or made again.
 	order    []Retirement
 	undoneAt uint64
-	erased   map[string]bool // As in Retirement.
+	erased   map[string]bool  // As in Retirement.
+	begun    map[string]begun // The latest of each, if this server has applied it.
 }
 
 // A Retirement is a name to store. With no revision, its record is deleted.
@@ -88,6 +89,7 @@ func (t *Table) retire(r *pb.RetireRequest) *pb.Refusal {
 			t.retired.order = append(t.retired.order, Retirement{Shard: name, Revision: t.Revision()})
 			t.setRetired(name, t.Revision())
 		}
+		t.noteBegun(name, r)
 		t.dropClaims(t.ShardNamed(name))
 	}
 	for len(t.retired.at) > maxRetired {
@@ -141,6 +143,7 @@ func (t *Table) setRetired(name string, revision uint64) {
 	if revision == 0 {
 		delete(t.retired.at, name)
 		delete(t.retired.erased, name)
+		delete(t.retired.begun, name)
 	} else {
 		t.retired.at[name] = revision
 	}

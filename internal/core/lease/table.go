@@ -185,7 +185,7 @@ func NewTable(head *wire.Head) *Table {
 		forgotten:  forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}},
 		bars:       bars{acceptedAt: head.GetLossAcceptedAt()},
 		pauses:     pauses{pins: map[ShardID]NodeID{}},
-		retired:    retirements{erased: map[string]bool{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
+		retired:    retirements{erased: map[string]bool{}, begun: map[string]begun{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
 		departed:   departed{floor: head.GetRevision()},
 		history:    history{History: failovers.New()},
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},

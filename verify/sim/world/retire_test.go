@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 // A passerBy holds shards for which nobody stands, so that they leave the table when it has done.
@@ -50,8 +51,10 @@ func (p passerBy) take(shard string) []proto.Message {
 	}
 }
 
-func (p passerBy) use(shard string) {
-	for _, request := range p.take(shard) {
+func (p passerBy) use(shard string) { p.all(p.take(shard)) }
+
+func (p passerBy) all(requests []proto.Message) {
+	for _, request := range requests {
 		p.gets(request, 0)
 	}
 }
@@ -79,8 +82,8 @@ func TestARetirementSparesAShardThatIsUsedAndLeftAfterItsCheck(t *testing.T) {
 
 func TestARetirementSparesAWriteThatIsJustAheadOfItInTheLog(t *testing.T) {
 	atEachVersion(t, func(p passerBy) {
-		late := p.retirement()
 		requests := p.take("a")
+		late := p.retirement()
 		for _, server := range p.Servers {
 			server.SlowSyncs(Range{50 * time.Millisecond, 50 * time.Millisecond})
 		}
@@ -115,5 +118,105 @@ func TestLeasesOfOtherShardsOutdateNoRetirement(t *testing.T) {
 		p.use("b")
 		p.gets(retirement, 0)
 		p.gets(retirement, 0)
+	})
+}
+
+func TestARetirementSparesAShardThatWasHeldAtItsDate(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		requests := p.take("a")
+		late := p.retirement()
+		p.all(requests)
+		p.gets(late, pb.Reason_TOO_OLD)
+	})
+}
+
+func TestARetirementSparesAShardThatStaysInTheTable(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		late := p.retirement()
+		p.gets(&pb.StandRequest{Node: "n", Incarnation: p.incarnation, Candidacies: []*pb.Candidacy{{Shard: "a"}}}, 0)
+		p.gets(dry(late), pb.Reason_TOO_OLD)
+	})
+}
+
+func TestEveryShardOfARetirementIsJudged(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		late := p.retirement()
+		late.Shards = []string{"a", "b"}
+		requests := p.take("b")
+		p.gets(late, pb.Reason_HELD)
+		p.all(requests)
+		p.gets(late, pb.Reason_TOO_OLD)
+	})
+}
+
+// keeping is the call with which --keep-metadata and --force end the grants.
+func keeping(r *pb.RetireRequest) *pb.RetireRequest {
+	return &pb.RetireRequest{Shards: r.Shards, IfNoneSince: r.IfNoneSince, KeepMetadata: true}
+}
+
+func TestALateRetirementUndoesNoLaterOneThatKeepsTheMetadata(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		late := p.retirement()
+		p.use("b")
+		p.gets(keeping(p.retirement()), 0)
+		p.gets(late, pb.Reason_TOO_OLD)
+		p.gets(keeping(late), 0)
+		p.gets(late, pb.Reason_TOO_OLD)
+
+		late = p.retirement()
+		p.gets(&pb.RetireRequest{Shards: late.Shards, KeepMetadata: true}, 0)
+		p.gets(late, pb.Reason_TOO_OLD)
+		p.gets(p.retirement(), 0)
+	})
+}
+
+func TestALateRetirementUndoesNoKeepingOfItsOwnDate(t *testing.T) {
+	bug := known.Bug(t, "late-retire-of-the-same-date")
+	atEachVersion(t, func(p passerBy) {
+		late := p.retirement()
+		p.gets(keeping(p.retirement()), 0)
+		if p.ask(p.Leader(), pb.CallOf(late)).GetRefusal() == nil {
+			bug.Errorf("the metadata that was kept may be deleted")
+		}
+	})
+}
+
+func TestALateRetirementSparesTheLastWritesOfAShardThatIsBeingSplit(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		requests := p.take("a")
+		p.gets(keeping(p.retirement()), 0)
+		late := p.retirement()
+		p.all(requests)
+		p.gets(late, pb.Reason_TOO_OLD)
+		p.gets(p.retirement(), 0)
+	})
+}
+
+func TestAForcedRetirementSparesALeaseThatBeganAfterItsDate(t *testing.T) {
+	for name, ended := range map[string]bool{"ended": true, "running": false} {
+		t.Run(name, func(t *testing.T) {
+			atEachVersion(t, func(p passerBy) {
+				late := p.retirement()
+				if requests := p.take("a"); ended {
+					p.all(requests)
+				}
+				p.gets(keeping(late), 0)
+				p.gets(dry(late), pb.Reason_TOO_OLD)
+				p.gets(late, pb.Reason_TOO_OLD)
+			})
+		})
+	}
+}
+
+func TestAForcedRetirementOutlastsTheLeaseThatItFound(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		requests := p.take("a")
+		forced := p.retirement()
+		p.gets(keeping(forced), 0)
+		p.gets(forced, pb.Reason_HELD)
+		p.all(requests)
+		p.gets(keeping(forced), 0) // A copy.
+		p.gets(forced, 0)
+		p.gets(forced, 0)
 	})
 }

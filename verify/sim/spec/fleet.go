@@ -25,6 +25,14 @@ type upkeep struct {
 	retired   map[string]uint64
 	undoneAt  uint64
 	erased    map[string]bool // Retired shards of which keys have been deleted.
+	begun     map[string]begun
+}
+
+// A begun is the retirement of a retired shard that has the latest date, as it was first carried out.
+type begun struct {
+	date, revision uint64
+	keeps          bool
+	last           uint64 // The latest of its date, and the shard's token, revocation and last move at the time.
 }
 
 type pause struct {
@@ -33,7 +41,7 @@ type pause struct {
 }
 
 func (u upkeep) clone() upkeep {
-	return upkeep{maps.Clone(u.pauses), u.changedAt, maps.Clone(u.pinned), maps.Clone(u.retired), u.undoneAt, maps.Clone(u.erased)}
+	return upkeep{maps.Clone(u.pauses), u.changedAt, maps.Clone(u.pinned), maps.Clone(u.retired), u.undoneAt, maps.Clone(u.erased), maps.Clone(u.begun)}
 }
 
 // with spares the states of most runs the maps.
@@ -197,6 +205,13 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		if st.retired[shard] == 0 || !s.orders.before9 {
 			st.retired = with(st.retired, shard, st.revision)
 		}
+		b := begun{st.revision - 1, st.revision, r.KeepMetadata, st.revision}
+		if since(r.IfNoneSince, st.revision) {
+			b.date, b.last = *r.IfNoneSince, max(*r.IfNoneSince, st.leases[shard].token, st.leases[shard].revokedAt, st.movedAt[shard])
+		}
+		if was, ok := st.begun[shard]; !ok || b.date > was.date {
+			st.begun = with(st.begun, shard, b)
+		}
 		delete(st.successors, shard)
 		delete(st.leftBy, shard)
 	}
@@ -240,6 +255,7 @@ func (s *Spec) unretire(r *pb.RetireRequest) outcome {
 	}
 	maps.DeleteFunc(st.retired, func(shard string, _ uint64) bool { return slices.Contains(r.Shards, shard) })
 	maps.DeleteFunc(st.erased, func(shard string, _ bool) bool { return slices.Contains(r.Shards, shard) })
+	maps.DeleteFunc(st.begun, func(shard string, _ begun) bool { return slices.Contains(r.Shards, shard) })
 	st.undoneAt = st.revision
 	return s.carriedOut(r)
 }
@@ -249,21 +265,29 @@ func (s *Spec) Elected(startedAt uint64) { s.leaderStarts = append(s.leaderStart
 
 // mayKeepOut reports whether a leader may refuse a retirement so without logging it: for a shard that is held, or has
 // been used since its date. A leader that has started since then cannot tell that one has not. No run has more shards than it remembers.
+// Once a retirement of that date or a later one has begun, only what came before counts, and only if that kept the metadata.
 func (s *Spec) mayKeepOut(st *state, w Window, reason pb.Reason) bool {
 	r := w.call.GetRetire()
 	if r == nil || r.Undo || r.KeepMetadata || r.IfNoneSince == nil {
 		return false
 	}
+	unsure := since(r.IfNoneSince, slices.Max(s.leaderStarts[w.leader:]))
 	for _, shard := range r.Shards {
-		ended := func(c *pb.WatchResponse_Change) bool { // Before version 9 movedAt does not tell.
-			return c.Lease.Shard == shard && c.Revision <= st.revision && since(r.IfNoneSince, c.Revision)
+		usedBy := func(revision uint64) bool { // Before version 9 movedAt does not tell.
+			return slices.ContainsFunc(s.changes, func(c *pb.WatchResponse_Change) bool {
+				return c.Lease.Shard == shard && c.Revision <= revision && since(r.IfNoneSince, c.Revision)
+			})
 		}
-		switch {
-		case st.retired[shard] != 0:
+		switch b, ok := st.begun[shard]; {
+		case ok && *r.IfNoneSince <= b.date:
+			outdated := b.keeps && (since(r.IfNoneSince, b.last) || usedBy(b.revision))
+			if reason == pb.Reason_TOO_OLD && (unsure || outdated) || reason == pb.Reason_HELD && unsure && st.leases[shard].token != 0 {
+				return true
+			}
 		case st.leases[shard].token != 0:
 			return reason == pb.Reason_HELD
 		case reason != pb.Reason_TOO_OLD:
-		case since(r.IfNoneSince, max(st.movedAt[shard], slices.Max(s.leaderStarts[w.leader:]))), slices.ContainsFunc(s.changes, ended):
+		case unsure, since(r.IfNoneSince, st.movedAt[shard]), usedBy(st.revision):
 			return true
 		}
 	}

@@ -317,7 +317,7 @@ func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
 	}
 	st.use(shard)
 	s.noteGrant(shard, p.name)
-	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false, id, false}
+	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false, id, false, 0}
 	delete(st.successors, shard)
 	delete(st.leftBy, shard)
 	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), toldTo: id}
@@ -395,7 +395,7 @@ func (s *Spec) revoke(token uint64, late bool) {
 	if !l.revoked && !s.orders.before9 {
 		s.latest().movedAt[t.shard] = s.latest().revision
 	}
-	l.revoked = true
+	l.revoked, l.revokedAt = true, cmp.Or(l.revokedAt, s.latest().revision)
 	s.latest().leases[t.shard] = l
 }
 

@@ -60,6 +60,8 @@ type held struct {
 	revoked  bool
 	askedBy  uint64 // The highest request id that has won or renewed it.
 	deserted bool   // A candidate has withdrawn while its holder was drained.
+
+	revokedAt uint64
 }
 
 type candidacy struct{ shard, node string }

@@ -446,6 +446,8 @@ type RetireRequest struct {
 	Undo bool `protobuf:"varint,5,opt,name=undo,proto3" json:"undo,omitempty"`
 	// Optional, as in a MoveRequest: no retirement has been undone since, or for an undo, none of these shards has been retired since.
 	// Nor is metadata deleted if a shard that is not yet retired has since been moved, paused or written to, or has lost a lease.
+	// A retired shard is judged by its leases and moves, up to the keep_metadata of this revision if there was one. A keep_metadata that gave a
+	// later revision outdates a deletion too, as do a restore and an accepted loss.
 	IfNoneSince *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	// The keys to delete, of the first shards in order. LeaseService.Retire finds them, and discards whatever the caller has put here.
 	// In a session a Retire deletes only these, and is not checked for mistyped names.

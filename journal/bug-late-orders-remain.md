@@ -32,7 +32,7 @@ The leader keeps a dated retirement that deletes out of the log if one of its sh
 | Check each page as it is deleted | Earlier pages would be gone by then |
 
 **Cost.** A leader that loaded its state after the date, or has forgotten a name that left after it, refuses a retirement that may be harmless: run the command again. Each server keeps up to 131,072 names.
-A held or outdated shard gives the reason even if a mistyped name comes before it. As before, a shard that `--keep-metadata` has retired is not dated by its last lease, which `--force` relies on.
+A held or outdated shard gives the reason even if a mistyped name comes before it. Shards that are retired already have [a page of their own](bug-late-retire-undoes-keep-metadata.md).
 
 **Tests.** `retire_test.go` in `verify/sim/world` replaces three tests in `internal/core/state`, which has no leader. The simulator now fails any dated retirement that takes effect over a newer key.
 It does not know when a leader loaded its state, so it allows `TOO_OLD` for any past date; `TestLeasesOfOtherShardsOutdateNoRetirement` covers that.

@@ -175,7 +175,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
 | [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | fixed |
 | [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | fixed |
-| [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | fixed |
+| [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | partly fixed |
 | [late-retire-crosses-a-restore](bug-late-retire-crosses-a-restore.md) | a copy of a retirement deleted keys that had been restored | fixed |
 | [late-retire-of-the-same-date](bug-late-retire-of-the-same-date.md) | a delayed retirement undoes a `--keep-metadata` that follows it at once | open |
 | [old-successor-drops-the-floor](bug-old-successor-drops-the-floor.md) | a laggard won after an orderly stop, since an older node died in its promotion | fixed |

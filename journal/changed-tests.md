@@ -175,3 +175,6 @@ None can be required to fail: one runs on the real clock, and a change to the co
 `357756d3` let the simulator's spec accept `TOO_OLD` for any retirement of an unheld shard, once any revision followed its date. It now accepts that only if the shard itself has been used since,
 or if a leader that could have answered started from a later state. The planted bug `needless-late-retire` shows the difference: seed 188 finds it.
 Each of that commit's seven tests has since been seen to fail, six with a planted bug and one with the code from before it.
+
+The spec now [judges retired shards too](bug-late-retire-undoes-keep-metadata.md), and allows the refusals that the new rule makes. Seed 188 still finds that planted bug.
+`TestARetirementSparesAWriteThatIsJustAheadOfItInTheLog` now takes its date while the shard is held. Its assertion is the same, and it fails with `held-shards-retirement-is-logged`. A model that had not written the change checked it.

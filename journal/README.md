@@ -158,11 +158,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | open |
-| [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
-| [forget-ends-a-doubt](bug-forget-ends-a-doubt.md) | a former primary that had been forgotten came back undoubted | fixed |
-| [lapsed-promotion-vouches-for-a-fork](bug-lapsed-promotion-vouches-for-a-fork.md) | a promotion that lapsed or was revoked let a former primary beat its successor | fixed |
 | [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | partly fixed |
-| [stopped-holder-is-forgotten](bug-stopped-holder-is-forgotten.md) | a former primary kept a shard unled beside replicas that were just where the holder had stopped | fixed |
 | [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | open |
 | [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | open |
 | [heir-is-not-asked](bug-heir-is-not-asked.md) | a loss that is accepted for one replica is accepted for all | open |
@@ -170,36 +166,12 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
-| [large-shard-outlasts-the-retire-check](bug-large-shard-outlasts-the-retire-check.md) | a very large shard is never retired within the timeout | fixed |
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
-| [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | fixed |
-| [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | fixed |
 | [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | partly fixed |
-| [late-retire-crosses-a-restore](bug-late-retire-crosses-a-restore.md) | a copy of a retirement deleted keys that had been restored | fixed |
 | [late-retire-of-the-same-date](bug-late-retire-of-the-same-date.md) | a delayed retirement undoes a `--keep-metadata` that follows it at once | open |
-| [old-successor-drops-the-floor](bug-old-successor-drops-the-floor.md) | a laggard won after an orderly stop, since an older node died in its promotion | fixed |
-| [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | fixed |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
-| [sound-standby-is-abandoned](bug-sound-standby-is-abandoned.md) | a rebuilt replica with every write was passed over | fixed |
-| [overtaken-primary-is-believed](bug-overtaken-primary-is-believed.md) | a drained former primary won once its successor had overtaken it | fixed |
-| [abandoned-is-cleared-in-passing](bug-abandoned-is-cleared-in-passing.md) | an abandoned replica was believed again when the holder passed it | fixed |
-| [drain-at-8-keeps-nobody-out](bug-drain-at-8-keeps-nobody-out.md) | before the upgrade, a drained former primary won | fixed |
-| [drained-old-primary-moves-and-wins](bug-drained-old-primary-moves-and-wins.md) | a drained former primary was believed because it replayed its own log | fixed |
-| [level-standby-stays-abandoned](bug-level-standby-stays-abandoned.md) | a standby that was level with its holder could not succeed it | fixed |
-| [planned-work-ends-unled](bug-planned-work-ends-unled.md) | a drain deposed a primary, and then waited for an operator | fixed |
-| [rolling-restart-ends-unled](bug-rolling-restart-ends-unled.md) | a quick rolling restart waited for an operator | fixed |
-| [stalled-standby-is-a-witness](bug-stalled-standby-is-a-witness.md) | a stalled standby vouched for a holder that understated its position | fixed |
-| [death-in-a-promotion-drops-the-floor](bug-death-in-a-promotion-drops-the-floor.md) | a laggard won after an orderly stop and a death in the next promotion | fixed |
-| [stale-floor-outlives-a-reign](bug-stale-floor-outlives-a-reign.md) | a shard waited for the position of the holder before last | fixed |
-| [elections-depose-an-old-hold](bug-elections-depose-an-old-hold.md) | each new leader asked a healthy primary once more, until it stepped down | fixed |
-| [orderly-stop-is-never-doubted](bug-orderly-stop-is-never-doubted.md) | a former primary that had stopped with no position beat the replicas that had later writes | fixed |
-| [old-report-clears-a-former-primary](bug-old-report-clears-a-former-primary.md) | an old report passed for proof that a holder had never written | fixed |
-| [drained-standby-is-never-chosen-at-8](bug-drained-standby-is-never-chosen-at-8.md) | before `cluster upgrade`, a shard with only drained standbys stayed unled | fixed |
-| [slow-heartbeat-stops-a-failover](bug-slow-heartbeat-stops-a-failover.md) | a dead holder with a long heartbeat was taken to have ignored its probes | fixed |
 | [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | the advice for a wait on a doubt did not always work | open |
-| [dispute-names-the-wrong-node](bug-dispute-names-the-wrong-node.md) | the reason for a wait called the wrong node the furthest | fixed |
-| [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
 | [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | open |
 | [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
@@ -229,20 +201,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | open |
 | [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
-| [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
-| [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
-| [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | fixed |
-| [edges-of-a-bar](bug-edges-of-a-bar.md) | a node could lose its evidence of a fork, or be barred for a loss that had been accepted | fixed |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | fixed, as far as it can be |
-| [hold-reaps-nothing](bug-hold-reaps-nothing.md) | as a container's first process, `hold` left zombies | fixed |
-| [pg-full-house](bug-pg-full-house.md) | a full `max_connections` made a sound primary fail over again and again | fixed |
-| [pg-group-writable](bug-pg-group-writable.md) | a change of modes stopped all three PostgreSQL servers for good | fixed |
-| [pg-leaks-dev-shm](bug-pg-leaks-dev-shm.md) | each killed PostgreSQL left its files in `/dev/shm` | fixed |
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
-| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | fixed |
 | [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | partly fixed |
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
@@ -252,9 +215,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
 | [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | open |
 | [deposed-leader-is-tried-first](bug-deposed-leader-is-tried-first.md) | after an election, a node's calls go to the old leader first | open |
-| [copies-of-a-registration-differ](bug-copies-of-a-registration-differ.md) | two copies of one registration got different answers | fixed |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
-| [writes-stay-with-a-deposed-leader](bug-writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | fixed |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | partly fixed |
 | [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
@@ -271,12 +232,51 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [restarted-servers-are-waited-for](bug-restarted-servers-are-waited-for.md) | a node waited on connections that their machines had forgotten | partly fixed |
 | [stay-costs-an-election](bug-stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 | [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
-| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 
 ### Fixed
 
 | bug | what went wrong | now |
 |---|---|---|
+| [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
+| [forget-ends-a-doubt](bug-forget-ends-a-doubt.md) | a former primary that had been forgotten came back undoubted | fixed |
+| [lapsed-promotion-vouches-for-a-fork](bug-lapsed-promotion-vouches-for-a-fork.md) | a promotion that lapsed or was revoked let a former primary beat its successor | fixed |
+| [stopped-holder-is-forgotten](bug-stopped-holder-is-forgotten.md) | a former primary kept a shard unled beside replicas that were just where the holder had stopped | fixed |
+| [large-shard-outlasts-the-retire-check](bug-large-shard-outlasts-the-retire-check.md) | a very large shard is never retired within the timeout | fixed |
+| [abandoned-primary-wins](bug-abandoned-primary-wins.md) | a primary whose writes were given up came back and won | fixed |
+| [late-orders-remain](bug-late-orders-remain.md) | a delayed order can still undo a later one of another kind | fixed |
+| [late-retire-crosses-a-restore](bug-late-retire-crosses-a-restore.md) | a copy of a retirement deleted keys that had been restored | fixed |
+| [old-successor-drops-the-floor](bug-old-successor-drops-the-floor.md) | a laggard won after an orderly stop, since an older node died in its promotion | fixed |
+| [abandoned-passes-the-floor](bug-abandoned-passes-the-floor.md) | a former primary passed its successor's floor by its old position | fixed |
+| [sound-standby-is-abandoned](bug-sound-standby-is-abandoned.md) | a rebuilt replica with every write was passed over | fixed |
+| [overtaken-primary-is-believed](bug-overtaken-primary-is-believed.md) | a drained former primary won once its successor had overtaken it | fixed |
+| [abandoned-is-cleared-in-passing](bug-abandoned-is-cleared-in-passing.md) | an abandoned replica was believed again when the holder passed it | fixed |
+| [drain-at-8-keeps-nobody-out](bug-drain-at-8-keeps-nobody-out.md) | before the upgrade, a drained former primary won | fixed |
+| [drained-old-primary-moves-and-wins](bug-drained-old-primary-moves-and-wins.md) | a drained former primary was believed because it replayed its own log | fixed |
+| [level-standby-stays-abandoned](bug-level-standby-stays-abandoned.md) | a standby that was level with its holder could not succeed it | fixed |
+| [planned-work-ends-unled](bug-planned-work-ends-unled.md) | a drain deposed a primary, and then waited for an operator | fixed |
+| [rolling-restart-ends-unled](bug-rolling-restart-ends-unled.md) | a quick rolling restart waited for an operator | fixed |
+| [stalled-standby-is-a-witness](bug-stalled-standby-is-a-witness.md) | a stalled standby vouched for a holder that understated its position | fixed |
+| [death-in-a-promotion-drops-the-floor](bug-death-in-a-promotion-drops-the-floor.md) | a laggard won after an orderly stop and a death in the next promotion | fixed |
+| [stale-floor-outlives-a-reign](bug-stale-floor-outlives-a-reign.md) | a shard waited for the position of the holder before last | fixed |
+| [elections-depose-an-old-hold](bug-elections-depose-an-old-hold.md) | each new leader asked a healthy primary once more, until it stepped down | fixed |
+| [orderly-stop-is-never-doubted](bug-orderly-stop-is-never-doubted.md) | a former primary that had stopped with no position beat the replicas that had later writes | fixed |
+| [old-report-clears-a-former-primary](bug-old-report-clears-a-former-primary.md) | an old report passed for proof that a holder had never written | fixed |
+| [drained-standby-is-never-chosen-at-8](bug-drained-standby-is-never-chosen-at-8.md) | before `cluster upgrade`, a shard with only drained standbys stayed unled | fixed |
+| [slow-heartbeat-stops-a-failover](bug-slow-heartbeat-stops-a-failover.md) | a dead holder with a long heartbeat was taken to have ignored its probes | fixed |
+| [dispute-names-the-wrong-node](bug-dispute-names-the-wrong-node.md) | the reason for a wait called the wrong node the furthest | fixed |
+| [unmeasured-though-it-never-led](bug-unmeasured-though-it-never-led.md) | a kept lease or a long demotion stopped a failover under a max_lag | fixed |
+| [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
+| [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
+| [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | fixed |
+| [edges-of-a-bar](bug-edges-of-a-bar.md) | a node could lose its evidence of a fork, or be barred for a loss that had been accepted | fixed |
+| [hold-reaps-nothing](bug-hold-reaps-nothing.md) | as a container's first process, `hold` left zombies | fixed |
+| [pg-full-house](bug-pg-full-house.md) | a full `max_connections` made a sound primary fail over again and again | fixed |
+| [pg-group-writable](bug-pg-group-writable.md) | a change of modes stopped all three PostgreSQL servers for good | fixed |
+| [pg-leaks-dev-shm](bug-pg-leaks-dev-shm.md) | each killed PostgreSQL left its files in `/dev/shm` | fixed |
+| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | fixed |
+| [copies-of-a-registration-differ](bug-copies-of-a-registration-differ.md) | two copies of one registration got different answers | fixed |
+| [writes-stay-with-a-deposed-leader](bug-writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | fixed |
+| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 | [survey-loses-its-connection](bug-survey-loses-its-connection.md) | `cluster status` said that a running server did not answer | fixed |
 | [emptied-by-demotion-ends-the-wait](bug-emptied-by-demotion-ends-the-wait.md) | a holder that its demotion had emptied let a laggard win | fixed |
 | [furthest-is-taken-for-abandoned](bug-furthest-is-taken-for-abandoned.md) | a drain passed over the furthest replica | fixed |

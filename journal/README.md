@@ -237,6 +237,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [heir-of-a-paused-shard-doubts-nobody](bug-heir-of-a-paused-shard-doubts-nobody.md) | a fork won after a loss had been accepted for a paused shard | fixed |
 | [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
 | [forget-ends-a-doubt](bug-forget-ends-a-doubt.md) | a former primary that had been forgotten came back undoubted | fixed |
 | [lapsed-promotion-vouches-for-a-fork](bug-lapsed-promotion-vouches-for-a-fork.md) | a promotion that lapsed or was revoked let a former primary beat its successor | fixed |

@@ -69,7 +69,7 @@ func (c *Chooser) mayBePassed(v *vacancy) (names []string) {
 // raiseDoubts takes the bid that wins a vacancy, which may be nil.
 func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 	s := c.office.Shard(v.shard)
-	if won == nil || won.hasEveryWrite || !won.positioned && (won.bidden || !c.canLag(s)) {
+	if won == nil || won.hasEveryWrite || !won.positioned && won.bidden {
 		return
 	}
 	parted := won.position
@@ -78,7 +78,7 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 	}
 	unwrittenTo := parted
 	if !won.bidden { // It is an heir. Zero would say that somebody may have led.
-		unwrittenTo = c.office.Succession(v.shard).GetFloor()
+		unwrittenTo = max(c.office.Succession(v.shard).GetFloor(), c.office.Bound(v.shard).Position)
 	}
 	var doubts []*wire.Doubt
 	for _, name := range c.mayBePassed(v) {

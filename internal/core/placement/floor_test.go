@@ -114,6 +114,36 @@ func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
 	}
 }
 
+func TestAnHeirRaisesDoubtsThoughNoCandidateHasGivenAPosition(t *testing.T) {
+	f := held(t)
+	f.pause()
+	f.proveDead("n1")
+	f.moveAccepting("n2", true)
+	f.apply(pb.CallOf(&pb.ResumeRequest{Prefix: "a"}))
+	if f.run(tick); !f.permits("a", "n2") {
+		t.Fatal(f.explain())
+	}
+	f.acquire("n2", "a")
+	f.restart("n1")
+	f.drain("n1")
+	f.answer(8*time.Second, 1000, 900, 900)
+	f.proveDead("n2")
+	f.goesTo("n3", 10*time.Second, 1000, mute, 900)
+}
+
+func TestAHolderThatCrashedIsChosenOnceTheHeirOfItsBoundedShardHasFailed(t *testing.T) {
+	f := bounded(t)
+	f.answer(2*time.Second, 1000)
+	f.proveDead("n1")
+	if f.moveAccepting("n2", true); !f.permits("a", "n2") {
+		t.Fatal(f.explain())
+	}
+	f.acquire("n2", "a")
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.restart("n1")
+	f.goesTo("n1", 10*time.Second, 1000, declines, 700)
+}
+
 func TestAnHeirsEarlierOfferClearsNobody(t *testing.T) {
 	f := held(t)
 	f.stop(1000)

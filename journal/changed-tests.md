@@ -178,3 +178,6 @@ Each of that commit's seven tests has since been seen to fail, six with a plante
 
 The spec now [judges retired shards too](bug-late-retire-undoes-keep-metadata.md), and allows the refusals that the new rule makes. Seed 188 still finds that planted bug.
 `TestARetirementSparesAWriteThatIsJustAheadOfItInTheLog` now takes its date while the shard is held. Its assertion is the same, and it fails with `held-shards-retirement-is-logged`. A model that had not written the change checked it.
+
+The simulator's check that a shard with a candidate gets a holder was wrong for a lease that is too long to be waited out. If that ran out while the check still waited for another shard, its shard was overdue at once: in seed 402000000382, a millisecond after it fell vacant.
+Such a shard now has the same limit as any other, from the end of that lease. Nothing changes for the rest.

@@ -224,6 +224,7 @@ func (r *run) requireNodes() {
 func (r *run) requireHolders() {
 	held := map[string]bool{}
 	var unled []string
+	tooLongAt := map[string]world.Time{} // When a shard was last seen under a lease that the run does not wait out.
 	noteHolders := func() { // After every event, since a lease may be given up within milliseconds.
 		for _, n := range r.Nodes {
 			for _, t := range n.Acting() {
@@ -236,7 +237,9 @@ func (r *run) requireHolders() {
 		noteHolders()
 		for i, n := range r.fleet {
 			for _, c := range r.stands[i] {
-				if _, awaited := r.awaited(c.Shard); awaited && n.Up() && !c.Unfit && !held[c.Shard] {
+				if _, awaited := r.awaited(c.Shard); !awaited {
+					tooLongAt[c.Shard] = r.Now()
+				} else if n.Up() && !c.Unfit && !held[c.Shard] {
 					unled = append(unled, c.Shard)
 				}
 			}
@@ -247,7 +250,7 @@ func (r *run) requireHolders() {
 	began, limit := r.Now(), r.longestTTL()+vacancySlack
 	excused := map[string]time.Duration{}
 	overdue := func(shard string) bool { // The list may be a moment old, and have a shard that has been led since.
-		return !held[shard] && r.Now()-began > r.allowing(limit)+min(excused[shard], returnWait)
+		return !held[shard] && r.Now()-max(began, tooLongAt[shard]) > r.allowing(limit)+min(excused[shard], returnWait)
 	}
 	const step = 100 * ms
 	decided := func() bool {

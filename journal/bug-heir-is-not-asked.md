@@ -18,7 +18,7 @@
 2. 2a3f1a36 doubted the others only beyond the heir's offer in the canvass before. A model that tested b18711e5 paused the shard, restored the heir from 800 to 100, and accepted the loss. The heir wrote to 500 and crashed.
    A replica at 790 in the old history had never been doubted, and was chosen. A limit on the offer's age would have left the same loss if the heir fell just before the move.
 
-**What was kept.** If the heir fails its promotion, the former holder may return. The doubts used to say that somebody might have led, since the position at which the promotion began was zero. They now give the floor for that, or the last known position under a `max_lag`, since a holder that crashes leaves no floor. With neither, the former holder is still kept out.
+**What was kept.** If the heir fails its promotion, the former holder may return. The doubts used to say that somebody might have led, since the position at which the promotion began was zero. They now give the floor for that, or the last known position under a `max_lag`, since a holder that crashes leaves no floor. With neither they give one, so the former holder is still kept out while an heir that has failed goes on offering.
 
 **Not tried.** Asking the heir for its position after the move, and before it is invited. An heir that gives none must still get the shard, so that needs a limit on the wait.
 

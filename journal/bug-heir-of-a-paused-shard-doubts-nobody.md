@@ -11,3 +11,6 @@
 **Cost.** An accepted loss logs one more entry for a shard whose nodes give no positions, and its candidates are asked once.
 
 **Test.** `TestAnHeirRaisesDoubtsThoughNoCandidateHasGivenAPosition` in `internal/core/placement`.
+
+**A fault of the fix.** A model that tested it found that if the heir then failed its promotion, the crashed holder was kept out, since the new doubts said that somebody might have led. They no longer do (`TestAHolderThatCrashedIsChosenOnceItsHeirHasFailed`).
+It is still kept out while the heir goes on offering, or if the heir dies, as it was already when the shard had not been paused.

@@ -78,7 +78,7 @@ func (c *Chooser) raiseDoubts(v *vacancy, won *bid) {
 	}
 	unwrittenTo := parted
 	if !won.bidden { // It is an heir. Zero would say that somebody may have led.
-		unwrittenTo = max(c.office.Succession(v.shard).GetFloor(), c.office.Bound(v.shard).Position)
+		unwrittenTo = max(1, c.office.Succession(v.shard).GetFloor(), c.office.Bound(v.shard).Position)
 	}
 	var doubts []*wire.Doubt
 	for _, name := range c.mayBePassed(v) {

@@ -114,7 +114,8 @@ func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
 	}
 }
 
-func TestAnHeirRaisesDoubtsThoughNoCandidateHasGivenAPosition(t *testing.T) {
+// heirOfAPausedShard has n1 die in a pause, and the loss accepted for n2. No candidate has given a position.
+func heirOfAPausedShard(t *testing.T) *fleet {
 	f := held(t)
 	f.pause()
 	f.proveDead("n1")
@@ -124,6 +125,18 @@ func TestAnHeirRaisesDoubtsThoughNoCandidateHasGivenAPosition(t *testing.T) {
 		t.Fatal(f.explain())
 	}
 	f.acquire("n2", "a")
+	return f
+}
+
+func TestAHolderThatCrashedIsChosenOnceItsHeirHasFailed(t *testing.T) {
+	f := heirOfAPausedShard(t)
+	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+	f.restart("n1")
+	f.goesTo("n1", 10*time.Second, 1000, declines, 700)
+}
+
+func TestAnHeirRaisesDoubtsThoughNoCandidateHasGivenAPosition(t *testing.T) {
+	f := heirOfAPausedShard(t)
 	f.restart("n1")
 	f.drain("n1")
 	f.answer(8*time.Second, 1000, 900, 900)

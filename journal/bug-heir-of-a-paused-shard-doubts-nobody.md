@@ -14,3 +14,4 @@
 
 **A fault of the fix.** A model that tested it found that if the heir then failed its promotion, the crashed holder was kept out, since the new doubts said that somebody might have led. They no longer do (`TestAHolderThatCrashedIsChosenOnceItsHeirHasFailed`).
 It is still kept out while the heir goes on offering, or if the heir dies, as it was already when the shard had not been paused.
+If an heir that gives no position dies while its standbys are at different positions, the shard waits too, since nothing has cleared their doubts. We kept the fix, because a wait is better than a loss.

@@ -22,3 +22,14 @@ The same comparison, with `6091f358`:
 | CPU of both workloads, the lab's included, in s | 5,887, 4,944, 5,050 | 5,145, 5,141, 4,874 |
 
 No run lost a lease. `e5991674` missed the limit of `fast-failover` twice, each time as the leader's zone was lost. In its first round the machine's cores waited 422 s for their host, against under 10 s in the others, so that round says little.
+
+## With the doubts
+
+`fast-failover.yaml` alone, riding, with `671975ec`:
+
+| | `e5991674` | `671975ec` |
+|---|---|---|
+| longest time unled in s | 1.579, 1.199, 1.705 | 1.442, 1.371, 1.381 |
+| longest wait in ms | 662, 283, 189 | 462, 158, 172 |
+
+No run lost a lease. `e5991674` passed once, and `671975ec` twice: its first run missed the limit on renewals, with a p99.9 of 173 ms. In that run, and in the first two of `e5991674`, the cores waited over 700 s for their host, so the times show no gain.

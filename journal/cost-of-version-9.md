@@ -33,3 +33,13 @@ No run lost a lease. `e5991674` missed the limit of `fast-failover` twice, each 
 | longest wait in ms | 662, 283, 189 | 462, 158, 172 |
 
 No run lost a lease. `e5991674` passed once, and `671975ec` twice: its first run missed the limit on renewals, with a p99.9 of 173 ms. In that run, and in the first two of `e5991674`, the cores waited over 700 s for their host, so the times show no gain.
+
+Both workloads, with `4cab3d79`:
+
+| | `e5991674` | `4cab3d79` |
+|---|---|---|
+| `main-job.yaml`, longest wait in ms | 216, 179, 190 | 231, 193, void |
+| `fast-failover.yaml`, riding, longest time unled in s | 1.198, 1.187, 1.774 | 1.385, 1.374, 1.401 |
+| CPU of both workloads, the lab's included, in s | 5,772, 4,892, 5,120 | 5,146, 4,948, 5,400 |
+
+No run lost a lease. The third `fast-failover` of `e5991674` failed. In the void run renewals took up to 5.8 s. A run is void when the lab itself has not kept up, but only the verdict was kept, so we do not know why, and have not ruled out the servers.

@@ -225,7 +225,7 @@ func (r *run) requireHolders() {
 	held := map[string]bool{}
 	var unled []string
 	tooLongAt := map[string]world.Time{} // When a shard was last seen under a lease that the run does not wait out.
-	noteHolders := func() { // After every event, since a lease may be given up within milliseconds.
+	noteHolders := func() {              // After every event, since a lease may be given up within milliseconds.
 		for _, n := range r.Nodes {
 			for _, t := range n.Acting() {
 				held[t.Shard] = true

@@ -33,7 +33,6 @@ func TestAReplacementThatCouldNotBeUsedIsPassedOver(t *testing.T) {
 	} {
 		request, log := Request{Role: c.role, Name: "x"}, new(strings.Builder)
 		store := must(Load(issue(t, a, request)))
-		store.Log = slog.New(slog.NewTextHandler(log, nil))
 		before, template, key := store.current.Load(), request.template(time.Now()), must(ecdsa.GenerateKey(c.curve, rand.Reader))
 		c.spoil(template)
 		cert := &pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, template, a.own.Leaf, key.Public(), a.own.PrivateKey))}
@@ -41,7 +40,7 @@ func TestAReplacementThatCouldNotBeUsedIsPassedOver(t *testing.T) {
 		if err := writeFiles(store.dir, file{CertFile, pem.EncodeToMemory(cert), public}, file{KeyFile, pem.EncodeToMemory(private), secret}); err != nil {
 			t.Fatal(err)
 		}
-		store.reread()
+		store.Reload(slog.New(slog.NewTextHandler(log, nil)))
 		if store.current.Load() != before || !strings.Contains(log.String(), cause) {
 			t.Errorf("want the old certificate kept because of %q; the log says %s", cause, log)
 		}
@@ -66,7 +65,7 @@ func TestAServerWithPeersTakesAnotherAuthoritysFilesOnlyIfTheyTrustTheOneInUse(t
 		if err := errors.Join(theirs.Issue(store.dir, Request{Role: Server, Name: "after"}), writeFiles(store.dir, file{AuthorityFile, c.trusted, public})); err != nil {
 			t.Fatal(err)
 		}
-		store.reread()
+		store.Reload(slog.New(slog.DiscardHandler))
 		if taken := store.Owner().Name == "after"; taken != c.taken {
 			t.Errorf("%s: the files were taken: %t", name, taken)
 		}

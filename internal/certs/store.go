@@ -2,6 +2,7 @@ package certs
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -153,18 +154,26 @@ func (s *Store) credentials() *credentials {
 	if s.rereading.TryLock() {
 		defer s.rereading.Unlock()
 		if time.Since(s.readAt) >= rereadAfter {
-			s.reread()
+			s.reread(cmp.Or(s.Log, slog.New(slog.DiscardHandler)))
 		}
 	}
 	return s.current.Load()
 }
 
-func (s *Store) reread() {
-	s.readAt = time.Now()
-	log := s.Log
-	if log == nil {
-		log = slog.New(slog.DiscardHandler)
+// Reload reads the files now, and logs what came of it, even if that is nothing new.
+func (s *Store) Reload(log *slog.Logger) {
+	s.rereading.Lock()
+	defer s.rereading.Unlock()
+	s.complaint = ""
+	old := s.current.Load()
+	s.reread(log)
+	if s.complaint == "" && s.current.Load() == old {
+		log.Info("the certificates in use are those of the directory", "dir", s.dir, "expires", old.owner.Expires)
 	}
+}
+
+func (s *Store) reread(log *slog.Logger) {
+	s.readAt = time.Now()
 	c, err := readCredentials(s.dir, s.current.Load())
 	if err == nil {
 		err = c.owner.mayReplace(s.current.Load().owner)

@@ -62,6 +62,7 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 		}
 		return p.reportBackup(ctx, o, c.File, summary)
 	}
+	ctx = p.reloadAtSIGHUP(ctx, p.reloadLog())
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err

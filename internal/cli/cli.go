@@ -3,13 +3,14 @@
 // A command is a struct whose fields are its flags and arguments. Its Run method names what it needs
 // from among a context that ends at SIGINT or SIGTERM, the *program, and an *operator.Operator, which
 // is made only for those that ask. The result goes to stdout, through program.print, and all else to
-// stderr.
+// stderr. A command that runs for long calls program.reloadAtSIGHUP.
 package cli
 
 import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"os/signal"
 	"regexp"
@@ -23,6 +24,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/internal/server"
 )
@@ -68,6 +70,12 @@ type program struct {
 	stdout, stderr io.Writer
 	operator       *operator.Operator
 	adjust         func(*server.Options)
+
+	// What SIGHUP reloads, and what it compares the configuration file with.
+	credentials *certs.Store
+	logLevel    slog.LevelVar
+	args        []string
+	started     map[string]string
 }
 
 // The exit codes besides 0.
@@ -86,16 +94,19 @@ func Main(args []string, adjust func(*server.Options)) int {
 	return p.run(ctx, args)
 }
 
-func (p *program) run(ctx context.Context, args []string) int {
-	parser := kong.Must(p, append(slices.Clip(asTyped),
+func (p *program) parser() *kong.Kong {
+	return kong.Must(p, append(slices.Clip(asTyped),
 		kong.Name("tenure"),
 		kong.Description("Tenure decides which database node leads each shard."),
 		kong.DefaultEnvars("TENURE"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}),
 		kong.Writers(p.stdout, p.stderr),
-		kong.BindFor(ctx),
 		kong.BindToProvider(p.connect),
 	)...)
+}
+
+func (p *program) run(ctx context.Context, args []string) int {
+	parser := p.parser()
 	kongplete.Complete(parser) // If a shell is asking, this answers it and exits.
 	if len(args) == 0 {
 		args = []string{"--help"}
@@ -108,6 +119,9 @@ func (p *program) run(ctx context.Context, args []string) int {
 		p.say("tenure: %v; see --help", err)
 		return exitUsage
 	}
+	p.args = args
+	p.started = flagValues(command)
+	command.BindTo(ctx, (*context.Context)(nil))
 	err = command.Run()
 	if p.operator != nil {
 		p.operator.Close()

@@ -9,12 +9,10 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -43,13 +41,14 @@ func (dev) Run(ctx context.Context, p *program) error {
 	defer os.RemoveAll(dir)
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
+	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 
 	p.Servers = nil
 	p.Discovery = ""
 	p.Certs = ""
 	p.Timeout = devPatience
+	ctx = p.reloadAtSIGHUP(ctx, p.reloadLog())
 	pids := map[string]int{}
 	for i, address := range devAddresses {
 		s := &devServer{name: fmt.Sprint("s", i+1), dir: dir, address: claimAddress(ctx, address)}

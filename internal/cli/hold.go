@@ -98,6 +98,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	}
 	host, closeLog := p.sidecarHost()
 	defer closeLog()
+	p.reloadAtSIGHUP(ctx, host.Log)
 	o := sidecar.Options{
 		Host: host,
 		Hooks: sidecar.Hooks{

@@ -164,6 +164,7 @@ type leaseWatch struct {
 }
 
 func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	ctx = p.reloadAtSIGHUP(ctx, p.reloadLog())
 	// A watch outlasts any outage, so a wrong address has to be found out first.
 	if _, err := o.Cluster.Status(ctx, &pb.StatusRequest{}); err != nil {
 		return err

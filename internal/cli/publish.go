@@ -44,6 +44,9 @@ func (c *clusterPublish) Validate() error {
 // Run fails only at first. Later it leaves the last list in place through any trouble, since a list
 // that may be stale is worth more to a node than none.
 func (c *clusterPublish) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	if !c.Once {
+		p.reloadAtSIGHUP(ctx, p.reloadLog()) // Nodes depend on its files, so it outlives its terminal.
+	}
 	w := publisher{clusterPublish: c, program: p, cluster: o.Cluster, resolver: lookup.Sure}
 	w.hook = changeHook{command: c.OnChange, program: p}
 	return w.run(ctx)

@@ -117,6 +117,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	if refusal := pb.ValidName("server", c.Name); refusal != nil {
 		return refusal
 	}
+	p.logLevel.Set(c.LogLevel)
 	options := server.Options{
 		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir, Release: release(),
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
@@ -124,7 +125,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		EtcdListen: c.EtcdListen, EtcdAdvertise: c.EtcdAdvertise,
 		BareMajority: c.Restart == "majority", WitnessDir: c.WitnessDir, ElectionTimeout: c.ElectionTimeout,
 		SnapshotRate: c.SnapshotRate, WatchRate: c.WatchRate, LogLimit: c.LogLimit,
-		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
+		Log: p.logger(c.LogFormat == "json" || p.JSON, &p.logLevel),
 	}
 	withstand(syscall.SIGPIPE) // Or the first line after the log's reader has gone would end the server.
 	// The server queues its own lines. These are written from within a handshake.
@@ -133,6 +134,8 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	if options.Certs, err = c.security(p, certsLog); err != nil {
 		return err
 	}
+	p.credentials = options.Certs
+	p.reloadAtSIGHUP(ctx, certsLog)
 	if p.adjust != nil {
 		p.adjust(&options)
 	}
@@ -142,7 +145,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	return server.Run(ctx, options)
 }
 
-func (p *program) logger(json bool, level slog.Level) *slog.Logger {
+func (p *program) logger(json bool, level slog.Leveler) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
 	if json {
 		return slog.New(slog.NewJSONHandler(p.stderr, options))

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"syscall"
 	"unsafe"
@@ -17,7 +18,8 @@ import (
 )
 
 // Interpose must be called before the program starts any process. It returns nil at once unless this process inherits children.
-// Otherwise it runs the program again, sends that SIGTERM when ctx ends, and exits as that does. If this process is killed, so is that.
+// Otherwise it runs the program again, passes SIGHUP on, sends that SIGTERM when ctx ends, and exits as that does.
+// If this process is killed, so is that.
 func Interpose(ctx context.Context) error {
 	if !inheritsChildren() {
 		return nil
@@ -28,9 +30,16 @@ func Interpose(ctx context.Context) error {
 	// In our session it would get a terminal's Ctrl-C as well as our SIGTERM, and a second signal kills.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("start a second process, so that this one can reap orphans: %w", err)
 	}
+	go func() {
+		for hangup := range hangups {
+			_ = cmd.Process.Signal(hangup) // If it has ended, the loop below finds that out.
+		}
+	}()
 	for {
 		var status syscall.WaitStatus
 		switch pid, err := syscall.Wait4(-1, &status, 0, nil); {

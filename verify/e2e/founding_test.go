@@ -138,6 +138,9 @@ func TestDev(t *testing.T) {
 	said := dev.stdout.String()
 	matches(t, said, `orders/1 +db1 +\d+`, `orders/8 +db4 +\d+`, `status page is at http://127.0.0.1:\d+/`)
 
+	dev.signal(syscall.SIGHUP)
+	dev.prints("reloading at SIGHUP")
+
 	// What it suggests works.
 	env := []string{regexp.MustCompile(`TENURE_SERVERS=\S+`).FindString(said)}
 	launch(t, env, "lease", "move", "orders/1", "db2").succeeds(`orders/1 +db2`)

@@ -92,7 +92,6 @@ type fault func(p pair, a *process)
 
 func moved(p pair, _ *process)      { p.tenure("lease", "move", "orders", "b") }
 func terminated(_ pair, a *process) { a.signal(syscall.SIGTERM) }
-func hungUp(_ pair, a *process)     { a.signal(syscall.SIGHUP) }
 func killed(_ pair, a *process)     { a.signal(syscall.SIGKILL) }
 func frozen(_ pair, a *process)     { a.freeze() }
 
@@ -102,6 +101,12 @@ func killedBelow(prefix string) fault {
 			p.t.Fatalf("there is no %q to kill", prefix)
 		}
 	}
+}
+
+// hungUpAndKilled has hold try to log a reload before it dies.
+func hungUpAndKilled(p pair, a *process) {
+	a.signal(syscall.SIGHUP)
+	killed(p, a)
 }
 
 // withWatchdog returns the ids of hold and of its watchdog, which are then both frozen. They are found beforehand, so that
@@ -901,7 +906,7 @@ func TestHoldStopsADatabaseWhateverBecomesOfItsLog(t *testing.T) {
 		},
 	}
 	for log, prepare := range logs {
-		for name, fault := range map[string]fault{"terminated": terminated, "hung up": hungUp, "frozen": frozen} {
+		for name, fault := range map[string]fault{"terminated": terminated, "hung up and killed": hungUpAndKilled, "frozen": frozen} {
 			t.Run(log+" and hold is "+name, func(t *testing.T) {
 				p := newPair(t)
 				spoil := prepare(p)
@@ -926,16 +931,21 @@ func fill(pipe *os.File) {
 	})
 }
 
+// newTerminal returns the side that a terminal's emulator has, and the path of the other.
+func newTerminal(t *testing.T) (master *os.File, path string) {
+	master = must(os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0))
+	t.Cleanup(func() { master.Close() })
+	check(t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
+	return master, fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(int(master.Fd()), unix.TIOCGPTN)))
+}
+
 // With tostop, a terminal suspends any process of a background group that writes to it.
 func TestHoldIsNotSuspendedByItsTerminal(t *testing.T) {
 	t.Parallel()
 	for name, job := range map[string]string{"foreground": `exec "$@"`, "background": `set -m; "$@" & wait`} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
-			master := must(os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0))
-			t.Cleanup(func() { master.Close() })
-			check(t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
-			terminal := fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(int(master.Fd()), unix.TIOCGPTN)))
+			_, terminal := newTerminal(t)
 			p.nodeUnder(fmt.Sprintf(`exec setsid -w -c sh -c 'stty tostop; %s' sh "$@" <%s >%[2]s 2>&1`, job, terminal), "a")
 			p.comes("a.leads")
 			p.successor()

@@ -157,7 +157,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
-| [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | open |
 | [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | partly fixed |
 | [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | open |
 | [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | open |
@@ -237,6 +236,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | fixed |
 | [heir-of-a-paused-shard-doubts-nobody](bug-heir-of-a-paused-shard-doubts-nobody.md) | a fork won after a loss had been accepted for a paused shard | fixed |
 | [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
 | [forget-ends-a-doubt](bug-forget-ends-a-doubt.md) | a former primary that had been forgotten came back undoubted | fixed |

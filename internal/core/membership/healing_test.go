@@ -18,7 +18,7 @@ func spareIn(id uint64, zone string) Sighting {
 
 // afterADeath has voters in the zones a, b and c, of which the last is dead.
 func afterADeath(spares ...Sighting) (State, Watch) {
-	s, request := Founded(&pb.Configuration{ClusterId: "ours", Number: 1, Servers: servers(1, 2, 3)}), &pb.SetSparesRequest{}
+	s, request := Founded(&pb.Configuration{ClusterId: "ours", Number: 1, Version: wire.Version, Servers: servers(1, 2, 3)}), &pb.SetSparesRequest{}
 	for i, voter := range s.Config().Servers {
 		voter.Zone = "abc"[i : i+1]
 	}

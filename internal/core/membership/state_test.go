@@ -28,7 +28,7 @@ func servers(ids ...uint64) (all []*pb.Server) {
 }
 
 func founded(ids ...uint64) State {
-	return Founded(&pb.Configuration{ClusterId: "ours", Number: 1, Servers: servers(ids...)})
+	return Founded(&pb.Configuration{ClusterId: "ours", Number: 1, Version: wire.Version, Servers: servers(ids...)})
 }
 
 func (s State) stepTo(kind wire.Step_Kind, to ...uint64) *wire.Step {

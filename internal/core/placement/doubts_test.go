@@ -65,36 +65,6 @@ func TestADrainedFormerHolderComesLastWhateverItsPositionDoes(t *testing.T) {
 	}
 }
 
-func TestADrainedStandbyComesLastWhileNoDoubtCanBeLogged(t *testing.T) {
-	f := held(t)
-	f.office.GoBy(wire.RulesAt(wire.Oldest))
-	f.drain("n2")
-	f.proveDead("n1")
-	f.goesTo("n3", time.Second, mute, 1000, 50)
-}
-
-func TestADrainedStandbyGetsWhatNoOtherCanTakeWhileNoDoubtCanBeLogged(t *testing.T) {
-	for name, c := range map[string]struct {
-		fleet   func(*testing.T) *fleet
-		drained []string
-		n3      int
-	}{
-		"the other is down":               {bounded, []string{"n2"}, declines},
-		"the other is beyond the max_lag": {bounded, []string{"n2"}, 50},
-		"the other is drained too":        {held, []string{"n2", "n3"}, 101},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := c.fleet(t)
-			f.office.GoBy(wire.RulesAt(wire.Oldest))
-			for _, n := range c.drained {
-				f.drain(n)
-			}
-			f.proveDead("n1")
-			f.goesTo("n2", 7*time.Second, mute, 102, c.n3)
-		})
-	}
-}
-
 func TestAHolderThatStopsWithNoPositionIsDoubted(t *testing.T) {
 	f := held(t)
 	f.stop()
@@ -374,28 +344,6 @@ func TestPromotionsThatFailGiveUpNoWrites(t *testing.T) {
 			f.waits(gaveUp, 10*time.Second, 1000, 900, 800)
 		} else {
 			f.goesTo("n1", 10*time.Second, 1000, 900, 800)
-		}
-	}
-}
-
-func TestAtVersion8ADrainedFormerHolderDoesNotBeatADrainedStandby(t *testing.T) {
-	bug := known.Bug(t, "drained-former-primary-wins-at-8")
-	for _, drained := range []bool{false, true} {
-		f := held(t)
-		f.office.GoBy(wire.RulesAt(wire.Oldest))
-		f.proveDead("n1")
-		f.goesTo("n2", time.Second, mute, 900, 899)
-		f.restart("n1")
-		f.drain("n1")
-		f.answer(3*time.Second, 1000, 950, 950)
-		if drained {
-			f.drain("n3")
-		}
-		f.proveDead("n2")
-		if !drained {
-			f.goesTo("n3", time.Second, 1000, mute, 950)
-		} else if f.answer(10*time.Second, 1000, mute, 950) == "n1" {
-			bug.Errorf("n1 is chosen, and only n3 has what n2 wrote")
 		}
 	}
 }

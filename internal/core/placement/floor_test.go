@@ -262,18 +262,6 @@ func TestAnEpochThatNeverLedDoesNotKeepTheLastHolderOut(t *testing.T) {
 	}
 }
 
-func TestAFloorFromBeforeAnUpgradeIsLoggedAfterIt(t *testing.T) {
-	f := held(t)
-	f.office.GoBy(wire.RulesAt(wire.Oldest))
-	f.elect()
-	f.stop(9)
-	f.waits("position 9", time.Second, mute, 8, 1)
-	f.upgrade()
-	f.answer(time.Second)
-	f.elect()
-	f.waits("position 9", 20*time.Second, mute, 8, 1)
-}
-
 func TestADrainDeposesNoHolderForNobodyAfterAnUpgrade(t *testing.T) {
 	f := held(t)
 	f.upgrade()
@@ -288,7 +276,7 @@ func TestADrainDeposesNoHolderForNobodyAfterAnUpgrade(t *testing.T) {
 }
 
 func (f *fleet) upgrade() {
-	f.office.GoBy(wire.RulesAt(wire.Oldest))
+	f.office.GoBy(wire.RulesAt(8))
 	f.office.NoteUpgrade()
 	f.office.GoBy(wire.Rules)
 }

@@ -291,7 +291,7 @@ func (r *Replica) reconfigure(before membership.State) {
 // checkVersion halts a server that has heard of a version which it does not know. One that has retired only points callers elsewhere.
 func (r *Replica) checkVersion() {
 	if known := r.peers.Known(); known != nil && !r.life.Ended() && r.life.Stage() != pb.Description_RETIRED {
-		if err := wire.Serves(r.env.Build, known.VersionInForce()); err != nil {
+		if err := wire.Outgrown(r.env.Build, "the cluster", known.VersionInForce()); err != nil {
 			r.halt(err)
 		}
 	}

@@ -13,17 +13,18 @@ import (
 // configuration, and its servers write and send only what that version has. So a build that knows two can serve beside the
 // one before it, and give way to it again, until an operator raises the cluster's. CONTRIBUTING.md says how to add one.
 const (
-	Oldest  = 8 // The oldest that this build can serve in.
-	Version = 9 // The newest.
+	Oldest  = 9  // The oldest that this build can serve in.
+	Version = 10 // The newest.
 )
 
 // A leader puts in each Batch the rules of the cluster's version. A change to what a command does needs a new number,
 // and must leave the batches that have an earlier one doing as they did.
 const (
-	RulesOf9 = 7
+	RulesOf9  = 7
+	RulesOf10 = 8
 
-	Rules         = RulesOf9 // Of Version.
-	rulesOfOldest = 6
+	Rules         = RulesOf10 // Of Version.
+	rulesOfOldest = RulesOf9
 )
 
 // introduced has the version of each field and enum value that came after Oldest, by a name such as "tenure.wire.Command.warn".
@@ -50,10 +51,13 @@ func Build() *pb.Build { return &pb.Build{Oldest: Oldest, Newest: Version} }
 
 // RulesAt returns the rules of a cluster at that version.
 func RulesAt(version uint32) uint32 {
-	if version < Version {
+	switch {
+	case version >= Version:
+		return Rules
+	case version == Oldest:
 		return rulesOfOldest
 	}
-	return Rules
+	return RulesOf9 - 1 // Every earlier cluster went by these once it was at version 8.
 }
 
 // ErrVersion marks what is of another version than this build's. It is not damage, and must be left as it is.
@@ -65,12 +69,4 @@ func Outgrown(b *pb.Build, what string, version uint32) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s is at version %d, and this build knows only %s: run one that knows version %[3]d", ErrVersion, what, version, b.Versions())
-}
-
-// Serves refuses a cluster whose version a build does not know.
-func Serves(b *pb.Build, version uint32) error {
-	if version < b.Oldest {
-		return fmt.Errorf("%w: the cluster is at version %d, and this build knows only %s: upgrade one version at a time", ErrVersion, version, b.Versions())
-	}
-	return Outgrown(b, "the cluster", version)
 }

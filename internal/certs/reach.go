@@ -29,9 +29,13 @@ func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	case *pb.Call_Renew:
 		return reachEach(c, r.Renew.GetLeases(), (*pb.RenewRequest_Held).GetShard)
 	case *pb.Call_Stand: // For a digest, see lease/kept.go.
-		return cmp.Or(reachEach(c, r.Stand.GetCandidacies(), (*pb.Candidacy).GetShard), c.reach(r.Stand.GetWithdrawn()...))
+		return cmp.Or(reachEach(c, r.Stand.GetCandidacies(), (*pb.Candidacy).GetShard), c.reach(r.Stand.GetWithdrawn()...), c.reach(r.Stand.GetRestarted()...))
 	case *pb.Call_Bid:
 		return reachEach(c, r.Bid.GetBids(), (*pb.BidRequest_Bid).GetShard)
+	case *pb.Call_Quorum:
+		return reachEach(c, r.Quorum.GetShards(), (*pb.QuorumRequest_Shard).GetShard)
+	case *pb.Call_Follows:
+		return c.reach(r.Follows.GetShards()...)
 	case *pb.Call_Accept:
 		return c.reach(r.Accept.GetShards()...)
 	case *pb.Call_Acquire:

@@ -71,6 +71,10 @@ func (c *Call) Actor() (node string, incarnation uint64) {
 		a = r.ReleaseMany
 	case *Call_Leave:
 		a = r.Leave
+	case *Call_Quorum:
+		a = r.Quorum
+	case *Call_Follows:
+		a = r.Follows
 	case *Call_Put:
 		a = r.Put
 	case *Call_Delete:
@@ -113,6 +117,16 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 		return r.ReleaseMany.validate()
 	case *Call_Leave:
 		return ValidName("node", r.Leave.GetNode())
+	case *Call_Quorum:
+		return r.Quorum.validate()
+	case *Call_Policy:
+		return validPrefix(r.Policy.GetPolicy().GetPrefix())
+	case *Call_AcceptShardLoss:
+		return cmp.Or(validShards(r.AcceptShardLoss.GetShards(), itself, MaxShards), validText("list of heirs", strings.Join(r.AcceptShardLoss.GetHeirs(), ","), MaxMessageBytes), requireDate(c))
+	case *Call_Rebuilt:
+		return cmp.Or(ValidName("node", r.Rebuilt.GetNode()), validPrefix(r.Rebuilt.GetPrefix()), requireDate(c))
+	case *Call_Follows:
+		return r.Follows.validate()
 	case *Call_Rebalance:
 		return r.Rebalance.validate()
 	case *Call_GetLease:
@@ -201,7 +215,7 @@ func (r *BidRequest) validate() *Refusal {
 		return refusal
 	}
 	for _, bid := range r.GetBids() {
-		if bid.CanvassedAt == 0 && bid.Position != 0 {
+		if bid.CanvassedAt == 0 && (bid.Position != 0 || bid.Epoch != nil) {
 			return Refuse(Reason_INVALID, "the bid for shard %s needs the revision of the notice that it answers, as canvassed_at", bid.Shard)
 		}
 	}

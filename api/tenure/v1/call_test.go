@@ -18,6 +18,9 @@ func TestNoCallWithAStringThatIsNotUTF8IsValid(t *testing.T) {
 			}
 			stand.AsBefore = nil
 		}
+		if quorum := call.GetQuorum(); quorum != nil {
+			quorum.Shards[0].Quorum.Members[0], quorum.Shards[0].Quorum.Members[2], quorum.Shards[0].Quorum.Copies = "y", "z", 1
+		}
 		if refusal := call.Validate(); refusal != nil {
 			t.Fatalf("%s {%v} is refused as it is: %v", name, call, refusal)
 		}
@@ -56,6 +59,8 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 			}
 		case field.FullName() == "tenure.v1.ReleaseManyRequest.tokens":
 			m.Interface().(*ReleaseManyRequest).Tokens = make([]uint64, MinVoters)
+		case field.FullName() == "tenure.v1.FollowsRequest.tokens":
+			m.Interface().(*FollowsRequest).Tokens = make([]uint64, MinVoters)
 		case field.FullName() == "tenure.v1.UpgradeRequest.version":
 			m.Set(field, protoreflect.ValueOfUint32(1))
 		case field.Name() == "mode":
@@ -69,7 +74,7 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 			inner = m.Mutable(field).Message()
 		case field.Name() == "seconds":
 			m.Set(field, protoreflect.ValueOfInt64(1))
-		case field.Name() == "request_id", field.Name() == "canvassed_at":
+		case field.Name() == "request_id", field.Name() == "canvassed_at", field.Name() == "if_none_since":
 			m.Set(field, protoreflect.ValueOfUint64(1))
 		}
 		if inner != nil {

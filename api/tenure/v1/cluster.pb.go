@@ -722,7 +722,11 @@ type StatusResponse struct {
 	Unled uint32 `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
 	// Up to five of those that are vacant or keep changing hands.
 	SomeUnled []*StatusResponse_Unled `protobuf:"bytes,25,rep,name=some_unled,json=someUnled,proto3" json:"some_unled,omitempty"`
-	Granting  *Granting               `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
+	// Absent just after an election.
+	Risks *Risks `protobuf:"bytes,70,opt,name=risks,proto3" json:"risks,omitempty"`
+	// By prefix, and shown as the pauses are.
+	Policies []*Policy `protobuf:"bytes,71,rep,name=policies,proto3" json:"policies,omitempty"`
+	Granting *Granting `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
 	// Absent unless an operator has asked for it, or this leader has looked at the balance.
 	Rebalancing *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	// By prefix. A caller whose certificate names prefixes is shown those that bear on its shards.
@@ -865,6 +869,20 @@ func (x *StatusResponse) GetUnled() uint32 {
 func (x *StatusResponse) GetSomeUnled() []*StatusResponse_Unled {
 	if x != nil {
 		return x.SomeUnled
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetRisks() *Risks {
+	if x != nil {
+		return x.Risks
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetPolicies() []*Policy {
+	if x != nil {
+		return x.Policies
 	}
 	return nil
 }
@@ -3427,7 +3445,7 @@ var File_tenure_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x15tenure/v1/fleet.proto\"\xe8\x01\n" +
+	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xe8\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3483,7 +3501,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xda\a\n" +
+	"\rStatusRequest\"\xb1\b\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3500,7 +3518,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06leases\x18\v \x01(\rR\x06leases\x12\x14\n" +
 	"\x05unled\x18\f \x01(\rR\x05unled\x12>\n" +
 	"\n" +
-	"some_unled\x18\x19 \x03(\v2\x1f.tenure.v1.StatusResponse.UnledR\tsomeUnled\x12/\n" +
+	"some_unled\x18\x19 \x03(\v2\x1f.tenure.v1.StatusResponse.UnledR\tsomeUnled\x12&\n" +
+	"\x05risks\x18F \x01(\v2\x10.tenure.v1.RisksR\x05risks\x12-\n" +
+	"\bpolicies\x18G \x03(\v2\x11.tenure.v1.PolicyR\bpolicies\x12/\n" +
 	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\x129\n" +
 	"\vrebalancing\x18\xa0\x01 \x01(\v2\x16.tenure.v1.RebalancingR\vrebalancing\x12)\n" +
 	"\x06pauses\x18\xaa\x01 \x03(\v2\x10.tenure.v1.PauseR\x06pauses\x12'\n" +
@@ -3774,9 +3794,11 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*Healing_Spare)(nil),             // 51: tenure.v1.Healing.Spare
 	(*Healing_Dead)(nil),              // 52: tenure.v1.Healing.Dead
 	(*durationpb.Duration)(nil),       // 53: google.protobuf.Duration
-	(*Rebalancing)(nil),               // 54: tenure.v1.Rebalancing
-	(*Pause)(nil),                     // 55: tenure.v1.Pause
-	(*Fleet)(nil),                     // 56: tenure.v1.Fleet
+	(*Risks)(nil),                     // 54: tenure.v1.Risks
+	(*Policy)(nil),                    // 55: tenure.v1.Policy
+	(*Rebalancing)(nil),               // 56: tenure.v1.Rebalancing
+	(*Pause)(nil),                     // 57: tenure.v1.Pause
+	(*Fleet)(nil),                     // 58: tenure.v1.Fleet
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
@@ -3791,78 +3813,80 @@ var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	4,  // 9: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 10: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
 	49, // 11: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
-	13, // 12: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	54, // 13: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
-	55, // 14: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
-	56, // 15: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
-	9,  // 16: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
-	27, // 17: tenure.v1.StatusResponse.healing:type_name -> tenure.v1.Healing
-	10, // 18: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
-	53, // 19: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
-	4,  // 20: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	50, // 21: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	50, // 22: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	50, // 23: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 24: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 25: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 26: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	53, // 27: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
-	53, // 28: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
-	51, // 29: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
-	53, // 30: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
-	53, // 31: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
-	53, // 32: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
-	52, // 33: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
-	33, // 34: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
-	2,  // 35: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 36: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 37: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 38: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 39: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	42, // 40: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	22, // 41: tenure.v1.Description.build:type_name -> tenure.v1.Build
-	3,  // 42: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	22, // 43: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
-	53, // 44: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
-	7,  // 45: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	14, // 46: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	16, // 47: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	18, // 48: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	20, // 49: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	23, // 50: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
-	25, // 51: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
-	11, // 52: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
-	28, // 53: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	34, // 54: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
-	36, // 55: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
-	38, // 56: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
-	40, // 57: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	43, // 58: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	29, // 59: tenure.v1.ClusterService.NoteBackup:input_type -> tenure.v1.NoteBackupRequest
-	45, // 60: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	47, // 61: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 62: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	15, // 63: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	17, // 64: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	19, // 65: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	21, // 66: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	24, // 67: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
-	26, // 68: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
-	12, // 69: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
-	31, // 70: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	35, // 71: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
-	37, // 72: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
-	39, // 73: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
-	41, // 74: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	44, // 75: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	30, // 76: tenure.v1.ClusterService.NoteBackup:output_type -> tenure.v1.NoteBackupResponse
-	46, // 77: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	48, // 78: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	62, // [62:79] is the sub-list for method output_type
-	45, // [45:62] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	54, // 12: tenure.v1.StatusResponse.risks:type_name -> tenure.v1.Risks
+	55, // 13: tenure.v1.StatusResponse.policies:type_name -> tenure.v1.Policy
+	13, // 14: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
+	56, // 15: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
+	57, // 16: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
+	58, // 17: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
+	9,  // 18: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
+	27, // 19: tenure.v1.StatusResponse.healing:type_name -> tenure.v1.Healing
+	10, // 20: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
+	53, // 21: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	4,  // 22: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	50, // 23: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	50, // 24: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	50, // 25: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	4,  // 26: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	4,  // 27: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 28: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	53, // 29: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
+	53, // 30: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
+	51, // 31: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
+	53, // 32: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
+	53, // 33: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
+	53, // 34: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
+	52, // 35: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
+	33, // 36: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	2,  // 37: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 38: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 39: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 40: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 41: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	42, // 42: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	22, // 43: tenure.v1.Description.build:type_name -> tenure.v1.Build
+	3,  // 44: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	22, // 45: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
+	53, // 46: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
+	7,  // 47: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	14, // 48: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	16, // 49: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	18, // 50: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	20, // 51: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	23, // 52: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
+	25, // 53: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
+	11, // 54: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
+	28, // 55: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	34, // 56: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	36, // 57: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	38, // 58: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
+	40, // 59: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	43, // 60: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	29, // 61: tenure.v1.ClusterService.NoteBackup:input_type -> tenure.v1.NoteBackupRequest
+	45, // 62: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	47, // 63: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 64: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	15, // 65: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	17, // 66: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	19, // 67: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	21, // 68: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	24, // 69: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
+	26, // 70: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
+	12, // 71: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	31, // 72: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	35, // 73: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	37, // 74: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	39, // 75: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
+	41, // 76: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	44, // 77: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	30, // 78: tenure.v1.ClusterService.NoteBackup:output_type -> tenure.v1.NoteBackupResponse
+	46, // 79: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	48, // 80: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	64, // [64:81] is the sub-list for method output_type
+	47, // [47:64] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -3872,6 +3896,7 @@ func file_tenure_v1_cluster_proto_init() {
 	}
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_fleet_proto_init()
+	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	file_tenure_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	file_tenure_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}

@@ -40,12 +40,13 @@ func (c *Candidacy) Hash() uint64 {
 }
 
 func (r *StandRequest) validate() *Refusal {
-	named, digested := len(r.GetCandidacies())+len(r.GetWithdrawn()) > 0, r.GetAsBefore() != nil
+	named, digested := len(r.GetCandidacies())+len(r.GetWithdrawn())+len(r.GetRestarted()) > 0, r.GetAsBefore() != nil
 	if named && digested || r.GetWithdrawAll() && (named || digested) {
 		return Refuse(Reason_INVALID, "a stand has names, or as_before, or withdraw_all, and this has more than one")
 	}
 	return cmp.Or(ValidName("node", r.GetNode()),
 		atMost("candidacies in as_before", int(r.GetAsBefore().GetCount()), MaxDigested),
 		validShards(r.GetCandidacies(), (*Candidacy).GetShard, MaxShards),
-		validShards(r.GetWithdrawn(), itself, MaxShards))
+		validShards(r.GetWithdrawn(), itself, MaxShards),
+		validShards(r.GetRestarted(), itself, MaxShards))
 }

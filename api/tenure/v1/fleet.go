@@ -51,9 +51,9 @@ func (r *RetireRequest) validate() *Refusal {
 
 func (r *FindLeasesRequest) validate() *Refusal {
 	switch {
-	case r.GetUnled() == (r.GetNode() != ""):
-		return Refuse(Reason_INVALID, "ask for the unled shards or for those of a node, and not both")
-	case r.Unled:
+	case r.GetUnled() && r.AtRisk, (r.GetUnled() || r.GetAtRisk()) == (r.GetNode() != ""):
+		return Refuse(Reason_INVALID, "ask for just one of the unled shards, those at risk, and those of a node")
+	case r.Node == "":
 		return validPage(r)
 	}
 	return cmp.Or(ValidName("node", r.Node), validPage(r))

@@ -37,7 +37,7 @@ func (c *Call) Kind() Kind {
 		if r.Stand.GetWithdrawAll() {
 			return Kind{Grants, candidacies, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}
 		}
-		shards := len(r.Stand.GetCandidacies()) + len(r.Stand.GetWithdrawn())
+		shards := len(r.Stand.GetCandidacies()) + len(r.Stand.GetWithdrawn()) + len(r.Stand.GetRestarted())
 		return Kind{Grants, 1 + shards/8 + int(r.Stand.GetAsBefore().GetCount())/64, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}
 	case *Call_Bid:
 		return Kind{Grants, 1 + len(r.Bid.GetBids())/8, ByNode, Idempotent, Diskless}
@@ -51,14 +51,24 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1 + len(r.ReleaseMany.GetShards())/4, ByNode, AtMostOnce, Logged}
 	case *Call_Leave:
 		return Kind{Grants, 1, ByNode, Idempotent, Diskless}
+	case *Call_Quorum: // The leader logs the holders' answers, and not the call.
+		by := ByOperator
+		if r.Quorum.GetNode() != "" {
+			by = ByNode
+		}
+		return Kind{Grants, 1 + len(r.Quorum.GetShards())/4, by, Idempotent, Dated}
+	case *Call_Follows: // A token says for which marks it speaks, however late it comes.
+		return Kind{Grants, 1 + len(r.Follows.GetShards())/8, ByNode, AtMostOnce, Logged}
+	case *Call_AcceptShardLoss:
+		return Kind{Grants, 1 + len(r.AcceptShardLoss.GetShards())/4, ByOperator, Idempotent, Logged | Dated}
 	case *Call_Rebalance:
 		if r.Rebalance.GetMode() == RebalanceRequest_DRY_RUN {
 			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
 		}
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged | Dated}
-	case *Call_Move, *Call_Drain, *Call_Ban, *Call_SetSpares, *Call_Pause, *Call_Resume:
+	case *Call_Move, *Call_Drain, *Call_Ban, *Call_SetSpares, *Call_Pause, *Call_Resume, *Call_Policy:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged | Dated}
-	case *Call_Forget:
+	case *Call_Forget, *Call_Rebuilt:
 		return Kind{Grants, candidacies, ByOperator, Idempotent, Logged | Dated}
 	case *Call_Revoke: // It names a token, which can be revoked only once.
 		return Kind{Grants, 1, ByOperator, AtMostOnce, Logged}

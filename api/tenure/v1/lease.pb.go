@@ -96,9 +96,13 @@ type Lease struct {
 	Candidates []*Lease_Candidate `protobuf:"bytes,8,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// Why nobody leads the shard, in words that may change. Empty if it is led.
 	WhyUnled string `protobuf:"bytes,9,opt,name=why_unled,json=whyUnled,proto3" json:"why_unled,omitempty"`
-	// The bound that its candidates have asked for, and the last known position, from which that is measured.
+	// The bound that its candidates have asked for, and the known position, which the next holder must reach or be that near to.
 	MaxLag        *uint64 `protobuf:"varint,10,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
 	KnownPosition uint64  `protobuf:"varint,11,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
+	KnownEpoch    uint64  `protobuf:"varint,12,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	Quorum        *Quorum `protobuf:"bytes,13,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	// Why the shard could not fail over if its holder died now, in words that may change. Empty if no reason is known.
+	WhyAtRisk string `protobuf:"bytes,14,opt,name=why_at_risk,json=whyAtRisk,proto3" json:"why_at_risk,omitempty"`
 	// Of a vacant shard, as far as the leader remembers: who held it last, and how that ended.
 	LastHolder string    `protobuf:"bytes,170,opt,name=last_holder,json=lastHolder,proto3" json:"last_holder,omitempty"`
 	Failover   *Failover `protobuf:"bytes,171,opt,name=failover,proto3" json:"failover,omitempty"`
@@ -221,6 +225,27 @@ func (x *Lease) GetKnownPosition() uint64 {
 		return x.KnownPosition
 	}
 	return 0
+}
+
+func (x *Lease) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *Lease) GetQuorum() *Quorum {
+	if x != nil {
+		return x.Quorum
+	}
+	return nil
+}
+
+func (x *Lease) GetWhyAtRisk() string {
+	if x != nil {
+		return x.WhyAtRisk
+	}
+	return ""
 }
 
 func (x *Lease) GetLastHolder() string {
@@ -1141,8 +1166,9 @@ func (x *ListLeasesResponse) GetNext() string {
 type FindLeasesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Exactly one of these two is required.
+	// Exactly one of these three is required.
 	Unled         bool   `protobuf:"varint,2,opt,name=unled,proto3" json:"unled,omitempty"`
+	AtRisk        bool   `protobuf:"varint,6,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
 	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	After         string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -1190,6 +1216,13 @@ func (x *FindLeasesRequest) GetPrefix() string {
 func (x *FindLeasesRequest) GetUnled() bool {
 	if x != nil {
 		return x.Unled
+	}
+	return false
+}
+
+func (x *FindLeasesRequest) GetAtRisk() bool {
+	if x != nil {
+		return x.AtRisk
 	}
 	return false
 }
@@ -1274,8 +1307,8 @@ type MoveRequest struct {
 	// Optional, and the same in every copy: a revision from the status. If the shard has been moved since, or has come
 	// into use since, this changes nothing, and is TOO_OLD unless things already are as it asks. So a late copy undoes nothing.
 	IfNoneSince *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
-	// If true, the node gets the shard at any position, whatever the max_lag. If false, it is only preferred among the furthest.
-	// If absent, it is true just if the shard is vacant or its lease is revoked. It needs a cluster at version 9.
+	// If true, the node gets the shard at any position, whatever the max_lag. It must still answer, and its position becomes the
+	// known one. If false or absent, it is only preferred among the furthest.
 	AcceptLoss    *bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3,oneof" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1666,6 +1699,11 @@ type Lease_Candidate struct {
 	Live bool `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
 	// What it last bid in this vacancy. For the holder of a shard with a max_lag, the last known position.
 	Position *uint64 `protobuf:"varint,3,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	Epoch    *uint64 `protobuf:"varint,5,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	// It gives bare numbers, and a failover has marked it: it is known to have the shard's history only up to this position.
+	ProvenTo *uint64 `protobuf:"varint,6,opt,name=proven_to,json=provenTo,proto3,oneof" json:"proven_to,omitempty"`
+	// It is a member of the quorum, and has restarted since the known position was read.
+	Restarted bool `protobuf:"varint,7,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// How many of its leases of the shard have lately ended without being asked for or planned.
 	Failures      uint32 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1721,6 +1759,27 @@ func (x *Lease_Candidate) GetPosition() uint64 {
 		return *x.Position
 	}
 	return 0
+}
+
+func (x *Lease_Candidate) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
+func (x *Lease_Candidate) GetProvenTo() uint64 {
+	if x != nil && x.ProvenTo != nil {
+		return *x.ProvenTo
+	}
+	return 0
+}
+
+func (x *Lease_Candidate) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
 }
 
 func (x *Lease_Candidate) GetFailures() uint32 {
@@ -1838,7 +1897,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\"\x85\x06\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xe5\a\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1853,7 +1912,11 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\twhy_unled\x18\t \x01(\tR\bwhyUnled\x12\x1c\n" +
 	"\amax_lag\x18\n" +
 	" \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12%\n" +
-	"\x0eknown_position\x18\v \x01(\x04R\rknownPosition\x12 \n" +
+	"\x0eknown_position\x18\v \x01(\x04R\rknownPosition\x12\x1f\n" +
+	"\vknown_epoch\x18\f \x01(\x04R\n" +
+	"knownEpoch\x12)\n" +
+	"\x06quorum\x18\r \x01(\v2\x11.tenure.v1.QuorumR\x06quorum\x12\x1e\n" +
+	"\vwhy_at_risk\x18\x0e \x01(\tR\twhyAtRisk\x12 \n" +
 	"\vlast_holder\x18\xaa\x01 \x01(\tR\n" +
 	"lastHolder\x120\n" +
 	"\bfailover\x18\xab\x01 \x01(\v2\x13.tenure.v1.FailoverR\bfailover\x12\x19\n" +
@@ -1861,13 +1924,19 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\aunknown\x18\xad\x01 \x01(\bR\aunknown\x12\x1d\n" +
 	"\tpromoting\x18\xae\x01 \x01(\bR\tpromoting\x12(\n" +
 	"\x0fholder_expected\x18\xaf\x01 \x01(\bR\x0eholderExpected\x12=\n" +
-	"\frestored_ago\x18\xb0\x01 \x01(\v2\x19.google.protobuf.DurationR\vrestoredAgo\x1a}\n" +
+	"\frestored_ago\x18\xb0\x01 \x01(\v2\x19.google.protobuf.DurationR\vrestoredAgo\x1a\xf0\x01\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1f\n" +
-	"\bposition\x18\x03 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x19\n" +
+	"\x05epoch\x18\x05 \x01(\x04H\x01R\x05epoch\x88\x01\x01\x12 \n" +
+	"\tproven_to\x18\x06 \x01(\x04H\x02R\bprovenTo\x88\x01\x01\x12\x1c\n" +
+	"\trestarted\x18\a \x01(\bR\trestarted\x12\x1a\n" +
 	"\bfailures\x18\x04 \x01(\rR\bfailuresB\v\n" +
-	"\t_positionB\n" +
+	"\t_positionB\b\n" +
+	"\x06_epochB\f\n" +
+	"\n" +
+	"_proven_toB\n" +
 	"\n" +
 	"\b_max_lag\"\xa8\x01\n" +
 	"\x0eAcquireRequest\x12\x14\n" +
@@ -1932,10 +2001,11 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"R\n" +
 	"\x12ListLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x81\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x9a\x01\n" +
 	"\x11FindLeasesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05unled\x18\x02 \x01(\bR\x05unled\x12\x12\n" +
+	"\x05unled\x18\x02 \x01(\bR\x05unled\x12\x17\n" +
+	"\aat_risk\x18\x06 \x01(\bR\x06atRisk\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\"R\n" +
@@ -1973,7 +2043,8 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x06age_us\x18\b \x01(\x04R\x05ageUs\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
-	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xd6\b\n" +
+	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xa9\n" +
+	"\n" +
 	"\fLeaseService\x12@\n" +
 	"\aAcquire\x12\x19.tenure.v1.AcquireRequest\x1a\x1a.tenure.v1.AcquireResponse\x12=\n" +
 	"\x06Accept\x12\x18.tenure.v1.AcceptRequest\x1a\x19.tenure.v1.AcceptResponse\x12:\n" +
@@ -1989,6 +2060,10 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x06Resume\x12\x18.tenure.v1.ResumeRequest\x1a\x19.tenure.v1.ResumeResponse\x12=\n" +
 	"\x06Retire\x12\x18.tenure.v1.RetireRequest\x1a\x19.tenure.v1.RetireResponse\x127\n" +
 	"\x04Move\x12\x16.tenure.v1.MoveRequest\x1a\x17.tenure.v1.MoveResponse\x12=\n" +
+	"\x06Quorum\x12\x18.tenure.v1.QuorumRequest\x1a\x19.tenure.v1.QuorumResponse\x12=\n" +
+	"\x06Policy\x12\x18.tenure.v1.PolicyRequest\x1a\x19.tenure.v1.PolicyResponse\x12S\n" +
+	"\n" +
+	"AcceptLoss\x12!.tenure.v1.AcceptShardLossRequest\x1a\".tenure.v1.AcceptShardLossResponse\x12=\n" +
 	"\x06Revoke\x12\x18.tenure.v1.RevokeRequest\x1a\x19.tenure.v1.RevokeResponse\x12F\n" +
 	"\tRebalance\x12\x1b.tenure.v1.RebalanceRequest\x1a\x1c.tenure.v1.RebalanceResponse\x12<\n" +
 	"\x05Watch\x12\x17.tenure.v1.WatchRequest\x1a\x18.tenure.v1.WatchResponse0\x01B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
@@ -2008,103 +2083,117 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 var file_tenure_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tenure_v1_lease_proto_goTypes = []any{
-	(ReleaseRequest_Why)(0),      // 0: tenure.v1.ReleaseRequest.Why
-	(*Lease)(nil),                // 1: tenure.v1.Lease
-	(*AcquireRequest)(nil),       // 2: tenure.v1.AcquireRequest
-	(*AcquireResponse)(nil),      // 3: tenure.v1.AcquireResponse
-	(*AcceptRequest)(nil),        // 4: tenure.v1.AcceptRequest
-	(*AcceptResponse)(nil),       // 5: tenure.v1.AcceptResponse
-	(*RenewRequest)(nil),         // 6: tenure.v1.RenewRequest
-	(*RenewResponse)(nil),        // 7: tenure.v1.RenewResponse
-	(*ReleaseRequest)(nil),       // 8: tenure.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),      // 9: tenure.v1.ReleaseResponse
-	(*ReleaseManyRequest)(nil),   // 10: tenure.v1.ReleaseManyRequest
-	(*ReleaseManyResponse)(nil),  // 11: tenure.v1.ReleaseManyResponse
-	(*GetLeaseRequest)(nil),      // 12: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),         // 13: tenure.v1.CheckRequest
-	(*CheckResponse)(nil),        // 14: tenure.v1.CheckResponse
-	(*ListLeasesRequest)(nil),    // 15: tenure.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),   // 16: tenure.v1.ListLeasesResponse
-	(*FindLeasesRequest)(nil),    // 17: tenure.v1.FindLeasesRequest
-	(*FindLeasesResponse)(nil),   // 18: tenure.v1.FindLeasesResponse
-	(*MoveRequest)(nil),          // 19: tenure.v1.MoveRequest
-	(*MoveResponse)(nil),         // 20: tenure.v1.MoveResponse
-	(*RevokeRequest)(nil),        // 21: tenure.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 22: tenure.v1.RevokeResponse
-	(*WatchRequest)(nil),         // 23: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),        // 24: tenure.v1.WatchResponse
-	(*Lease_Candidate)(nil),      // 25: tenure.v1.Lease.Candidate
-	(*RenewRequest_Held)(nil),    // 26: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil), // 27: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),  // 28: google.protobuf.Duration
-	(*Failover)(nil),             // 29: tenure.v1.Failover
-	(*Description)(nil),          // 30: tenure.v1.Description
-	(*FailoversRequest)(nil),     // 31: tenure.v1.FailoversRequest
-	(*PauseRequest)(nil),         // 32: tenure.v1.PauseRequest
-	(*ResumeRequest)(nil),        // 33: tenure.v1.ResumeRequest
-	(*RetireRequest)(nil),        // 34: tenure.v1.RetireRequest
-	(*RebalanceRequest)(nil),     // 35: tenure.v1.RebalanceRequest
-	(*FailoversResponse)(nil),    // 36: tenure.v1.FailoversResponse
-	(*PauseResponse)(nil),        // 37: tenure.v1.PauseResponse
-	(*ResumeResponse)(nil),       // 38: tenure.v1.ResumeResponse
-	(*RetireResponse)(nil),       // 39: tenure.v1.RetireResponse
-	(*RebalanceResponse)(nil),    // 40: tenure.v1.RebalanceResponse
+	(ReleaseRequest_Why)(0),         // 0: tenure.v1.ReleaseRequest.Why
+	(*Lease)(nil),                   // 1: tenure.v1.Lease
+	(*AcquireRequest)(nil),          // 2: tenure.v1.AcquireRequest
+	(*AcquireResponse)(nil),         // 3: tenure.v1.AcquireResponse
+	(*AcceptRequest)(nil),           // 4: tenure.v1.AcceptRequest
+	(*AcceptResponse)(nil),          // 5: tenure.v1.AcceptResponse
+	(*RenewRequest)(nil),            // 6: tenure.v1.RenewRequest
+	(*RenewResponse)(nil),           // 7: tenure.v1.RenewResponse
+	(*ReleaseRequest)(nil),          // 8: tenure.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 9: tenure.v1.ReleaseResponse
+	(*ReleaseManyRequest)(nil),      // 10: tenure.v1.ReleaseManyRequest
+	(*ReleaseManyResponse)(nil),     // 11: tenure.v1.ReleaseManyResponse
+	(*GetLeaseRequest)(nil),         // 12: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),            // 13: tenure.v1.CheckRequest
+	(*CheckResponse)(nil),           // 14: tenure.v1.CheckResponse
+	(*ListLeasesRequest)(nil),       // 15: tenure.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 16: tenure.v1.ListLeasesResponse
+	(*FindLeasesRequest)(nil),       // 17: tenure.v1.FindLeasesRequest
+	(*FindLeasesResponse)(nil),      // 18: tenure.v1.FindLeasesResponse
+	(*MoveRequest)(nil),             // 19: tenure.v1.MoveRequest
+	(*MoveResponse)(nil),            // 20: tenure.v1.MoveResponse
+	(*RevokeRequest)(nil),           // 21: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),          // 22: tenure.v1.RevokeResponse
+	(*WatchRequest)(nil),            // 23: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),           // 24: tenure.v1.WatchResponse
+	(*Lease_Candidate)(nil),         // 25: tenure.v1.Lease.Candidate
+	(*RenewRequest_Held)(nil),       // 26: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil),    // 27: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),     // 28: google.protobuf.Duration
+	(*Quorum)(nil),                  // 29: tenure.v1.Quorum
+	(*Failover)(nil),                // 30: tenure.v1.Failover
+	(*Description)(nil),             // 31: tenure.v1.Description
+	(*FailoversRequest)(nil),        // 32: tenure.v1.FailoversRequest
+	(*PauseRequest)(nil),            // 33: tenure.v1.PauseRequest
+	(*ResumeRequest)(nil),           // 34: tenure.v1.ResumeRequest
+	(*RetireRequest)(nil),           // 35: tenure.v1.RetireRequest
+	(*QuorumRequest)(nil),           // 36: tenure.v1.QuorumRequest
+	(*PolicyRequest)(nil),           // 37: tenure.v1.PolicyRequest
+	(*AcceptShardLossRequest)(nil),  // 38: tenure.v1.AcceptShardLossRequest
+	(*RebalanceRequest)(nil),        // 39: tenure.v1.RebalanceRequest
+	(*FailoversResponse)(nil),       // 40: tenure.v1.FailoversResponse
+	(*PauseResponse)(nil),           // 41: tenure.v1.PauseResponse
+	(*ResumeResponse)(nil),          // 42: tenure.v1.ResumeResponse
+	(*RetireResponse)(nil),          // 43: tenure.v1.RetireResponse
+	(*QuorumResponse)(nil),          // 44: tenure.v1.QuorumResponse
+	(*PolicyResponse)(nil),          // 45: tenure.v1.PolicyResponse
+	(*AcceptShardLossResponse)(nil), // 46: tenure.v1.AcceptShardLossResponse
+	(*RebalanceResponse)(nil),       // 47: tenure.v1.RebalanceResponse
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
 	28, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
 	25, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
-	29, // 2: tenure.v1.Lease.failover:type_name -> tenure.v1.Failover
-	28, // 3: tenure.v1.Lease.restored_ago:type_name -> google.protobuf.Duration
-	28, // 4: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	28, // 5: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	26, // 6: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 7: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	0,  // 8: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	1,  // 9: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 10: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 11: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	27, // 12: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	30, // 13: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
-	1,  // 14: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 15: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 16: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 17: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 18: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 19: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
-	12, // 20: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	13, // 21: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	15, // 22: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	17, // 23: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
-	31, // 24: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
-	32, // 25: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
-	33, // 26: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
-	34, // 27: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
-	19, // 28: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	21, // 29: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	35, // 30: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
-	23, // 31: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 32: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 33: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 34: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 35: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	11, // 36: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
-	1,  // 37: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	14, // 38: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	16, // 39: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	18, // 40: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
-	36, // 41: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
-	37, // 42: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
-	38, // 43: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
-	39, // 44: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
-	20, // 45: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	22, // 46: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	40, // 47: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
-	24, // 48: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	32, // [32:49] is the sub-list for method output_type
-	15, // [15:32] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	29, // 2: tenure.v1.Lease.quorum:type_name -> tenure.v1.Quorum
+	30, // 3: tenure.v1.Lease.failover:type_name -> tenure.v1.Failover
+	28, // 4: tenure.v1.Lease.restored_ago:type_name -> google.protobuf.Duration
+	28, // 5: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	28, // 6: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 7: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	0,  // 8: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	0,  // 9: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	1,  // 10: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 11: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 12: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	27, // 13: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	31, // 14: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	1,  // 15: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 16: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 17: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 18: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 19: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 20: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
+	12, // 21: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	13, // 22: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	15, // 23: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	17, // 24: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
+	32, // 25: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
+	33, // 26: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
+	34, // 27: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
+	35, // 28: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
+	19, // 29: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	36, // 30: tenure.v1.LeaseService.Quorum:input_type -> tenure.v1.QuorumRequest
+	37, // 31: tenure.v1.LeaseService.Policy:input_type -> tenure.v1.PolicyRequest
+	38, // 32: tenure.v1.LeaseService.AcceptLoss:input_type -> tenure.v1.AcceptShardLossRequest
+	21, // 33: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	39, // 34: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	23, // 35: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 36: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 37: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 38: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 39: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	11, // 40: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
+	1,  // 41: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	14, // 42: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	16, // 43: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	18, // 44: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
+	40, // 45: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
+	41, // 46: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
+	42, // 47: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
+	43, // 48: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
+	20, // 49: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	44, // 50: tenure.v1.LeaseService.Quorum:output_type -> tenure.v1.QuorumResponse
+	45, // 51: tenure.v1.LeaseService.Policy:output_type -> tenure.v1.PolicyResponse
+	46, // 52: tenure.v1.LeaseService.AcceptLoss:output_type -> tenure.v1.AcceptShardLossResponse
+	22, // 53: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	47, // 54: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	24, // 55: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	36, // [36:56] is the sub-list for method output_type
+	16, // [16:36] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -2115,6 +2204,7 @@ func file_tenure_v1_lease_proto_init() {
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
 	file_tenure_v1_fleet_proto_init()
+	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tenure_v1_lease_proto_msgTypes[18].OneofWrappers = []any{}
 	file_tenure_v1_lease_proto_msgTypes[22].OneofWrappers = []any{}

@@ -33,6 +33,9 @@ const (
 	LeaseService_Resume_FullMethodName      = "/tenure.v1.LeaseService/Resume"
 	LeaseService_Retire_FullMethodName      = "/tenure.v1.LeaseService/Retire"
 	LeaseService_Move_FullMethodName        = "/tenure.v1.LeaseService/Move"
+	LeaseService_Quorum_FullMethodName      = "/tenure.v1.LeaseService/Quorum"
+	LeaseService_Policy_FullMethodName      = "/tenure.v1.LeaseService/Policy"
+	LeaseService_AcceptLoss_FullMethodName  = "/tenure.v1.LeaseService/AcceptLoss"
 	LeaseService_Revoke_FullMethodName      = "/tenure.v1.LeaseService/Revoke"
 	LeaseService_Rebalance_FullMethodName   = "/tenure.v1.LeaseService/Rebalance"
 	LeaseService_Watch_FullMethodName       = "/tenure.v1.LeaseService/Watch"
@@ -60,7 +63,7 @@ type LeaseServiceClient interface {
 	// Check succeeds only if the token is the shard's live one.
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 	List(ctx context.Context, in *ListLeasesRequest, opts ...grpc.CallOption) (*ListLeasesResponse, error)
-	// Find lists the shards that count as unled, with the reasons, or those that one node holds.
+	// Find lists the shards that count as unled, or those that could not fail over, with the reasons; or those that one node holds.
 	Find(ctx context.Context, in *FindLeasesRequest, opts ...grpc.CallOption) (*FindLeasesResponse, error)
 	// Failovers tells of the latest ends of leases. Every server keeps them in memory, so they outlive an election.
 	Failovers(ctx context.Context, in *FailoversRequest, opts ...grpc.CallOption) (*FailoversResponse, error)
@@ -76,6 +79,11 @@ type LeaseServiceClient interface {
 	// instead, or the named node has not caught up within 5 s of the release, the move is called off, and the furthest candidate is chosen.
 	// Only a move that accepts the loss gives the shard to a replica that is behind.
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error)
+	// Quorum says on how many replicas each confirmed write of some shards is. A failover then loses none of those.
+	Quorum(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumResponse, error)
+	Policy(ctx context.Context, in *PolicyRequest, opts ...grpc.CallOption) (*PolicyResponse, error)
+	// AcceptLoss ends the waits of many vacant shards, as a Move that accepts the loss does of one.
+	AcceptLoss(ctx context.Context, in *AcceptShardLossRequest, opts ...grpc.CallOption) (*AcceptShardLossResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
@@ -235,6 +243,36 @@ func (c *leaseServiceClient) Move(ctx context.Context, in *MoveRequest, opts ...
 	return out, nil
 }
 
+func (c *leaseServiceClient) Quorum(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(QuorumResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Quorum_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) Policy(ctx context.Context, in *PolicyRequest, opts ...grpc.CallOption) (*PolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PolicyResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Policy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) AcceptLoss(ctx context.Context, in *AcceptShardLossRequest, opts ...grpc.CallOption) (*AcceptShardLossResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptShardLossResponse)
+	err := c.cc.Invoke(ctx, LeaseService_AcceptLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaseServiceClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeResponse)
@@ -296,7 +334,7 @@ type LeaseServiceServer interface {
 	// Check succeeds only if the token is the shard's live one.
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	List(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
-	// Find lists the shards that count as unled, with the reasons, or those that one node holds.
+	// Find lists the shards that count as unled, or those that could not fail over, with the reasons; or those that one node holds.
 	Find(context.Context, *FindLeasesRequest) (*FindLeasesResponse, error)
 	// Failovers tells of the latest ends of leases. Every server keeps them in memory, so they outlive an election.
 	Failovers(context.Context, *FailoversRequest) (*FailoversResponse, error)
@@ -312,6 +350,11 @@ type LeaseServiceServer interface {
 	// instead, or the named node has not caught up within 5 s of the release, the move is called off, and the furthest candidate is chosen.
 	// Only a move that accepts the loss gives the shard to a replica that is behind.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
+	// Quorum says on how many replicas each confirmed write of some shards is. A failover then loses none of those.
+	Quorum(context.Context, *QuorumRequest) (*QuorumResponse, error)
+	Policy(context.Context, *PolicyRequest) (*PolicyResponse, error)
+	// AcceptLoss ends the waits of many vacant shards, as a Move that accepts the loss does of one.
+	AcceptLoss(context.Context, *AcceptShardLossRequest) (*AcceptShardLossResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
@@ -372,6 +415,15 @@ func (UnimplementedLeaseServiceServer) Retire(context.Context, *RetireRequest) (
 }
 func (UnimplementedLeaseServiceServer) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Move not implemented")
+}
+func (UnimplementedLeaseServiceServer) Quorum(context.Context, *QuorumRequest) (*QuorumResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Quorum not implemented")
+}
+func (UnimplementedLeaseServiceServer) Policy(context.Context, *PolicyRequest) (*PolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Policy not implemented")
+}
+func (UnimplementedLeaseServiceServer) AcceptLoss(context.Context, *AcceptShardLossRequest) (*AcceptShardLossResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
 }
 func (UnimplementedLeaseServiceServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -655,6 +707,60 @@ func _LeaseService_Move_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LeaseService_Quorum_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QuorumRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Quorum(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Quorum_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Quorum(ctx, req.(*QuorumRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_Policy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Policy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Policy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Policy(ctx, req.(*PolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptShardLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).AcceptLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_AcceptLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).AcceptLoss(ctx, req.(*AcceptShardLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LeaseService_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -764,6 +870,18 @@ var LeaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Move",
 			Handler:    _LeaseService_Move_Handler,
+		},
+		{
+			MethodName: "Quorum",
+			Handler:    _LeaseService_Quorum_Handler,
+		},
+		{
+			MethodName: "Policy",
+			Handler:    _LeaseService_Policy_Handler,
+		},
+		{
+			MethodName: "AcceptLoss",
+			Handler:    _LeaseService_AcceptLoss_Handler,
 		},
 		{
 			MethodName: "Revoke",

@@ -37,7 +37,10 @@ type RegisterRequest struct {
 	// The same in every copy: a revision that the caller has been told. If the node has registered since, other than by a copy of
 	// this request, it is TOO_OLD: ask again with the refusal's revision. So a request that was delayed until its sender
 	// had been replaced supersedes nobody. Without this a request can create a name, and is TOO_OLD for one that the cluster has.
-	IfNoneSince   *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	IfNoneSince *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	// Optional: a number that changes whenever any of the node's replicas may have lost data, as at a reboot or a restart of the database.
+	// A registration counts as a restart of every replica, for their quorums, unless it gives the same one as the last. It needs version 10.
+	Generation    uint64 `protobuf:"fixed64,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +113,13 @@ func (x *RegisterRequest) GetHeartbeatInterval() *durationpb.Duration {
 func (x *RegisterRequest) GetIfNoneSince() uint64 {
 	if x != nil && x.IfNoneSince != nil {
 		return *x.IfNoneSince
+	}
+	return 0
+}
+
+func (x *RegisterRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -690,7 +700,10 @@ type StandRequest struct {
 	// thousands of nodes, as the Go client does. See journal/kept-candidacies.md.
 	AsBefore *CandidacyDigest `protobuf:"bytes,130,opt,name=as_before,json=asBefore,proto3" json:"as_before,omitempty"`
 	// Alone: withdraw every candidacy, and have the cluster keep them for as_before. It is for a node that is about to stop.
-	WithdrawAll   bool `protobuf:"varint,131,opt,name=withdraw_all,json=withdrawAll,proto3" json:"withdraw_all,omitempty"`
+	WithdrawAll bool `protobuf:"varint,131,opt,name=withdraw_all,json=withdrawAll,proto3" json:"withdraw_all,omitempty"`
+	// The shards whose replicas have restarted under this incarnation, and so may have lost data. At most 4,096. Decline each until
+	// this has been answered, and accept no invitation that came before. It may go with candidacies and withdrawn, and needs version 10.
+	Restarted     []string `protobuf:"bytes,6,rep,name=restarted,proto3" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +785,13 @@ func (x *StandRequest) GetWithdrawAll() bool {
 		return x.WithdrawAll
 	}
 	return false
+}
+
+func (x *StandRequest) GetRestarted() []string {
+	if x != nil {
+		return x.Restarted
+	}
+	return nil
 }
 
 type CandidacyDigest struct {
@@ -871,6 +891,9 @@ type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Bid for each of these shards. It is vacant, or rebalancing may move it, or else this node holds it.
 	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
+	// So many of the canvass, from the first, are vacant. A replica that could still receive writes from the last holder must stop
+	// receiving before it is read for one of those, if its position is a bare number or a holder may outlast its lease.
+	Vacant uint32 `protobuf:"varint,5,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
 	// Finish the work under these tokens, and release them.
@@ -916,6 +939,13 @@ func (x *Notice) GetCanvass() []string {
 		return x.Canvass
 	}
 	return nil
+}
+
+func (x *Notice) GetVacant() uint32 {
+	if x != nil {
+		return x.Vacant
+	}
+	return 0
 }
 
 func (x *Notice) GetInvite() []string {
@@ -1460,8 +1490,13 @@ func (x *HeartbeatResponse_Orphan) GetToken() uint64 {
 type BidRequest_Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// How far the node's replica has got. The furthest wins, unless it has failed to lead the shard several times in a row.
+	// How far the node's replica has got, counting all that it has received. The highest epoch wins, and then the highest position.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The last token that the replica's data holds, or zero if it has none yet. A holder stores its token in the replicated data
+	// before any other write. With no epoch the position is a bare number.
+	Epoch *uint64 `protobuf:"varint,7,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	// The bare number never forks: a replica with a higher one has every write that is worth keeping.
+	Ordered bool `protobuf:"varint,8,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	// The replica is down, or cannot lead the shard now. It is asked again for up to 5 s before a replica that may be behind it is chosen.
 	// A node that is only slow to find its position must not decline: it is waited for.
 	Decline bool `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
@@ -1473,6 +1508,7 @@ type BidRequest_Bid struct {
 	// one has succeeded. A drain or a move then waits for that, and canvasses the new holder to find out.
 	Following bool `protobuf:"varint,5,opt,name=following,proto3" json:"following,omitempty"`
 	// Optional: the holder has taken its last write, and is about to release. Then canvassed_at is the lease's token.
+	// With a decline, it says that the replica is sound but its position could not be read. The shard then waits for this node.
 	Last          bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1520,6 +1556,20 @@ func (x *BidRequest_Bid) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *BidRequest_Bid) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
+func (x *BidRequest_Bid) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
 }
 
 func (x *BidRequest_Bid) GetDecline() bool {
@@ -1655,7 +1705,7 @@ var File_tenure_v1_node_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15tenure/v1/fleet.proto\"\xf7\x01\n" +
+	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\x97\x02\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1663,7 +1713,10 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12H\n" +
 	"\x12heartbeat_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x11heartbeatInterval\x12'\n" +
-	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"generation\x18\a \x01(\x06R\n" +
+	"generationB\x10\n" +
 	"\x0e_if_none_since\"I\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x13\n" +
@@ -1710,7 +1763,7 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x05unfit\x18\x03 \x01(\bR\x05unfit\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
 	"\n" +
-	"\b_max_lag\"\x97\x02\n" +
+	"\b_max_lag\"\xb5\x02\n" +
 	"\fStandRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x126\n" +
@@ -1719,28 +1772,33 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\x128\n" +
 	"\tas_before\x18\x82\x01 \x01(\v2\x1a.tenure.v1.CandidacyDigestR\basBefore\x12\"\n" +
-	"\fwithdraw_all\x18\x83\x01 \x01(\bR\vwithdrawAll\"9\n" +
+	"\fwithdraw_all\x18\x83\x01 \x01(\bR\vwithdrawAll\x12\x1c\n" +
+	"\trestarted\x18\x06 \x03(\tR\trestarted\"9\n" +
 	"\x0fCandidacyDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x0f\n" +
-	"\rStandResponse\"l\n" +
+	"\rStandResponse\"\x84\x01\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
+	"\x06vacant\x18\x05 \x01(\rR\x06vacant\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
 	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9a\x02\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd9\x02\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xa6\x01\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xe5\x01\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
+	"\x05epoch\x18\a \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12\x18\n" +
+	"\aordered\x18\b \x01(\bR\aordered\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\x12!\n" +
 	"\fcanvassed_at\x18\x04 \x01(\x04R\vcanvassedAt\x12\x1c\n" +
 	"\tfollowing\x18\x05 \x01(\bR\tfollowing\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\r\n" +
+	"\x04last\x18\x06 \x01(\bR\x04lastB\b\n" +
+	"\x06_epoch\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -1774,7 +1832,7 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"#\n" +
 	"\rLeaveResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done2\xd1\x04\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done2\xd5\x05\n" +
 	"\vNodeService\x12C\n" +
 	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
 	"\n" +
@@ -1782,7 +1840,9 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x1b.tenure.v1.HeartbeatRequest\x1a\x1c.tenure.v1.HeartbeatResponse\x12:\n" +
 	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x12=\n" +
 	"\x06Forget\x12\x18.tenure.v1.ForgetRequest\x1a\x19.tenure.v1.ForgetResponse\x124\n" +
-	"\x03Bid\x12\x15.tenure.v1.BidRequest\x1a\x16.tenure.v1.BidResponse\x12A\n" +
+	"\x03Bid\x12\x15.tenure.v1.BidRequest\x1a\x16.tenure.v1.BidResponse\x12@\n" +
+	"\aRebuilt\x12\x19.tenure.v1.RebuiltRequest\x1a\x1a.tenure.v1.RebuiltResponse\x12@\n" +
+	"\aFollows\x12\x19.tenure.v1.FollowsRequest\x1a\x1a.tenure.v1.FollowsResponse\x12A\n" +
 	"\x04List\x12\x1b.tenure.v1.ListNodesRequest\x1a\x1c.tenure.v1.ListNodesResponse\x12:\n" +
 	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponse\x12:\n" +
 	"\x05Leave\x12\x17.tenure.v1.LeaveRequest\x1a\x18.tenure.v1.LeaveResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
@@ -1826,7 +1886,11 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*ListNodesResponse_Node)(nil),   // 22: tenure.v1.ListNodesResponse.Node
 	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
 	(*ForgetRequest)(nil),            // 24: tenure.v1.ForgetRequest
-	(*ForgetResponse)(nil),           // 25: tenure.v1.ForgetResponse
+	(*RebuiltRequest)(nil),           // 25: tenure.v1.RebuiltRequest
+	(*FollowsRequest)(nil),           // 26: tenure.v1.FollowsRequest
+	(*ForgetResponse)(nil),           // 27: tenure.v1.ForgetResponse
+	(*RebuiltResponse)(nil),          // 28: tenure.v1.RebuiltResponse
+	(*FollowsResponse)(nil),          // 29: tenure.v1.FollowsResponse
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
 	23, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
@@ -1843,20 +1907,24 @@ var file_tenure_v1_node_proto_depIdxs = []int32{
 	8,  // 11: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
 	24, // 12: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
 	12, // 13: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	14, // 14: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	16, // 15: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	18, // 16: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
-	1,  // 17: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 18: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 19: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 20: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	25, // 21: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
-	13, // 22: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	15, // 23: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	17, // 24: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	19, // 25: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
+	25, // 14: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
+	26, // 15: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
+	14, // 16: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	16, // 17: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	18, // 18: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 19: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 20: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 21: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 22: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	27, // 23: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	13, // 24: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	28, // 25: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
+	29, // 26: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
+	15, // 27: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	17, // 28: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	19, // 29: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	19, // [19:30] is the sub-list for method output_type
+	8,  // [8:19] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1868,6 +1936,7 @@ func file_tenure_v1_node_proto_init() {
 		return
 	}
 	file_tenure_v1_fleet_proto_init()
+	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_node_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[2].OneofWrappers = []any{
 		(*DeregisterRequest_ReleaseAll)(nil),
@@ -1876,6 +1945,7 @@ func file_tenure_v1_node_proto_init() {
 	file_tenure_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tenure_v1_node_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -25,6 +25,8 @@ const (
 	NodeService_Stand_FullMethodName      = "/tenure.v1.NodeService/Stand"
 	NodeService_Forget_FullMethodName     = "/tenure.v1.NodeService/Forget"
 	NodeService_Bid_FullMethodName        = "/tenure.v1.NodeService/Bid"
+	NodeService_Rebuilt_FullMethodName    = "/tenure.v1.NodeService/Rebuilt"
+	NodeService_Follows_FullMethodName    = "/tenure.v1.NodeService/Follows"
 	NodeService_List_FullMethodName       = "/tenure.v1.NodeService/List"
 	NodeService_Drain_FullMethodName      = "/tenure.v1.NodeService/Drain"
 	NodeService_Leave_FullMethodName      = "/tenure.v1.NodeService/Leave"
@@ -65,6 +67,9 @@ type NodeServiceClient interface {
 	// its leases have run out. A node that returns must register again, and its incarnation and tokens still rise.
 	Forget(ctx context.Context, in *ForgetRequest, opts ...grpc.CallOption) (*ForgetResponse, error)
 	Bid(ctx context.Context, in *BidRequest, opts ...grpc.CallOption) (*BidResponse, error)
+	// Rebuilt and Follows end the marks of replicas that give bare numbers. The first is an operator's word, and the second the node's own.
+	Rebuilt(ctx context.Context, in *RebuiltRequest, opts ...grpc.CallOption) (*RebuiltResponse, error)
+	Follows(ctx context.Context, in *FollowsRequest, opts ...grpc.CallOption) (*FollowsResponse, error)
 	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
@@ -148,6 +153,26 @@ func (c *nodeServiceClient) Bid(ctx context.Context, in *BidRequest, opts ...grp
 	return out, nil
 }
 
+func (c *nodeServiceClient) Rebuilt(ctx context.Context, in *RebuiltRequest, opts ...grpc.CallOption) (*RebuiltResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RebuiltResponse)
+	err := c.cc.Invoke(ctx, NodeService_Rebuilt_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeServiceClient) Follows(ctx context.Context, in *FollowsRequest, opts ...grpc.CallOption) (*FollowsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FollowsResponse)
+	err := c.cc.Invoke(ctx, NodeService_Follows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeServiceClient) List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListNodesResponse)
@@ -213,6 +238,9 @@ type NodeServiceServer interface {
 	// its leases have run out. A node that returns must register again, and its incarnation and tokens still rise.
 	Forget(context.Context, *ForgetRequest) (*ForgetResponse, error)
 	Bid(context.Context, *BidRequest) (*BidResponse, error)
+	// Rebuilt and Follows end the marks of replicas that give bare numbers. The first is an operator's word, and the second the node's own.
+	Rebuilt(context.Context, *RebuiltRequest) (*RebuiltResponse, error)
+	Follows(context.Context, *FollowsRequest) (*FollowsResponse, error)
 	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
@@ -253,6 +281,12 @@ func (UnimplementedNodeServiceServer) Forget(context.Context, *ForgetRequest) (*
 }
 func (UnimplementedNodeServiceServer) Bid(context.Context, *BidRequest) (*BidResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Bid not implemented")
+}
+func (UnimplementedNodeServiceServer) Rebuilt(context.Context, *RebuiltRequest) (*RebuiltResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rebuilt not implemented")
+}
+func (UnimplementedNodeServiceServer) Follows(context.Context, *FollowsRequest) (*FollowsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Follows not implemented")
 }
 func (UnimplementedNodeServiceServer) List(context.Context, *ListNodesRequest) (*ListNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -392,6 +426,42 @@ func _NodeService_Bid_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_Rebuilt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebuiltRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Rebuilt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Rebuilt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Rebuilt(ctx, req.(*RebuiltRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _NodeService_Follows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FollowsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Follows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Follows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Follows(ctx, req.(*FollowsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _NodeService_List_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListNodesRequest)
 	if err := dec(in); err != nil {
@@ -476,6 +546,14 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Bid",
 			Handler:    _NodeService_Bid_Handler,
+		},
+		{
+			MethodName: "Rebuilt",
+			Handler:    _NodeService_Rebuilt_Handler,
+		},
+		{
+			MethodName: "Follows",
+			Handler:    _NodeService_Follows_Handler,
 		},
 		{
 			MethodName: "List",

@@ -128,6 +128,11 @@ type Call struct {
 	//	*Call_Upgrade
 	//	*Call_SetSpares
 	//	*Call_Keyspace
+	//	*Call_Quorum
+	//	*Call_Policy
+	//	*Call_AcceptShardLoss
+	//	*Call_Rebuilt
+	//	*Call_Follows
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -574,6 +579,51 @@ func (x *Call) GetKeyspace() *KeyspaceRequest {
 	return nil
 }
 
+func (x *Call) GetQuorum() *QuorumRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Quorum); ok {
+			return x.Quorum
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetPolicy() *PolicyRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Policy); ok {
+			return x.Policy
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetAcceptShardLoss() *AcceptShardLossRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_AcceptShardLoss); ok {
+			return x.AcceptShardLoss
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetRebuilt() *RebuiltRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Rebuilt); ok {
+			return x.Rebuilt
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetFollows() *FollowsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Follows); ok {
+			return x.Follows
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -742,6 +792,26 @@ type Call_Keyspace struct {
 	Keyspace *KeyspaceRequest `protobuf:"bytes,280,opt,name=keyspace,proto3,oneof"`
 }
 
+type Call_Quorum struct {
+	Quorum *QuorumRequest `protobuf:"bytes,70,opt,name=quorum,proto3,oneof"`
+}
+
+type Call_Policy struct {
+	Policy *PolicyRequest `protobuf:"bytes,71,opt,name=policy,proto3,oneof"`
+}
+
+type Call_AcceptShardLoss struct {
+	AcceptShardLoss *AcceptShardLossRequest `protobuf:"bytes,72,opt,name=accept_shard_loss,json=acceptShardLoss,proto3,oneof"`
+}
+
+type Call_Rebuilt struct {
+	Rebuilt *RebuiltRequest `protobuf:"bytes,73,opt,name=rebuilt,proto3,oneof"`
+}
+
+type Call_Follows struct {
+	Follows *FollowsRequest `protobuf:"bytes,74,opt,name=follows,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -824,6 +894,16 @@ func (*Call_SetSpares) isCall_Request() {}
 
 func (*Call_Keyspace) isCall_Request() {}
 
+func (*Call_Quorum) isCall_Request() {}
+
+func (*Call_Policy) isCall_Request() {}
+
+func (*Call_AcceptShardLoss) isCall_Request() {}
+
+func (*Call_Rebuilt) isCall_Request() {}
+
+func (*Call_Follows) isCall_Request() {}
+
 // A ConfirmRequest asks the leader for Answer.read_index, and waits for no disk. A server sends one for all the
 // reads that it has gathered, for all of its watchers, or for a backup.
 type ConfirmRequest struct {
@@ -903,6 +983,8 @@ type Answer struct {
 	//	*Answer_Rebalance
 	//	*Answer_Upgrade
 	//	*Answer_Keyspace
+	//	*Answer_AcceptShardLoss
+	//	*Answer_Rebuilt
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1225,6 +1307,24 @@ func (x *Answer) GetKeyspace() *KeyspaceResponse {
 	return nil
 }
 
+func (x *Answer) GetAcceptShardLoss() *AcceptShardLossResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_AcceptShardLoss); ok {
+			return x.AcceptShardLoss
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetRebuilt() *RebuiltResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Rebuilt); ok {
+			return x.Rebuilt
+		}
+	}
+	return nil
+}
+
 type isAnswer_Response interface {
 	isAnswer_Response()
 }
@@ -1341,6 +1441,14 @@ type Answer_Keyspace struct {
 	Keyspace *KeyspaceResponse `protobuf:"bytes,280,opt,name=keyspace,proto3,oneof"`
 }
 
+type Answer_AcceptShardLoss struct {
+	AcceptShardLoss *AcceptShardLossResponse `protobuf:"bytes,72,opt,name=accept_shard_loss,json=acceptShardLoss,proto3,oneof"`
+}
+
+type Answer_Rebuilt struct {
+	Rebuilt *RebuiltResponse `protobuf:"bytes,73,opt,name=rebuilt,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Response() {}
 
 func (*Answer_Heartbeat) isAnswer_Response() {}
@@ -1396,6 +1504,10 @@ func (*Answer_Rebalance) isAnswer_Response() {}
 func (*Answer_Upgrade) isAnswer_Response() {}
 
 func (*Answer_Keyspace) isAnswer_Response() {}
+
+func (*Answer_AcceptShardLoss) isAnswer_Response() {}
+
+func (*Answer_Rebuilt) isAnswer_Response() {}
 
 type Delivery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1630,9 +1742,9 @@ var File_tenure_v1_session_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
+	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\x1a\x1atenure/v1/succession.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x91\x13\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xb8\x15\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
@@ -1687,9 +1799,14 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\aupgrade\x18\xfb\x01 \x01(\v2\x19.tenure.v1.UpgradeRequestH\x00R\aupgrade\x12=\n" +
 	"\n" +
 	"set_spares\x18\xfc\x01 \x01(\v2\x1b.tenure.v1.SetSparesRequestH\x00R\tsetSpares\x129\n" +
-	"\bkeyspace\x18\x98\x02 \x01(\v2\x1a.tenure.v1.KeyspaceRequestH\x00R\bkeyspaceB\t\n" +
+	"\bkeyspace\x18\x98\x02 \x01(\v2\x1a.tenure.v1.KeyspaceRequestH\x00R\bkeyspace\x122\n" +
+	"\x06quorum\x18F \x01(\v2\x18.tenure.v1.QuorumRequestH\x00R\x06quorum\x122\n" +
+	"\x06policy\x18G \x01(\v2\x18.tenure.v1.PolicyRequestH\x00R\x06policy\x12O\n" +
+	"\x11accept_shard_loss\x18H \x01(\v2!.tenure.v1.AcceptShardLossRequestH\x00R\x0facceptShardLoss\x125\n" +
+	"\arebuilt\x18I \x01(\v2\x19.tenure.v1.RebuiltRequestH\x00R\arebuilt\x125\n" +
+	"\afollows\x18J \x01(\v2\x19.tenure.v1.FollowsRequestH\x00R\afollowsB\t\n" +
 	"\arequestJ\x04\b\x1a\x10\x1b\"\x10\n" +
-	"\x0eConfirmRequest\"\xad\r\n" +
+	"\x0eConfirmRequest\"\xb7\x0e\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1728,7 +1845,9 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x05leave\x18\xa1\x01 \x01(\v2\x18.tenure.v1.LeaveResponseH\x00R\x05leave\x12=\n" +
 	"\trebalance\x18\xa2\x01 \x01(\v2\x1c.tenure.v1.RebalanceResponseH\x00R\trebalance\x127\n" +
 	"\aupgrade\x18\xfb\x01 \x01(\v2\x1a.tenure.v1.UpgradeResponseH\x00R\aupgrade\x12:\n" +
-	"\bkeyspace\x18\x98\x02 \x01(\v2\x1b.tenure.v1.KeyspaceResponseH\x00R\bkeyspaceB\n" +
+	"\bkeyspace\x18\x98\x02 \x01(\v2\x1b.tenure.v1.KeyspaceResponseH\x00R\bkeyspace\x12P\n" +
+	"\x11accept_shard_loss\x18H \x01(\v2\".tenure.v1.AcceptShardLossResponseH\x00R\x0facceptShardLoss\x126\n" +
+	"\arebuilt\x18I \x01(\v2\x1a.tenure.v1.RebuiltResponseH\x00R\arebuiltB\n" +
 	"\n" +
 	"\bresponse\"\xce\x01\n" +
 	"\bDelivery\x12+\n" +
@@ -1764,84 +1883,91 @@ func file_tenure_v1_session_proto_rawDescGZIP() []byte {
 
 var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tenure_v1_session_proto_goTypes = []any{
-	(*Calls)(nil),               // 0: tenure.v1.Calls
-	(*Call)(nil),                // 1: tenure.v1.Call
-	(*ConfirmRequest)(nil),      // 2: tenure.v1.ConfirmRequest
-	(*Answer)(nil),              // 3: tenure.v1.Answer
-	(*Delivery)(nil),            // 4: tenure.v1.Delivery
-	(*Credit)(nil),              // 5: tenure.v1.Credit
-	(*View)(nil),                // 6: tenure.v1.View
-	(*Certificate)(nil),         // 7: tenure.v1.Certificate
-	(*HeartbeatRequest)(nil),    // 8: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),     // 9: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),        // 10: tenure.v1.StandRequest
-	(*BidRequest)(nil),          // 11: tenure.v1.BidRequest
-	(*AcquireRequest)(nil),      // 12: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),        // 13: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),      // 14: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),     // 15: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),        // 16: tenure.v1.CheckRequest
-	(*PutRequest)(nil),          // 17: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),       // 18: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),      // 19: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),     // 20: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),   // 21: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),    // 22: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),         // 23: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),        // 24: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),       // 25: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),      // 26: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),      // 27: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),       // 28: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),     // 29: tenure.v1.TransferRequest
-	(*AcceptRequest)(nil),       // 30: tenure.v1.AcceptRequest
-	(*DeregisterRequest)(nil),   // 31: tenure.v1.DeregisterRequest
-	(*RevokeRequest)(nil),       // 32: tenure.v1.RevokeRequest
-	(*PauseRequest)(nil),        // 33: tenure.v1.PauseRequest
-	(*ResumeRequest)(nil),       // 34: tenure.v1.ResumeRequest
-	(*ForgetRequest)(nil),       // 35: tenure.v1.ForgetRequest
-	(*RetireRequest)(nil),       // 36: tenure.v1.RetireRequest
-	(*FindLeasesRequest)(nil),   // 37: tenure.v1.FindLeasesRequest
-	(*FailoversRequest)(nil),    // 38: tenure.v1.FailoversRequest
-	(*AcceptLossRequest)(nil),   // 39: tenure.v1.AcceptLossRequest
-	(*BanRequest)(nil),          // 40: tenure.v1.BanRequest
-	(*BansRequest)(nil),         // 41: tenure.v1.BansRequest
-	(*ReleaseManyRequest)(nil),  // 42: tenure.v1.ReleaseManyRequest
-	(*LeaveRequest)(nil),        // 43: tenure.v1.LeaveRequest
-	(*RebalanceRequest)(nil),    // 44: tenure.v1.RebalanceRequest
-	(*UpgradeRequest)(nil),      // 45: tenure.v1.UpgradeRequest
-	(*SetSparesRequest)(nil),    // 46: tenure.v1.SetSparesRequest
-	(*KeyspaceRequest)(nil),     // 47: tenure.v1.KeyspaceRequest
-	(*Refusal)(nil),             // 48: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),   // 49: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),    // 50: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),     // 51: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),       // 52: tenure.v1.RenewResponse
-	(*Lease)(nil),               // 53: tenure.v1.Lease
-	(*WriteResponse)(nil),       // 54: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),     // 55: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),    // 56: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil),  // 57: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),   // 58: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),       // 59: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),      // 60: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),     // 61: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),     // 62: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),      // 63: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),    // 64: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),      // 65: tenure.v1.AcceptResponse
-	(*RetireResponse)(nil),      // 66: tenure.v1.RetireResponse
-	(*FindLeasesResponse)(nil),  // 67: tenure.v1.FindLeasesResponse
-	(*FailoversResponse)(nil),   // 68: tenure.v1.FailoversResponse
-	(*AcceptLossResponse)(nil),  // 69: tenure.v1.AcceptLossResponse
-	(*BansResponse)(nil),        // 70: tenure.v1.BansResponse
-	(*ReleaseManyResponse)(nil), // 71: tenure.v1.ReleaseManyResponse
-	(*LeaveResponse)(nil),       // 72: tenure.v1.LeaveResponse
-	(*RebalanceResponse)(nil),   // 73: tenure.v1.RebalanceResponse
-	(*UpgradeResponse)(nil),     // 74: tenure.v1.UpgradeResponse
-	(*KeyspaceResponse)(nil),    // 75: tenure.v1.KeyspaceResponse
-	(*Notice)(nil),              // 76: tenure.v1.Notice
-	(*Configuration)(nil),       // 77: tenure.v1.Configuration
+	(*Calls)(nil),                   // 0: tenure.v1.Calls
+	(*Call)(nil),                    // 1: tenure.v1.Call
+	(*ConfirmRequest)(nil),          // 2: tenure.v1.ConfirmRequest
+	(*Answer)(nil),                  // 3: tenure.v1.Answer
+	(*Delivery)(nil),                // 4: tenure.v1.Delivery
+	(*Credit)(nil),                  // 5: tenure.v1.Credit
+	(*View)(nil),                    // 6: tenure.v1.View
+	(*Certificate)(nil),             // 7: tenure.v1.Certificate
+	(*HeartbeatRequest)(nil),        // 8: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),         // 9: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),            // 10: tenure.v1.StandRequest
+	(*BidRequest)(nil),              // 11: tenure.v1.BidRequest
+	(*AcquireRequest)(nil),          // 12: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),            // 13: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),          // 14: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),         // 15: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),            // 16: tenure.v1.CheckRequest
+	(*PutRequest)(nil),              // 17: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),           // 18: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),          // 19: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),         // 20: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),       // 21: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),        // 22: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),             // 23: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),            // 24: tenure.v1.DrainRequest
+	(*StatusRequest)(nil),           // 25: tenure.v1.StatusRequest
+	(*HistoryRequest)(nil),          // 26: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),          // 27: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),           // 28: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),         // 29: tenure.v1.TransferRequest
+	(*AcceptRequest)(nil),           // 30: tenure.v1.AcceptRequest
+	(*DeregisterRequest)(nil),       // 31: tenure.v1.DeregisterRequest
+	(*RevokeRequest)(nil),           // 32: tenure.v1.RevokeRequest
+	(*PauseRequest)(nil),            // 33: tenure.v1.PauseRequest
+	(*ResumeRequest)(nil),           // 34: tenure.v1.ResumeRequest
+	(*ForgetRequest)(nil),           // 35: tenure.v1.ForgetRequest
+	(*RetireRequest)(nil),           // 36: tenure.v1.RetireRequest
+	(*FindLeasesRequest)(nil),       // 37: tenure.v1.FindLeasesRequest
+	(*FailoversRequest)(nil),        // 38: tenure.v1.FailoversRequest
+	(*AcceptLossRequest)(nil),       // 39: tenure.v1.AcceptLossRequest
+	(*BanRequest)(nil),              // 40: tenure.v1.BanRequest
+	(*BansRequest)(nil),             // 41: tenure.v1.BansRequest
+	(*ReleaseManyRequest)(nil),      // 42: tenure.v1.ReleaseManyRequest
+	(*LeaveRequest)(nil),            // 43: tenure.v1.LeaveRequest
+	(*RebalanceRequest)(nil),        // 44: tenure.v1.RebalanceRequest
+	(*UpgradeRequest)(nil),          // 45: tenure.v1.UpgradeRequest
+	(*SetSparesRequest)(nil),        // 46: tenure.v1.SetSparesRequest
+	(*KeyspaceRequest)(nil),         // 47: tenure.v1.KeyspaceRequest
+	(*QuorumRequest)(nil),           // 48: tenure.v1.QuorumRequest
+	(*PolicyRequest)(nil),           // 49: tenure.v1.PolicyRequest
+	(*AcceptShardLossRequest)(nil),  // 50: tenure.v1.AcceptShardLossRequest
+	(*RebuiltRequest)(nil),          // 51: tenure.v1.RebuiltRequest
+	(*FollowsRequest)(nil),          // 52: tenure.v1.FollowsRequest
+	(*Refusal)(nil),                 // 53: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),       // 54: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),        // 55: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),         // 56: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),           // 57: tenure.v1.RenewResponse
+	(*Lease)(nil),                   // 58: tenure.v1.Lease
+	(*WriteResponse)(nil),           // 59: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),         // 60: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),        // 61: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),      // 62: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),       // 63: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),           // 64: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),          // 65: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),         // 66: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),         // 67: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),          // 68: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),        // 69: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),          // 70: tenure.v1.AcceptResponse
+	(*RetireResponse)(nil),          // 71: tenure.v1.RetireResponse
+	(*FindLeasesResponse)(nil),      // 72: tenure.v1.FindLeasesResponse
+	(*FailoversResponse)(nil),       // 73: tenure.v1.FailoversResponse
+	(*AcceptLossResponse)(nil),      // 74: tenure.v1.AcceptLossResponse
+	(*BansResponse)(nil),            // 75: tenure.v1.BansResponse
+	(*ReleaseManyResponse)(nil),     // 76: tenure.v1.ReleaseManyResponse
+	(*LeaveResponse)(nil),           // 77: tenure.v1.LeaveResponse
+	(*RebalanceResponse)(nil),       // 78: tenure.v1.RebalanceResponse
+	(*UpgradeResponse)(nil),         // 79: tenure.v1.UpgradeResponse
+	(*KeyspaceResponse)(nil),        // 80: tenure.v1.KeyspaceResponse
+	(*AcceptShardLossResponse)(nil), // 81: tenure.v1.AcceptShardLossResponse
+	(*RebuiltResponse)(nil),         // 82: tenure.v1.RebuiltResponse
+	(*Notice)(nil),                  // 83: tenure.v1.Notice
+	(*Configuration)(nil),           // 84: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1887,46 +2013,53 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	45, // 40: tenure.v1.Call.upgrade:type_name -> tenure.v1.UpgradeRequest
 	46, // 41: tenure.v1.Call.set_spares:type_name -> tenure.v1.SetSparesRequest
 	47, // 42: tenure.v1.Call.keyspace:type_name -> tenure.v1.KeyspaceRequest
-	48, // 43: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	49, // 44: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	50, // 45: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	51, // 46: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	52, // 47: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	53, // 48: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	54, // 49: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	55, // 50: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	56, // 51: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	57, // 52: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	58, // 53: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	59, // 54: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	60, // 55: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	61, // 56: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	62, // 57: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	63, // 58: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	64, // 59: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	65, // 60: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	66, // 61: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
-	67, // 62: tenure.v1.Answer.find_leases:type_name -> tenure.v1.FindLeasesResponse
-	68, // 63: tenure.v1.Answer.failovers:type_name -> tenure.v1.FailoversResponse
-	69, // 64: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
-	70, // 65: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
-	71, // 66: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
-	72, // 67: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
-	73, // 68: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
-	74, // 69: tenure.v1.Answer.upgrade:type_name -> tenure.v1.UpgradeResponse
-	75, // 70: tenure.v1.Answer.keyspace:type_name -> tenure.v1.KeyspaceResponse
-	3,  // 71: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	76, // 72: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	6,  // 73: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	5,  // 74: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	77, // 75: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 76: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	4,  // 77: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	77, // [77:78] is the sub-list for method output_type
-	76, // [76:77] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	48, // 43: tenure.v1.Call.quorum:type_name -> tenure.v1.QuorumRequest
+	49, // 44: tenure.v1.Call.policy:type_name -> tenure.v1.PolicyRequest
+	50, // 45: tenure.v1.Call.accept_shard_loss:type_name -> tenure.v1.AcceptShardLossRequest
+	51, // 46: tenure.v1.Call.rebuilt:type_name -> tenure.v1.RebuiltRequest
+	52, // 47: tenure.v1.Call.follows:type_name -> tenure.v1.FollowsRequest
+	53, // 48: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	54, // 49: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	55, // 50: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	56, // 51: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	57, // 52: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	58, // 53: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	59, // 54: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	60, // 55: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	61, // 56: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	62, // 57: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	63, // 58: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	64, // 59: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	65, // 60: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	66, // 61: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	67, // 62: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	68, // 63: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	69, // 64: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	70, // 65: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	71, // 66: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
+	72, // 67: tenure.v1.Answer.find_leases:type_name -> tenure.v1.FindLeasesResponse
+	73, // 68: tenure.v1.Answer.failovers:type_name -> tenure.v1.FailoversResponse
+	74, // 69: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	75, // 70: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
+	76, // 71: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
+	77, // 72: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
+	78, // 73: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
+	79, // 74: tenure.v1.Answer.upgrade:type_name -> tenure.v1.UpgradeResponse
+	80, // 75: tenure.v1.Answer.keyspace:type_name -> tenure.v1.KeyspaceResponse
+	81, // 76: tenure.v1.Answer.accept_shard_loss:type_name -> tenure.v1.AcceptShardLossResponse
+	82, // 77: tenure.v1.Answer.rebuilt:type_name -> tenure.v1.RebuiltResponse
+	3,  // 78: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	83, // 79: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	6,  // 80: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	5,  // 81: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	84, // 82: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 83: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	4,  // 84: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	84, // [84:85] is the sub-list for method output_type
+	83, // [83:84] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1942,6 +2075,7 @@ func file_tenure_v1_session_proto_init() {
 	file_tenure_v1_meta_proto_init()
 	file_tenure_v1_node_proto_init()
 	file_tenure_v1_refusal_proto_init()
+	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_session_proto_msgTypes[1].OneofWrappers = []any{
 		(*Call_Heartbeat)(nil),
 		(*Call_Register)(nil),
@@ -1984,6 +2118,11 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Upgrade)(nil),
 		(*Call_SetSpares)(nil),
 		(*Call_Keyspace)(nil),
+		(*Call_Quorum)(nil),
+		(*Call_Policy)(nil),
+		(*Call_AcceptShardLoss)(nil),
+		(*Call_Rebuilt)(nil),
+		(*Call_Follows)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[3].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -2014,6 +2153,8 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_Rebalance)(nil),
 		(*Answer_Upgrade)(nil),
 		(*Answer_Keyspace)(nil),
+		(*Answer_AcceptShardLoss)(nil),
+		(*Answer_Rebuilt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

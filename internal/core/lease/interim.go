@@ -79,7 +79,7 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 		i.foreseeRevocation(k.Revoke)
 	case *wire.Command_Expire:
 		i.revision += uint64(len(k.Expire.Tokens)) // Its leases are of a node that was warned, or are no longer its own.
-	case *wire.Command_Reached, *wire.Command_Learned, *wire.Command_Rebalanced, *wire.Command_EndUnconfirmed: // They bear only on the choice of a holder.
+	case *wire.Command_Reached, *wire.Command_Learned, *wire.Command_Reported, *wire.Command_Rebalanced, *wire.Command_EndUnconfirmed: // They bear only on the choice of a holder.
 	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
 	case *wire.Command_Remind: // Its leases are of a node that was suspected, or are no longer its own.
 	case *wire.Command_Evict: // Its nodes were suspected or have ended, and it spares any that is cleared first.
@@ -122,6 +122,7 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.changing[r.Ban.Name] = true
 	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
 	case *pb.Call_Forget: // As an Evict.
+	case *pb.Call_Policy, *pb.Call_AcceptShardLoss, *pb.Call_Rebuilt, *pb.Call_Follows:
 	case *pb.Call_Pause, *pb.Call_Resume, *pb.Call_Retire, *pb.Call_Keyspace:
 	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_SetSpares, *pb.Call_Put, *pb.Call_Delete:
 	default:

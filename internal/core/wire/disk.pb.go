@@ -263,6 +263,7 @@ type Command struct {
 	//	*Command_Remind
 	//	*Command_Reached
 	//	*Command_Learned
+	//	*Command_Reported
 	//	*Command_CountPauses
 	//	*Command_Pin
 	//	*Command_Bar
@@ -271,7 +272,9 @@ type Command struct {
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The call is a put for which the disks had no room, and has lost its value. It is logged all the same: another copy may
 	// have taken effect, or may be on its way.
-	NoRoom        bool `protobuf:"varint,30,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	NoRoom bool `protobuf:"varint,30,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	// The call is an acquire or an accept, and these say how some of its shards were chosen, in the call's order.
+	Choices       []*Choice `protobuf:"bytes,43,rep,name=choices,proto3" json:"choices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +442,15 @@ func (x *Command) GetLearned() *Learned {
 	return nil
 }
 
+func (x *Command) GetReported() *Reported {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Reported); ok {
+			return x.Reported
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCountPauses() *Pauses {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CountPauses); ok {
@@ -489,6 +501,13 @@ func (x *Command) GetNoRoom() bool {
 		return x.NoRoom
 	}
 	return false
+}
+
+func (x *Command) GetChoices() []*Choice {
+	if x != nil {
+		return x.Choices
+	}
+	return nil
 }
 
 type isCommand_Kind interface {
@@ -553,6 +572,10 @@ type Command_Learned struct {
 	Learned *Learned `protobuf:"bytes,41,opt,name=learned,proto3,oneof"`
 }
 
+type Command_Reported struct {
+	Reported *Reported `protobuf:"bytes,42,opt,name=reported,proto3,oneof"`
+}
+
 type Command_CountPauses struct {
 	CountPauses *Pauses `protobuf:"bytes,170,opt,name=count_pauses,json=countPauses,proto3,oneof"`
 }
@@ -601,6 +624,8 @@ func (*Command_Remind) isCommand_Kind() {}
 func (*Command_Reached) isCommand_Kind() {}
 
 func (*Command_Learned) isCommand_Kind() {}
+
+func (*Command_Reported) isCommand_Kind() {}
 
 func (*Command_CountPauses) isCommand_Kind() {}
 
@@ -2155,9 +2180,12 @@ type Node struct {
 	// Its kept candidacies were not withdrawn, as they are in an orderly stop, and it has not stood since.
 	CutShort bool `protobuf:"varint,140,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
 	// This incarnation has given a position, so its replicas can lag.
-	Positioned    bool `protobuf:"varint,41,opt,name=positioned,proto3" json:"positioned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Positioned bool `protobuf:"varint,41,opt,name=positioned,proto3" json:"positioned,omitempty"`
+	// As in its registration. If that was the same as the one before, this is the incarnation that first gave it.
+	Generation      uint64 `protobuf:"fixed64,42,opt,name=generation,proto3" json:"generation,omitempty"`
+	GenerationSince uint64 `protobuf:"varint,43,opt,name=generation_since,json=generationSince,proto3" json:"generation_since,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -2330,6 +2358,20 @@ func (x *Node) GetPositioned() bool {
 	return false
 }
 
+func (x *Node) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Node) GetGenerationSince() uint64 {
+	if x != nil {
+		return x.GenerationSince
+	}
+	return 0
+}
+
 // Forgotten has a hash of the name and the request id of each registration without a date, of the nodes that one command forgot.
 type Forgotten struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2405,6 +2447,10 @@ type Shard struct {
 	// The move to the successor accepts no loss.
 	HandedOver bool        `protobuf:"varint,24,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	Succession *Succession `protobuf:"bytes,25,opt,name=succession,proto3" json:"succession,omitempty"`
+	// The token of a vacant shard's last lease, if that ended at version 10 or later.
+	LastToken uint64 `protobuf:"varint,26,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
+	// The lease has been revoked for its holder's lateness.
+	Late bool `protobuf:"varint,27,opt,name=late,proto3" json:"late,omitempty"`
 	// It is recorded only because kept candidacies name it, and is not listed.
 	OnlyKept bool `protobuf:"varint,130,opt,name=only_kept,json=onlyKept,proto3" json:"only_kept,omitempty"`
 	// The last holder of a vacant shard that is paused, or has been since it fell vacant. It keeps the shard recorded.
@@ -2548,6 +2594,20 @@ func (x *Shard) GetSuccession() *Succession {
 		return x.Succession
 	}
 	return nil
+}
+
+func (x *Shard) GetLastToken() uint64 {
+	if x != nil {
+		return x.LastToken
+	}
+	return 0
+}
+
+func (x *Shard) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 func (x *Shard) GetOnlyKept() bool {
@@ -3786,7 +3846,7 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"\x9e\x01\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x15wire/succession.proto\"\x9e\x01\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x12\x14\n" +
@@ -3796,7 +3856,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf0\a\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd4\b\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -3811,7 +3871,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0fend_unconfirmed\x18\x82\x01 \x01(\v2\x1b.tenure.wire.EndUnconfirmedH\x00R\x0eendUnconfirmed\x12-\n" +
 	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x120\n" +
 	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x120\n" +
-	"\alearned\x18) \x01(\v2\x14.tenure.wire.LearnedH\x00R\alearned\x129\n" +
+	"\alearned\x18) \x01(\v2\x14.tenure.wire.LearnedH\x00R\alearned\x123\n" +
+	"\breported\x18* \x01(\v2\x15.tenure.wire.ReportedH\x00R\breported\x129\n" +
 	"\fcount_pauses\x18\xaa\x01 \x01(\v2\x13.tenure.wire.PausesH\x00R\vcountPauses\x12%\n" +
 	"\x03pin\x18\xab\x01 \x01(\v2\x10.tenure.wire.PinH\x00R\x03pin\x12)\n" +
 	"\x03bar\x182 \x01(\v2\x15.tenure.v1.BarredNodeH\x00R\x03bar\x12:\n" +
@@ -3820,7 +3881,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"rebalanced\x18\xa0\x01 \x01(\v2\x17.tenure.wire.RebalancedH\x00R\n" +
 	"rebalanced\x12\x17\n" +
-	"\ano_room\x18\x1e \x01(\bR\x06noRoomB\x06\n" +
+	"\ano_room\x18\x1e \x01(\bR\x06noRoom\x12-\n" +
+	"\achoices\x18+ \x03(\v2\x13.tenure.wire.ChoiceR\achoicesB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\x12\x12\n" +
@@ -3975,7 +4037,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Spares\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\"\n" +
 	"\rdead_after_ns\x18\x02 \x01(\x03R\vdeadAfterNs\x12'\n" +
-	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xdc\x06\n" +
+	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xa7\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -4001,7 +4063,11 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\tcut_short\x18\x8c\x01 \x01(\bR\bcutShort\x12\x1e\n" +
 	"\n" +
 	"positioned\x18) \x01(\bR\n" +
-	"positioned\x1ay\n" +
+	"positioned\x12\x1e\n" +
+	"\n" +
+	"generation\x18* \x01(\x06R\n" +
+	"generation\x12)\n" +
+	"\x10generation_since\x18+ \x01(\x04R\x0fgenerationSince\x1ay\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -4012,7 +4078,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"_kept_from\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"\x9e\x04\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\xd1\x04\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -4032,7 +4098,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"handedOver\x127\n" +
 	"\n" +
 	"succession\x18\x19 \x01(\v2\x17.tenure.wire.SuccessionR\n" +
-	"succession\x12\x1c\n" +
+	"succession\x12\x1d\n" +
+	"\n" +
+	"last_token\x18\x1a \x01(\x04R\tlastToken\x12\x12\n" +
+	"\x04late\x18\x1b \x01(\bR\x04late\x12\x1c\n" +
 	"\tonly_kept\x18\x82\x01 \x01(\bR\bonlyKept\x12\x1c\n" +
 	"\tpinned_to\x18\xaa\x01 \x01(\tR\bpinnedTo\x12\x19\n" +
 	"\aretired\x18\xab\x01 \x01(\bR\aretired\"n\n" +
@@ -4163,14 +4232,16 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Orders_Done)(nil),           // 45: tenure.wire.Orders.Done
 	(*Node_Registration)(nil),     // 46: tenure.wire.Node.Registration
 	(*v1.Call)(nil),               // 47: tenure.v1.Call
-	(*v1.BarredNode)(nil),         // 48: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),          // 49: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 50: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 51: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 52: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 53: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 54: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 55: tenure.v1.Ban
+	(*Reported)(nil),              // 48: tenure.wire.Reported
+	(*v1.BarredNode)(nil),         // 49: tenure.v1.BarredNode
+	(*Choice)(nil),                // 50: tenure.wire.Choice
+	(v1.Change_Phase)(0),          // 51: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 52: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 53: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 54: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 55: tenure.v1.Change
+	(*v1.Candidacy)(nil),          // 56: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 57: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
@@ -4188,48 +4259,50 @@ var file_wire_disk_proto_depIdxs = []int32{
 	6,  // 12: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 13: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
 	11, // 14: tenure.wire.Command.learned:type_name -> tenure.wire.Learned
-	12, // 15: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
-	13, // 16: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
-	48, // 17: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
-	17, // 18: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	25, // 19: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	41, // 20: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	42, // 21: tenure.wire.Learned.shards:type_name -> tenure.wire.Learned.Shard
-	43, // 22: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
-	44, // 23: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
-	0,  // 24: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	49, // 25: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	50, // 26: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	20, // 27: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
-	21, // 28: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	24, // 29: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
-	23, // 30: tenure.wire.Head.orders:type_name -> tenure.wire.Orders
-	45, // 31: tenure.wire.Orders.done:type_name -> tenure.wire.Orders.Done
-	51, // 32: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	51, // 33: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	52, // 34: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	53, // 35: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	21, // 36: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	20, // 37: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
-	21, // 38: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
-	27, // 39: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
-	46, // 40: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	31, // 41: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	32, // 42: tenure.wire.Shard.succession:type_name -> tenure.wire.Succession
-	33, // 43: tenure.wire.Succession.doubts:type_name -> tenure.wire.Doubt
-	33, // 44: tenure.wire.Succession.suspended:type_name -> tenure.wire.Doubt
-	54, // 45: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	52, // 46: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	39, // 47: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	21, // 48: tenure.wire.Identity.commit_hint:type_name -> tenure.wire.EntryID
-	55, // 49: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	33, // 50: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
-	33, // 51: tenure.wire.Learned.Shard.suspended:type_name -> tenure.wire.Doubt
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	48, // 15: tenure.wire.Command.reported:type_name -> tenure.wire.Reported
+	12, // 16: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
+	13, // 17: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
+	49, // 18: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	17, // 19: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
+	25, // 20: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
+	50, // 21: tenure.wire.Command.choices:type_name -> tenure.wire.Choice
+	41, // 22: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	42, // 23: tenure.wire.Learned.shards:type_name -> tenure.wire.Learned.Shard
+	43, // 24: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	44, // 25: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	0,  // 26: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	51, // 27: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	52, // 28: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	20, // 29: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
+	21, // 30: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	24, // 31: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
+	23, // 32: tenure.wire.Head.orders:type_name -> tenure.wire.Orders
+	45, // 33: tenure.wire.Orders.done:type_name -> tenure.wire.Orders.Done
+	53, // 34: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	53, // 35: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	54, // 36: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	55, // 37: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	21, // 38: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	20, // 39: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
+	21, // 40: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
+	27, // 41: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
+	46, // 42: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	31, // 43: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	32, // 44: tenure.wire.Shard.succession:type_name -> tenure.wire.Succession
+	33, // 45: tenure.wire.Succession.doubts:type_name -> tenure.wire.Doubt
+	33, // 46: tenure.wire.Succession.suspended:type_name -> tenure.wire.Doubt
+	56, // 47: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	54, // 48: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	39, // 49: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	21, // 50: tenure.wire.Identity.commit_hint:type_name -> tenure.wire.EntryID
+	57, // 51: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	33, // 52: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
+	33, // 53: tenure.wire.Learned.Shard.suspended:type_name -> tenure.wire.Doubt
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -4237,6 +4310,7 @@ func file_wire_disk_proto_init() {
 	if File_wire_disk_proto != nil {
 		return
 	}
+	file_wire_succession_proto_init()
 	file_wire_disk_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Call)(nil),
 		(*Command_Expire)(nil),
@@ -4252,6 +4326,7 @@ func file_wire_disk_proto_init() {
 		(*Command_Remind)(nil),
 		(*Command_Reached)(nil),
 		(*Command_Learned)(nil),
+		(*Command_Reported)(nil),
 		(*Command_CountPauses)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Bar)(nil),

@@ -44,6 +44,20 @@ var introduced = map[protoreflect.FullName]uint32{
 	"tenure.v1.KeyspaceRequest.RAISE": 9,
 	"tenure.wire.Step.EPOCH":          9,
 	"tenure.wire.Step.epoch":          9,
+
+	"tenure.v1.Call.accept_shard_loss":     10,
+	"tenure.v1.Call.follows":               10,
+	"tenure.v1.Call.policy":                10,
+	"tenure.v1.Call.quorum":                10,
+	"tenure.v1.Call.rebuilt":               10,
+	"tenure.v1.RegisterRequest.generation": 10,
+	"tenure.v1.StandRequest.restarted":     10,
+	"tenure.wire.Command.choices":          10,
+	"tenure.wire.Command.reported":         10,
+	"tenure.wire.Node.generation":          10,
+	"tenure.wire.Node.generation_since":    10,
+	"tenure.wire.Shard.last_token":         10,
+	"tenure.wire.Shard.late":               10,
 }
 
 // Build returns the versions of this build.

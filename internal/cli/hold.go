@@ -9,9 +9,12 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"tenure/client"
 	"tenure/internal/cli/sidecar"
@@ -33,10 +36,9 @@ type holdCommand struct {
 	// else the servers, if they agree, give the id. Turn it on after a restore or a recovery. See journal/restores.md.
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
-	// This hook and the two other optional ones are off because only whoever knows the database can write them. Position gains the
-	// promotion of the furthest replica, which was not measured. Turn it on if replicas can lag. See journal/placement.md and
-	// journal/hold.md.
-	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got. The furthest is promoted, so one that is slow is waited for."`
+	// One of these two is required. Without a position any replica is promoted, however far behind, and only the user can say that this is safe.
+	Position   string `placeholder:"COMMAND" help:"Prints how far the replica has got. The furthest is promoted, so one that is slow is waited for. This or --no-position is required."`
+	NoPosition bool   `help:"Any replica may be promoted, as when all share their storage."`
 	// MaxLag gains a bound on the writes that a failover loses. It is off because the shard may then stay unled, and only whoever knows the
 	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
 	MaxLag  *uint64 `placeholder:"N" help:"Promote no replica whose --position is more than this behind the last one known. --position is then also run each second while leading."`
@@ -66,7 +68,7 @@ type holdCommand struct {
 	StopIsFinal bool `help:"--promote can be killed, and --stop cancels whatever it has set going, so an interrupted promotion need not be waited out."`
 }
 
-func (c *holdCommand) Validate() error {
+func (c *holdCommand) Validate(parsed *kong.Context) error {
 	for _, shard := range c.Shards {
 		if shard != strings.Trim(shard, ",") { // It would lead "orders," beside the node that leads "orders".
 			return fmt.Errorf("%q would be a shard with a comma in its name; put only spaces between shards", shard)
@@ -84,12 +86,22 @@ func (c *holdCommand) Validate() error {
 		return errors.New("nothing would stop the database if tenure hold and its watchdog both died. " +
 			"Give --pids COMMAND, which prints the ids of its processes for the kernel to kill, " +
 			"or --fenced if the database itself refuses a leader whose $TENURE_TOKEN is stale")
+	case strings.TrimSpace(c.Position) == "" && !c.NoPosition:
+		return errors.New("a replica that is behind could be promoted, and the writes that it lacks would be lost. " +
+			"Give --position COMMAND, which prints how far the replica has got, or --no-position if any replica will do")
+	case c.Position != "" && c.NoPosition && wasTyped(parsed, "no-position"):
+		return errors.New("--position and --no-position contradict each other; give only one")
 	case c.MaxLag != nil && c.Position == "":
 		return errors.New("--max-lag needs --position, by which the lag is measured")
 	case c.Pids != "" && runtime.GOOS != "linux":
 		return errors.New("--pids needs Linux")
 	}
 	return nil
+}
+
+// wasTyped reports whether a flag is on the command line, and not only in a variable or the configuration file.
+func wasTyped(parsed *kong.Context, flag string) bool {
+	return slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag && !p.Resolved })
 }
 
 func (c *holdCommand) Run(ctx context.Context, p *program) error {

@@ -13,7 +13,7 @@ import (
 func complaint(t *testing.T, line string) string {
 	var said strings.Builder
 	p := &program{stdout: io.Discard, stderr: &said}
-	p.run(t.Context(), strings.Fields("hold --certs missing --node n --promote true --demote true --stop true "+line))
+	p.run(t.Context(), strings.Fields("hold --certs missing --node n --no-position --promote true --demote true --stop true "+line))
 	return said.String()
 }
 

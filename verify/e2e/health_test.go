@@ -104,7 +104,7 @@ func TestATeamIsToldOfItsOwnUnledShardsAndOfNoOthers(t *testing.T) {
 // Each has a watchdog of its own, which gives up only that one.
 func TestTheShardsOfAKilledHoldAreUnled(t *testing.T) {
 	c := newCluster(t).steady().founded()
-	hold := c.tenure("hold", "a", "b", "--node", "killed-"+c.subnet, "--fenced", "--promote=touch "+c.dir+"/leads-$TENURE_SHARD", "--demote=true", "--stop=true")
+	hold := c.tenure("hold", "a", "b", "--node", "killed-"+c.subnet, "--fenced", "--no-position", "--promote=touch "+c.dir+"/leads-$TENURE_SHARD", "--demote=true", "--stop=true")
 	eventually(t, "both to be led", func() bool { return len(must(filepath.Glob(c.dir+"/leads-*"))) == 2 })
 	hold.signal(syscall.SIGKILL)
 	eventually(t, "both to be vacant", func() bool { return c.status().Leases == 0 })

@@ -26,7 +26,8 @@ func (c *cluster) hold(script, node string, flags ...string) *process {
 		"hold", "orders", "--node", node, "--ttl=4s", "--demote-time=1s", "--stop-time=1s"}, flags...)...)
 	cmd.Dir = c.dir
 	cmd.Env = []string{asTenure + "=1", "PATH=" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0",
-		"TENURE_FENCED=true", // Most of these databases are files, with no process to kill.
+		"TENURE_FENCED=true",      // Most of these databases are files, with no process to kill.
+		"TENURE_NO_POSITION=true", // A --position overrides it.
 		"TENURE_SERVERS=" + strings.Join(addresses(c.servers), ",")}
 	p := start(c.t, cmd)
 	c.t.Cleanup(func() { killAllIn(c.t, c.dir) })
@@ -246,4 +247,12 @@ func TestAFrozenHoldsPromoteHookDoesNotOutliveItsLease(t *testing.T) {
 			t.Errorf("%q is still running", command)
 		}
 	}
+}
+
+func TestHoldPromotesAnyReplicaOnlyIfThatIsAskedFor(t *testing.T) {
+	p := newPair(t)
+	const unsaid = `unset TENURE_NO_POSITION; exec "$@"`
+	p.nodeUnder(unsaid, "a").fails("Give --position COMMAND, .* or --no-position if")
+	p.nodeUnder(unsaid, "a", "--position=echo 1", "--no-position").fails("give only one")
+	p.nodeUnder(unsaid, "a", "--no-position").prints("msg=leading")
 }

@@ -910,7 +910,7 @@ func TestAcceptancePostgresFollowsNoOutsider(t *testing.T) {
 			conn.Close()
 		}
 	}()
-	hold := d.tenure("hold", "postgres", "--fenced", "--node", "outsider", "--address", outsider.Addr().String(), "--promote", "true", "--demote", "true", "--stop", "true")
+	hold := d.tenure("hold", "postgres", "--fenced", "--no-position", "--node", "outsider", "--address", outsider.Addr().String(), "--promote", "true", "--demote", "true", "--stop", "true")
 	hold.prints("standing")
 	// It has no position, so the move must accept a loss. The holder is kept from releasing until that is logged, or a standby might come first.
 	primary.signalBelow(syscall.SIGSTOP, "tenure hold")

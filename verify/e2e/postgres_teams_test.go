@@ -18,7 +18,7 @@ func TestAcceptancePostgresCannotBeKeptUnledByAnOutsider(t *testing.T) {
 		d.start(n, "--certs", dir)
 	}
 	primary := d.settled()
-	d.tenure("hold", "postgres", "--fenced", "--node", "outsider", "--certs", d.issueFor(certs.Node, "outsider", "billing/"),
+	d.tenure("hold", "postgres", "--fenced", "--no-position", "--node", "outsider", "--certs", d.issueFor(certs.Node, "outsider", "billing/"),
 		"--address", d.subnet+"104:15432", "--promote", "true", "--demote", "true", "--stop", "true").fails("outside the prefixes")
 	d.tenure("lease", "move", "postgres", "outsider").fails("does not stand")
 	equal(t, d.commit(d.nodes...), primary)

@@ -112,7 +112,7 @@ func TestATeamWorksWithinItsPrefix(t *testing.T) {
 	c.holder("billing", time.Minute)
 	hold := func(node, shard string, prefixes ...string) *process {
 		return launch(t, []string{"TENURE_FENCED=true"}, "hold", shard, "--node", node, "--servers", strings.Join(addresses(c.servers), ","),
-			"--certs", c.issueFor(certs.Node, node, prefixes...), "--promote", "true", "--demote", "true", "--stop", "true")
+			"--certs", c.issueFor(certs.Node, node, prefixes...), "--no-position", "--promote", "true", "--demote", "true", "--stop", "true")
 	}
 	hold("kv-1", "kv/1", "kv/").prints("msg=leading")
 	hold("web-1", "web/1", "web/").prints("msg=leading")
@@ -217,7 +217,7 @@ func TestAPrefixIsWhatWasTyped(t *testing.T) {
 func TestTheProbesOfANodeWithAPrefixAreNotRefused(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	launch(t, []string{"TENURE_FENCED=true"}, "hold", "kv/1", "--node", "db-1", "--servers", strings.Join(addresses(c.servers), ","),
-		"--certs", c.issueFor(certs.Node, "db-1", "kv/"), "--promote", "true", "--demote", "true", "--stop", "true").prints("msg=leading")
+		"--certs", c.issueFor(certs.Node, "db-1", "kv/"), "--no-position", "--promote", "true", "--demote", "true", "--stop", "true").prints("msg=leading")
 	time.Sleep(9 * time.Second) // An idle session is probed at least every 7.5 s.
 	for _, m := range c.servers {
 		if strings.Contains(m.stderr.String(), "a caller was refused") {

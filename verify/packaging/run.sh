@@ -35,7 +35,7 @@ fails_over() {
 		tenure serve --name s$i --data-dir s$i --listen 127.0.0.$i --certs certs/server &>s$i.log &
 	done
 	tenure cluster init "$TENURE_SERVERS" --timeout 30s >init.log
-	tenure hold orders --node a --certs certs/node-a --fenced --ttl 6s --promote 'echo promoted' --demote true --stop true &>a.log &
+	tenure hold orders --node a --certs certs/node-a --fenced --no-position --ttl 6s --promote 'echo promoted' --demote true --stop true &>a.log &
 	local first=$!
 	eventually promoted cat a.log
 	"${@:2}" b &>b.log &

@@ -5,9 +5,6 @@ need = test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(1) 2>&1 | sort -u)" = 
 
 CORES := $(shell nproc 2>/dev/null || echo 2)
 
-# What only computes gives way to what is held to the real clock.
-YIELD ?= nice -n 19
-
 # Only a hang should use up the time that a package's tests are given, however crowded the machine. Vetting is left to `lint`.
 GO_TEST := go test -timeout 40m -vet=off
 
@@ -74,12 +71,12 @@ compat: compat-short
 	verify/compat/run.sh patroni
 	for story in patroni-swap patroni-sick 'patroni-sick --last cut-off' patroni-move; do $(MAKE) failover FLAGS="$$story" || exit; done
 
-# Every package's tests. Those that wait for ten seconds or more are left out, unless LONG=yes. From eight cores up, the two
-# halves run side by side. `go list` compiles on every core first, so that no compiler competes with a test.
-HALVES_AT_ONCE ?= $$(($(CORES) < 8 ? 1 : 2))
+# Every package's tests. The slowest are left out, unless LONG=yes. The two halves take turns, and `go list` compiles first,
+# so that nothing competes with a test that is held to the real clock.
+HALVES ?= simulated timed
 test:
 	go list -export -deps -test ./... >/dev/null
-	$(MAKE) --no-print-directory -k -j $(HALVES_AT_ONCE) test-simulated test-timed
+	$(MAKE) --no-print-directory -k -j 1 $(HALVES:%=test-%)
 
 test-all:
 	$(MAKE) --no-print-directory test LONG=yes
@@ -89,8 +86,9 @@ SIMULATED := ./internal/core/... ./internal/storage/datadir ./verify/models/... 
 TIMED = $$(go list ./verify/e2e ./verify/lab ./client ./... | grep -vxF "$$(go list $(SIMULATED))")
 SHORT = $(if $(filter yes,$(LONG)),,-short)
 
+# Simulated worlds make much garbage and keep little, so the collector would run all the time.
 test-simulated:
-	$(YIELD) $(GO_TEST) $(SHORT) $(SIMULATED)
+	GOGC=400 $(GO_TEST) $(SHORT) $(SIMULATED)
 
 # Several timed packages start real servers, and two cores are enough for only one of them.
 AT_ONCE ?= $$((1 + $(CORES) / 4))

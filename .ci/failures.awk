@@ -1,4 +1,5 @@
 # Picks out of a lane's output what each failed test said first and last. If no Go test failed, it gives the lane's last lines.
+# With `-v names=yes` it gives only the names of the failed tests, or else the first verdicts.
 
 function keep(test, line) { said[test, ++lines[test]] = substr(line, 1, 300) }
 
@@ -14,9 +15,14 @@ function fail(test) {
 stack-- > 0 || /^[ \t]/ && !/^ *--- / { keep(current, $0); next }
 { current = "" }
 /^FAIL\t/ && all[NR - 1] != "FAIL" { keep("verdicts", all[NR - 2]); keep("verdicts", all[NR - 1]) } # The process ended by itself.
-/FAIL|BROKEN|broke a promise|^seed [0-9]+: / { keep("verdicts", $0) }
+/FAIL|BROKEN|VIOLATIONS|MISSED FORGERY|NOT (EXERCISED|FOUND)|broke a promise|^seed [0-9]+: |^make.*\*\*\*/ { keep("verdicts", $0) }
 
 END {
+	if (names) {
+		for (f = 1; f <= failures && f <= 20; f++) print order[f]
+		for (i = 1; i <= lines["verdicts"] && i <= 5 && !failures; i++) print said["verdicts", i]
+		exit
+	}
 	for (i = 1; i <= lines["verdicts"] && i <= 10; i++) print said["verdicts", i]
 	for (i = NR - 14; i <= NR && !failures; i++) if (i > 0) print all[i]
 	for (f = 1; f <= failures; f++) {
@@ -24,5 +30,4 @@ END {
 		print order[f] " said:"
 		for (i = 1; i <= n; i++) if (i <= 8 || i > n - 4) print said[order[f], i]
 	}
-	for (f = 1; f <= failures; f++) print "failed: " order[f]
 }

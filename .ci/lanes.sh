@@ -1,19 +1,16 @@
 # Runs checks side by side, for .ci/run and .ci/release. A lane is a function named lane_NAME. journal/gate.md has the reasons.
 
-# A core that runs only the idle class counts as free when a server wakes, as one at nice 19 does not. Without ionice that
-# class would apply to the disk too, where its writes wait for up to 10 s, and others' syncs wait behind them.
-export YIELD="nice -n 19 ionice -c 2 chrt --idle 0"
 export GOFLAGS="$(go env GOFLAGS) -count=1"
 
 mapfile -t cores < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r from to; do seq "$from" "${to:-$from}"; done)
 declare -A running=()
-failed=()
+ended=() failed=()
 memory=$(mktemp -dt ci.XXX)
 logs=out/ci
 mkdir -p $logs
 trap 'for group in "${!running[@]}"; do kill -KILL -- "-$group" 2>/dev/null || true; done; rmdir "$memory"' EXIT
 
-# start NAME FIRST LAST [COMMAND...] starts a lane on the cores FIRST to LAST of 32, scaled to this machine, under COMMAND if there is one.
+# start NAME FIRST LAST starts a lane on the cores FIRST to LAST of 32, scaled to this machine.
 # It has a loopback, a /dev/shm and a folder $memory of its own, and no process or file in memory outlives it.
 start() {
 	local name=$1 first=$(($2 * ${#cores[@]} / 32)) end=$((($3 + 1) * ${#cores[@]} / 32))
@@ -23,7 +20,7 @@ start() {
 	(
 		TIMEFORMAT="took %0R s, and %0U + %0S s of CPU"
 		{
-			time memory=$memory GOTMPDIR=$memory taskset -c "${own// /,}" "${@:4}" \
+			time memory=$memory GOTMPDIR=$memory taskset -c "${own// /,}" \
 				unshare --net --ipc --pid --mount-proc --kill-child bash -euo pipefail -c "
 					ip link set lo up; mount -t tmpfs tmpfs /dev/shm; mount -t tmpfs tmpfs $memory; lane_$name; exit"
 		} </dev/null 2>&1 | tee "$logs/$name.log" | sed -u "s/^/$name: /"
@@ -38,8 +35,21 @@ finish() {
 	for group in "${!running[@]}"; do
 		[[ " $* " == *" ${running[$group]} "* ]] || continue
 		wait "$group" || failed+=("${running[$group]}")
+		ended+=("${running[$group]}")
 		unset "running[$group]"
 	done
+}
+
+# compute NAME... runs lanes together on all the cores, and waits for them and for what they wrote. No lane that is held to the
+# real clock may run meanwhile: even in the idle class they hold its servers up, and it fails by chance.
+compute() {
+	local name
+	for name; do
+		start "$name" 0 31
+	done
+	finish "$@"
+	sync
+	echo "finished computing after $SECONDS s"
 }
 
 # in_turn NAME... gives one lane after another all the cores.
@@ -62,18 +72,26 @@ require_lanes() {
 	done
 }
 
-# verdict waits for every lane, and exits. It repeats what failed, since often only the end of the output is kept.
+# verdict waits for every lane, and exits. Often only the end of the output is kept, so it ends with each lane's time, then what
+# each failure said, and last the names of the failures.
 verdict() {
 	local name
 	finish "${running[@]}"
-	if ((${#failed[@]} > 0)); then
-		for name in "${failed[@]}"; do
-			echo "=== $name failed; all of its output is in $logs/$name.log"
-			awk -f .ci/failures.awk "$logs/$name.log"
-		done
-		echo "FAIL after $SECONDS s: ${failed[*]}"
-		exit 1
+	for name in "${ended[@]}"; do
+		printf '%-18s %-4s  %s\n' "$name" "$([[ " ${failed[*]} " == *" $name "* ]] && echo FAIL || echo ok)" "$(tail -n 1 "$logs/$name.log")"
+	done
+	if ((${#failed[@]} == 0)); then
+		echo "PASS in $SECONDS s"
+		exit 0
 	fi
-	echo "PASS in $SECONDS s"
-	exit 0
+	for name in "${failed[@]}"; do
+		echo "=== $name failed; all of its output is in $logs/$name.log, and \`$0 $name\` runs it alone"
+		awk -f .ci/failures.awk "$logs/$name.log"
+	done
+	echo "=== what failed"
+	for name in "${failed[@]}"; do
+		awk -v names=yes -f .ci/failures.awk "$logs/$name.log" | sed "s/^/$name: /"
+	done
+	echo "FAIL after $SECONDS s: ${failed[*]}"
+	exit 1
 }

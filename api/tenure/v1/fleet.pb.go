@@ -344,7 +344,8 @@ func (x *Pause) GetLeft() *durationpb.Duration {
 type ForgetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Optional, as in a MoveRequest: since then the node has not registered, been drained or let back, or had a shard moved to it or paused for it.
+	// Required: a revision that the cluster has reached, such as that of a StatusResponse. The call is TOO_OLD if since then the node
+	// has registered, been drained or let back, or had a shard moved to it or paused for it.
 	IfNoneSince   *uint64 `protobuf:"varint,2,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -444,16 +445,18 @@ type RetireRequest struct {
 	KeepMetadata bool `protobuf:"varint,4,opt,name=keep_metadata,json=keepMetadata,proto3" json:"keep_metadata,omitempty"`
 	// Let the names be used again. Metadata that was deleted does not come back, so it is CONFLICT while only a part of a shard's has been.
 	Undo bool `protobuf:"varint,5,opt,name=undo,proto3" json:"undo,omitempty"`
-	// Optional, as in a MoveRequest: no retirement has been undone since, or for an undo, none of these shards has been retired since.
+	// As in a MoveRequest, and required of a call that deletes: no retirement has been undone since, or for an undo, none of these shards has been retired since.
 	// Nor is metadata deleted if a shard that is not yet retired has since been moved, paused or written to, or has lost a lease.
-	// A retired shard is judged by its leases and moves, up to the keep_metadata of this revision if there was one. A keep_metadata that gave a
-	// later revision outdates a deletion too, as do a restore and an accepted loss.
+	// A retired shard is judged by its leases and moves, up to the before_deleting of this revision if there was one. Any other keep_metadata
+	// since this revision outdates a deletion too, as do a restore and an accepted loss.
 	IfNoneSince *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	// The keys to delete, of the first shards in order. LeaseService.Retire finds them, and discards whatever the caller has put here.
 	// In a session a Retire deletes only these, and is not checked for mistyped names.
-	Erase         []*Keys `protobuf:"bytes,7,rep,name=erase,proto3" json:"erase,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Erase []*Keys `protobuf:"bytes,7,rep,name=erase,proto3" json:"erase,omitempty"`
+	// With keep_metadata: this only ends the grants for a deletion that follows with the same if_none_since, once the present leases have ended.
+	BeforeDeleting bool `protobuf:"varint,8,opt,name=before_deleting,json=beforeDeleting,proto3" json:"before_deleting,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RetireRequest) Reset() {
@@ -533,6 +536,13 @@ func (x *RetireRequest) GetErase() []*Keys {
 		return x.Erase
 	}
 	return nil
+}
+
+func (x *RetireRequest) GetBeforeDeleting() bool {
+	if x != nil {
+		return x.BeforeDeleting
+	}
+	return false
 }
 
 type Keys struct {
@@ -1131,7 +1141,7 @@ const file_tenure_v1_fleet_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\rif_none_since\x18\x02 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
 	"\x0e_if_none_since\"\x10\n" +
-	"\x0eForgetResponse\"\xf1\x01\n" +
+	"\x0eForgetResponse\"\x9a\x02\n" +
 	"\rRetireRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
@@ -1139,7 +1149,8 @@ const file_tenure_v1_fleet_proto_rawDesc = "" +
 	"\rkeep_metadata\x18\x04 \x01(\bR\fkeepMetadata\x12\x12\n" +
 	"\x04undo\x18\x05 \x01(\bR\x04undo\x12'\n" +
 	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01\x12%\n" +
-	"\x05erase\x18\a \x03(\v2\x0f.tenure.v1.KeysR\x05eraseB\x10\n" +
+	"\x05erase\x18\a \x03(\v2\x0f.tenure.v1.KeysR\x05erase\x12'\n" +
+	"\x0fbefore_deleting\x18\b \x01(\bR\x0ebeforeDeletingB\x10\n" +
 	"\x0e_if_none_since\"\x1a\n" +
 	"\x04Keys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\"y\n" +

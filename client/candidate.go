@@ -16,9 +16,9 @@ type Candidacy struct {
 	Shard string
 	// Priority decides between candidates at the same position. The highest wins.
 	Priority int32
-	// Unfit means that the node must not be chosen for now.
+	// Unfit means that the node must not be chosen for now. It is still asked for its position if it is a member of a [Quorum].
 	Unfit bool
-	// MaxLag, if set, keeps the shard from any replica whose [Config.Position] is more than this behind the last that is known. The shard stays
+	// MaxLag, if set, keeps the shard from any replica whose [Config.Progress] is more than this behind the last that is known. The shard stays
 	// unled instead, until a replica is near enough or an operator moves it. If candidates differ, the least applies to all.
 	//
 	// It gains a bound on the writes that a failover loses. It is off because the shard may then stay unled. Turn it on if losing writes is
@@ -26,12 +26,12 @@ type Candidacy struct {
 	MaxLag *uint64
 }
 
-// ErrNoPosition is what a [Config.Position] returns to say that the node can lead the shard, and that its replicas cannot lag.
+// ErrNoPosition is what a [Config.Progress] returns to say that the node can lead the shard, and that its replicas cannot lag.
 // It is then never kept waiting for another candidate that might be further ahead.
 var ErrNoPosition = errors.New("the replica has no position")
 
 // Stand adds candidacies, or replaces those for the same shards. Whenever one of the shards is
-// vacant, the cluster asks its candidates for their [Config.Position], and the lease of the best
+// vacant, the cluster asks its candidates for their [Config.Progress], and the lease of the best
 // arrives at its [Config.OnLease]. After [ErrNoAnswer], or if ctx ends, the change goes on regardless:
 // call Stand again to wait for it.
 //
@@ -47,8 +47,8 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 		if c.MaxLag == nil {
 			continue
 		}
-		if n.cfg.Position == nil {
-			return errors.New("a Candidacy with a MaxLag needs Config.Position, by which the lag is measured")
+		if !n.cfg.positions() {
+			return errors.New("a Candidacy with a MaxLag needs Config.Position or Config.Progress, by which the lag is measured")
 		}
 		all[i].MaxLag = new(*c.MaxLag)
 	}
@@ -58,6 +58,29 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 // Withdraw ends candidacies. It does not release a lease that the node has. It goes on regardless, as Stand does.
 func (n *Node) Withdraw(ctx context.Context, shards ...string) error {
 	return n.changeCandidacies(ctx, nil, slices.Clone(shards))
+}
+
+// Restarted says that the replicas of some shards have restarted under this Node, and so may have lost data. Call it before they can be read
+// again. The node declines those shards until the cluster has heard, and nothing that was read before counts. A replica that has restarted
+// counts towards no [Quorum] until its holder has been read again. It goes on regardless, as Stand does, and it releases no lease.
+func (n *Node) Restarted(ctx context.Context, shards ...string) error {
+	restarted := make(map[string]bool, len(shards))
+	for _, shard := range shards {
+		if refusal := pb.ValidName("shard", shard); refusal != nil {
+			return refusal
+		}
+		restarted[shard] = true
+	}
+	var waiters []*waiter
+	n.step(func(now Instant) {
+		for some := range slices.Chunk(slices.Clone(shards), pb.MaxShards) {
+			waiters = append(waiters, n.waiterFor(n.core.Restarted(now, some)))
+		}
+		for _, g := range n.grants {
+			g.lastTold = g.lastTold || g.lastRead != nil && restarted[g.shard]
+		}
+	})
+	return n.finishAll(ctx, waiters)
 }
 
 // changeCandidacies makes a change in as many parts as it takes. They are checked together and started together, so that
@@ -85,6 +108,11 @@ func (n *Node) changeCandidacies(ctx context.Context, candidacies []*pb.Candidac
 		}
 		waiters = n.lastChange.waiters
 	})
+	return n.finishAll(ctx, waiters)
+}
+
+// finishAll waits for the parts of a change.
+func (n *Node) finishAll(ctx context.Context, waiters []*waiter) error {
 	var first error
 	effect, since := false, Now()
 	for _, w := range waiters {

@@ -47,18 +47,30 @@ type Config struct {
 	// Die gains an end to work that has outlasted its margin, which was not measured. It is off because, where another process does the work,
 	// it would kill the only one that is trying to demote. See journal/safe-defaults.md.
 	OnOverrun func(*Lease)
-	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
-	// is chosen. It is called for many shards at once, each on its own goroutine. An error says that the replica
-	// is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is waited for. When ctx ends, 15 s after
-	// the last success of a call that it may be queued behind, it is made again, and the replica counts as down until one returns. Nil is like returning [ErrNoPosition], which ranks as zero.
-	// If a shard has a [Candidacy.MaxLag], it is also called about once a second while this node holds that shard.
-	// Rebalancing calls it for a shard that is led, on every candidate, before it moves that. It is called once more before
-	// [Node.Close] releases a shard, or the program does so as [Planned] or when asked to yield. The release waits for that call.
+	// Progress reports how far the node's replica of a shard has got; the furthest candidate is chosen. It is called for many
+	// shards at once, each on its own goroutine: when a shard is vacant (see [ForVacancy]), before rebalancing moves it, and on its holder
+	// for a [Quorum] or about once a second for a [Candidacy.MaxLag]. It is called once more before [Node.Close] releases a shard, or the
+	// program does so as [Planned] or when asked to yield. The release waits for that call.
+	//
+	// An error says that the replica is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is
+	// waited for. Its ctx ends 15 s after the calls that it may be queued behind have returned. It is then made again, and the replica
+	// counts as down until one returns. Nil is like returning [ErrNoPosition], which ranks as zero.
 	//
 	// It gains the choice of the furthest replica, which was not measured. It is off because only the program knows a position. Turn it on if
 	// replicas can lag. See journal/placement.md.
+	Progress func(ctx context.Context, shard string) (Position, error)
+	// Position is Progress for replicas that give bare numbers. Set only one of the two.
 	Position func(ctx context.Context, shard string) (uint64, error)
-	// Leading reports whether the replica has been promoted, and leads the shard now. It is called after each call of Position, and must return
+	// Ordered says that bare numbers never fork: a replica with a higher one has every write that is worth keeping. That is true of a
+	// consensus log's commit index, and of shared storage.
+	//
+	// It gains failovers that never wait for [Node.Follows]. It is off because it loses writes if numbers do fork, as a log's offsets do.
+	// Turn it on only if they cannot. See journal/choosing.md.
+	Ordered bool
+	// Generation, if set, must change whenever any of the node's replicas may have lost data, as at a reboot or a restart of the database.
+	// A process that joins with the same one as the last does not count as a restart of its replicas. See [Node.Restarted].
+	Generation uint64
+	// Leading reports whether the replica has been promoted, and leads the shard now. It is called after each call of Progress, and must return
 	// at once. Set it if a promotion takes time or can fail: `tenure node drain` and `tenure lease move` then succeed only once it is true.
 	// Without it, the node counts as leading when it is granted the lease.
 	Leading func(shard string) bool
@@ -102,7 +114,7 @@ type Tuning struct {
 	// A longer one gains the outcome of a write whose commit takes over 1.9 s, which otherwise only a read can tell. It is off because 2 s
 	// is promised. Turn it on if a late answer is worth more than a refusal. See journal/bug-late-refusal-of-a-read.md.
 	CallTimeout time.Duration
-	// Inline calls Position and OnLease with the node locked, and not on goroutines of their own. They must then return at once,
+	// Inline calls Progress and OnLease with the node locked, and not on goroutines of their own. They must then return at once,
 	// and must not call the Node, release a Lease or write through one.
 	//
 	// It gains a cheaper failover for a process that has thousands of nodes. It is off because a callback that waits would stop
@@ -153,14 +165,28 @@ func (c *Config) check() error {
 	case c.Margin == 0:
 		return errors.New("set Config.Margin to the longest that the node takes to stop leading a shard, " +
 			"or to client.NoMargin if it checks Lease.Held before each act")
-	case c.Leading != nil && c.Position == nil:
-		return errors.New("Config.Leading needs Config.Position, which may return client.ErrNoPosition")
+	case c.Progress != nil && c.Position != nil:
+		return errors.New("set Config.Progress or Config.Position, and not both; Progress can return a Bare position")
+	case c.Leading != nil && !c.positions():
+		return errors.New("Config.Leading needs Config.Position or Config.Progress, which may return client.ErrNoPosition")
+	case c.Ordered && !c.positions():
+		return errors.New("Config.Ordered needs Config.Position or Config.Progress, whose numbers it describes")
 	case c.Margin == NoMargin && c.OnOverrun != nil:
 		return errors.New("Config.OnOverrun needs a Margin to overrun")
 	case c.Margin != NoMargin && c.Margin < minMargin:
 		return fmt.Errorf("Config.Margin is %v, in which nothing stops; give it a unit, as in 2*time.Second", c.Margin)
 	}
 	return nil
+}
+
+func (c *Config) positions() bool { return c.Progress != nil || c.Position != nil }
+
+func (c *Config) progress(ctx context.Context, shard string) (Position, error) {
+	if c.Progress != nil {
+		return c.Progress(ctx, shard)
+	}
+	offset, err := c.Position(ctx, shard)
+	return Position{Offset: offset, Bare: true}, err
 }
 
 // margin is the Margin as a length of time.
@@ -170,7 +196,7 @@ func (c *Config) deciding() holder.Config {
 	return holder.Config{
 		Name: c.Name, Address: c.Address, Zone: c.Zone,
 		Servers: c.Cluster.Servers, ClusterID: c.Cluster.ID,
-		TTL: c.TTL, Margin: c.margin(), Positions: c.Position != nil,
+		TTL: c.TTL, Margin: c.margin(), Positions: c.positions(), Generation: c.Generation,
 		HeartbeatInterval: c.Tuning.HeartbeatInterval, RenewInterval: c.Tuning.RenewInterval,
 		RenewBatch: c.Tuning.RenewBatch, RenewPhase: c.Tuning.RenewPhase, CallTimeout: c.Tuning.CallTimeout,
 	}

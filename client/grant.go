@@ -26,7 +26,9 @@ type grant struct {
 	// It is closed when the core lets the token go.
 	retired chan struct{}
 	// lastRead is closed when the last position has been read, or has hung. It is read once, however many are waiting to release the token.
-	lastRead <-chan struct{}
+	lastRead chan struct{}
+	// lastTold means that the core has been told of that reading, or must not be.
+	lastTold bool
 }
 
 // retire ends the grant's Lease, leaving its holder the margin, and returns the Leases that the

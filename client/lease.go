@@ -173,7 +173,7 @@ type ReleaseReason = pb.ReleaseRequest_Why
 const (
 	// Planned means that nothing has failed, so the release is not held against the node or the shard.
 	Planned = pb.ReleaseRequest_PLANNED
-	// ReplicaDown means that the replica has stopped. If its [Config.Position] then fails, another is chosen at once, and not after 2 s.
+	// ReplicaDown means that the replica has stopped. If its [Config.Progress] then fails, another is chosen at once, and not after 2 s.
 	ReplicaDown = pb.ReleaseRequest_REPLICA_DOWN
 	// NeverLed means that the promotion failed. Without it, one that took minutes to fail would pass for a lease that went well.
 	NeverLed = pb.ReleaseRequest_NEVER_LED
@@ -187,7 +187,7 @@ func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 	if closed {
 		why = cmp.Or(why, Planned)
 	}
-	tellsLast := n.cfg.Position != nil && (why == Planned || why == pb.ReleaseRequest_WHY_UNSPECIFIED && l.askedToYield())
+	tellsLast := n.cfg.positions() && (why == Planned || why == pb.ReleaseRequest_WHY_UNSPECIFIED && l.askedToYield())
 	l.released.Store(true)
 	n.mu.Lock()
 	l.void(ErrReleased)

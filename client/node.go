@@ -51,7 +51,9 @@ type Node struct {
 	lost       []*Lease                 // Those of no grant, whose holders may still be acting.
 	handlers   map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
 	lastChange change
-	leaving    context.Context // That of a Close which is handing the leases over, or has.
+	quorums    map[string]chan struct{} // By shard: closed when its call of SetQuorums has returned.
+	follows    []*followsCall           // The first is under way.
+	leaving    context.Context          // That of a Close which is handing the leases over, or has.
 	closing    bool
 	trouble    error // The latest.
 	loggedAt   Instant
@@ -122,7 +124,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, core: core, servers: known, file: file, stamps: stamps, joined: make(chan struct{}), reshaped: mailbox.NewBell(),
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
-		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{},
+		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{}, quorums: map[string]chan struct{}{},
 	}
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.step(func(Instant) { n.timer = time.AfterFunc(time.Hour, n.tick) })
@@ -175,8 +177,8 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // It returns nil only if every lease has been released, and any error matches [ErrOutcomeUnknown]. After [ErrNoAnswer]
 // the closing goes on until ctx ends: call Close again to wait for it.
 //
-// Each release waits for the shard's last [Config.Position], so give ctx time to read them all. Shortly before its deadline the
-// rest are released with none, and may go to a replica that is behind.
+// Each release waits for the shard's last [Config.Progress], so give ctx time to read them all. Shortly before its deadline the
+// rest are released with none, and those shards wait for this node to return, or for an operator.
 //
 // A node with more than 256 leases does not end them all at once. It goes on leading each shard until the cluster can give that to a successor, for
 // at most two thirds of the time that ctx leaves. So keep serving until each lease has ended.

@@ -9,55 +9,79 @@ import (
 	"tenure/internal/core/timing"
 )
 
-// A call of Position that has stood still for this long is given up (see readings.go), and the replica counts as down until another has returned.
-const positionTimeout = 15 * time.Second
+// A Position says how far a replica has got. The highest Epoch is the furthest, and then the highest Offset. Both cover all
+// that the replica has received, whether or not it has applied that yet.
+type Position struct {
+	// Epoch is the last token that the replica's data holds, or zero if it has none yet. A holder stores its [Lease.Token] in the
+	// replicated data before any other write.
+	Epoch  uint64
+	Offset uint64
+	// Bare means that the Offset is a bare number, with no Epoch. See [Config.Ordered] and [Node.Follows].
+	Bare bool
+}
+
+type vacancyKey struct{}
+
+// ForVacancy reports whether the call of [Config.Progress] or [Config.Position] that was given ctx is for a vacant shard. If its
+// positions are bare numbers, or a holder may outlast its lease, the replica must then stop receiving writes before it is read.
+func ForVacancy(ctx context.Context) bool { return ctx.Value(vacancyKey{}) != nil }
 
 // read asks the application about a replica.
 func (n *Node) read(ctx context.Context, shard string) holder.Reading {
-	position, err := n.cfg.Position(ctx, shard)
+	position, err := n.cfg.progress(ctx, shard)
 	none := errors.Is(err, ErrNoPosition)
-	return holder.Reading{Position: position, None: none, Failed: err != nil && !none, Following: n.cfg.Leading != nil && !n.cfg.Leading(shard)}
+	return holder.Reading{
+		Position: position.Offset, Epoch: position.Epoch, HasEpoch: !position.Bare, Ordered: position.Bare && n.cfg.Ordered,
+		None: none, Failed: err != nil && !none, Following: n.cfg.Leading != nil && !n.cfg.Leading(shard),
+	}
 }
 
-// readUnlessHung calls exactly one of answer and hung, even if Position ignores its context. A replica that is only slow may be the furthest.
+// readUnlessHung calls exactly one of answer and hung, even if Progress ignores its context.
 func (n *Node) readUnlessHung(ctx context.Context, shard string, answer func(holder.Reading), hung func()) {
-	ctx, end := n.readings.begin(ctx, shard)
-	inTime := context.AfterFunc(ctx, hung)
-	reading := n.read(ctx, shard)
-	if ctx.Err() == nil && inTime() {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	ours := n.readings.begin(func() {
+		cancel(context.DeadlineExceeded)
+		hung()
+	})
+	if reading := n.read(ctx, shard); n.readings.end(ours) {
 		answer(reading)
 	}
-	end(!reading.Failed)
 }
 
 func (n *Node) answerCanvass(now Instant, shards []string) {
-	if !n.cfg.Tuning.Inline || len(shards) == 0 {
-		for _, shard := range shards {
-			go n.bid(shard)
-		}
+	if len(shards) == 0 || n.core.Err() != nil {
 		return
 	}
+	vacancy := context.WithValue(n.life, vacancyKey{}, true)
 	for _, shard := range shards {
-		n.core.Answer(shard, n.read(n.life, shard))
+		ctx := n.life
+		if n.core.ForVacancy(shard) {
+			ctx = vacancy
+		}
+		if n.cfg.Tuning.Inline {
+			n.core.Answer(shard, n.read(ctx, shard))
+		} else {
+			go n.bid(ctx, shard)
+		}
 	}
-	n.flush(now)
+	if n.cfg.Tuning.Inline {
+		n.flush(now)
+	}
 }
 
-// bid ends a canvass exactly once.
-func (n *Node) bid(shard string) {
-	answer := func(r holder.Reading) { n.stepWithOthers(func(Instant) { n.core.Answer(shard, r) }) }
-	n.readUnlessHung(n.life, shard, answer, func() {
-		if n.Err() == nil {
-			n.stepWithOthers(func(Instant) { n.core.Hung(shard) })
-			n.bid(shard)
-		}
-	})
+// bid ends a reading that the core has asked for, exactly once.
+func (n *Node) bid(ctx context.Context, shard string) {
+	n.readUnlessHung(ctx, shard,
+		func(r holder.Reading) { n.stepWithOthers(func(Instant) { n.core.Answer(shard, r) }) },
+		func() { n.stepWithOthers(func(Instant) { n.core.Hung(shard) }) })
 }
 
 // tellLastPositions takes leases whose holders have stopped, and that are about to be released by plan. The node may be gone before
-// it could be canvassed. If ctx has a deadline, this leaves some of the time for the releases.
+// it could be canvassed. If ctx has a deadline, this leaves some of the time for the releases. For a position that has not been read
+// by then the cluster is told so, and gives the shard to no replica that may be behind.
 func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
-	if n.cfg.Position == nil {
+	if !n.cfg.positions() {
 		return
 	}
 	if deadline, ok := ctx.Deadline(); ok {
@@ -74,7 +98,8 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 				n.core.TellLast(token, n.read(ctx, g.shard))
 			default:
 				if g.lastRead == nil {
-					g.lastRead = n.readLast(ctx, token, g.shard)
+					g.lastRead = make(chan struct{})
+					go n.readLast(context.WithoutCancel(ctx), token, g) // Others may wait for the same reading.
 				}
 				reading = append(reading, g.lastRead)
 			}
@@ -82,19 +107,35 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 	})
 	for _, read := range reading {
 		if await(ctx, read) != nil {
-			go n.cfg.Cluster.log().Warn("Close has too little time to read the last positions, so replicas that are behind may be chosen", "node", n.cfg.Name)
+			n.stepWithOthers(func(Instant) { n.tellLast(holder.Reading{Unread: true}, tokens...) })
 			return
 		}
 	}
 }
 
-// readLast takes only the values of ctx, since others may wait for the same reading.
-func (n *Node) readLast(ctx context.Context, token holder.Token, shard string) (over <-chan struct{}) {
-	ctx, end := context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		defer end()
-		defer context.AfterFunc(n.life, end)()
-		n.readUnlessHung(ctx, shard, func(last holder.Reading) { n.stepWithOthers(func(Instant) { n.core.TellLast(token, last) }) }, end)
-	}()
-	return ctx.Done()
+func (n *Node) readLast(ctx context.Context, token holder.Token, g *grant) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.life, cancel)()
+	tell := func(last holder.Reading) {
+		n.stepWithOthers(func(Instant) { n.tellLast(last, token) })
+		close(g.lastRead)
+	}
+	n.readUnlessHung(ctx, g.shard, tell, func() { tell(holder.Reading{Unread: true}) })
+}
+
+// tellLast is called with the lock. A position that comes late may take the place of the word that it was unread, but never the reverse.
+func (n *Node) tellLast(last holder.Reading, tokens ...holder.Token) {
+	unread := 0
+	for _, token := range tokens {
+		if g := n.grants[token]; g != nil && !g.lastTold {
+			n.core.TellLast(token, last)
+			if g.lastTold = !last.Unread; last.Unread {
+				unread++
+			}
+		}
+	}
+	if unread > 0 {
+		go n.cfg.Cluster.log().Warn("some last positions were not read in time, so their shards will wait for this node", "node", n.cfg.Name, "shards", unread)
+	}
 }

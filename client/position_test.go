@@ -2,9 +2,14 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -78,6 +83,56 @@ func TestCloseTellsTheLastPosition(t *testing.T) {
 	primary.position.Store(200)
 	check(t, primary.Close(patient(t)))
 	standby.awaitKnown(t, 200)
+}
+
+// bids keeps what a node has bid.
+type bids struct {
+	mu   sync.Mutex
+	made []*pb.BidRequest_Bid
+}
+
+func (b *bids) Started(op *client.Op) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.made = append(b.made, op.Call.GetBid().GetBids()...)
+}
+func (*bids) Finished(*client.Op)     {}
+func (*bids) Lease(client.LeaseEvent) {}
+
+func TestCloseReleasesNoShardWithoutItsLastPosition(t *testing.T) {
+	var told bids
+	primary := loneCluster(t).join(t, client.Config{
+		Name: "primary", TTL: time.Minute, Margin: time.Millisecond, Tuning: client.Tuning{Observer: &told},
+		Progress: func(ctx context.Context, shard string) (client.Position, error) {
+			switch shard {
+			case "down":
+				return client.Position{}, errors.New("the replica is down")
+			case "slow":
+				<-ctx.Done()
+			}
+			return client.Position{Epoch: 1, Offset: 200}, ctx.Err()
+		},
+	})
+	tokens := map[string]uint64{}
+	for _, shard := range []string{"quick", "slow", "down"} {
+		tokens[shard] = acquire(t, primary, shard).Token()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	_ = primary.Close(ctx) // A busy machine may leave the releases too little time.
+	told.mu.Lock()
+	defer told.mu.Unlock()
+	want := map[string]*pb.BidRequest_Bid{
+		"quick": {Shard: "quick", Epoch: new(uint64(1)), Position: 200, Last: true, CanvassedAt: tokens["quick"]},
+		"slow":  {Shard: "slow", Decline: true, Last: true, CanvassedAt: tokens["slow"]},
+	}
+	last := map[string]*pb.BidRequest_Bid{}
+	for _, bid := range told.made {
+		last[bid.Shard] = bid
+	}
+	if !maps.EqualFunc(last, want, func(a, b *pb.BidRequest_Bid) bool { return proto.Equal(a, b) }) {
+		t.Errorf("the last bids were %v", last)
+	}
 }
 
 // The primary's process ends as soon as it has released, and its last reading is slow.

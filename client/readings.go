@@ -1,89 +1,98 @@
 package client
 
 import (
-	"context"
+	"container/list"
 	"slices"
 	"sync"
 	"time"
 )
 
-// Calls of Position may queue for one connection, so a call is not late while calls that it may be behind are succeeding. Those are the
-// ones that began before it or with it, and later ones that have had to wait too, since a pool may serve in any order. Each shard counts
-// once as a later one, or a shard that is asked about every second would keep a hung one from ever being given up.
+// Calls of Progress may queue for a connection, and a pool may serve them in any order. So a call may be waiting for its turn for as long as
+// others follow each other without a gap. At the first gap it has had its turn, and only then does its time begin to run.
 
-// roundTime is how long after the first of a round a call can begin, and still be taken to have begun with it.
-const roundTime = time.Second
+const (
+	// A call that has had its turn for this long is given up.
+	positionTimeout = 15 * time.Second
+	// A call reaches its queue within this time, and a queue that is free to move does so.
+	queueTime = time.Second
+)
 
-// readings are a node's calls of Position.
+// readings are a node's calls of Progress.
 type readings struct {
-	mu     sync.Mutex
-	rounds []*round             // Those with a call that is waited for, oldest first.
-	readAt map[string]time.Time // Each shard's last success since there were no rounds.
+	mu    sync.Mutex
+	open  list.List   // Of *reading, oldest first.
+	busy  []stretch   // In order, and with a gap between each two.
+	timer *time.Timer // It is nil unless it is set.
 }
 
-// A round is the calls that began together.
-type round struct {
-	began, moved time.Time // The second is when a call that these may be behind last succeeded.
-	open         int
+type reading struct {
+	began  time.Time
+	giveUp func()
+	place  *list.Element // Nil once it has been given up.
 }
 
-// begin returns a context for one call, which ends when that has stood still for positionTimeout. Call end when it returns.
-func (r *readings) begin(ctx context.Context, shard string) (_ context.Context, end func(succeeded bool)) {
-	ours, began := r.join(), time.Now()
-	ctx, cancel := context.WithCancelCause(ctx)
-	leave := sync.OnceFunc(func() { r.leave(ours) })
-	late := time.AfterFunc(positionTimeout, func() {
-		for still := r.sinceMoved(ours); still < positionTimeout && ctx.Err() == nil; still = r.sinceMoved(ours) {
-			pause(ctx, positionTimeout-still)
+// A stretch is a time throughout which some call was open that has since returned.
+type stretch struct{ from, to time.Time }
+
+// begin notes a call. Either giveUp is called, on a goroutine of its own, or end returns true.
+func (r *readings) begin(giveUp func()) *reading {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ours := &reading{began: time.Now(), giveUp: giveUp}
+	ours.place = r.open.PushBack(ours)
+	if r.timer == nil {
+		r.timer = time.AfterFunc(positionTimeout, func() { r.giveUpHung(false) })
+	}
+	return ours
+}
+
+// end notes that a call has returned, and reports whether that was in time.
+func (r *readings) end(ours *reading) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ours.place == nil {
+		return false
+	}
+	r.open.Remove(ours.place)
+	latest := stretch{ours.began, time.Now()}
+	for len(r.busy) > 0 && r.busy[len(r.busy)-1].to.After(latest.from) {
+		if last := r.busy[len(r.busy)-1]; last.from.Before(latest.from) {
+			latest.from = last.from
 		}
-		cancel(context.DeadlineExceeded)
-		leave()
-	})
-	return ctx, func(succeeded bool) {
-		if succeeded {
-			r.succeed(ours, shard, time.Since(began))
+		r.busy = r.busy[:len(r.busy)-1]
+	}
+	r.busy = append(r.busy, latest)
+	return true
+}
+
+// timeLeft is no less for a later call than for an earlier one.
+func (r *readings) timeLeft(ours *reading) time.Duration {
+	turn := ours.began
+	before, _ := slices.BinarySearchFunc(r.busy, turn.Add(queueTime), func(s stretch, at time.Time) int { return s.from.Compare(at) })
+	if before > 0 && r.busy[before-1].to.After(turn) {
+		turn = r.busy[before-1].to
+	}
+	return positionTimeout - time.Since(turn)
+}
+
+// giveUpHung gives up the oldest call by itself at first, since that may have the connection for which the rest are waiting.
+func (r *readings) giveUpHung(all bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.open.Len() > 0 {
+		oldest := r.open.Front().Value.(*reading)
+		if left := r.timeLeft(oldest); left > 0 {
+			r.busy = slices.DeleteFunc(r.busy, func(s stretch) bool { return s.to.Before(oldest.began) })
+			r.timer = time.AfterFunc(left, func() { r.giveUpHung(false) })
+			return
 		}
-		late.Stop()
-		cancel(nil)
-		leave()
-	}
-}
-
-func (r *readings) join() *round {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.rounds) == 0 {
-		r.readAt = map[string]time.Time{}
-	}
-	if len(r.rounds) == 0 || time.Since(r.rounds[len(r.rounds)-1].began) > roundTime {
-		r.rounds = append(r.rounds, &round{began: time.Now()})
-	}
-	latest := r.rounds[len(r.rounds)-1]
-	latest.open++
-	return latest
-}
-
-func (r *readings) leave(ours *round) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	ours.open--
-	r.rounds = slices.DeleteFunc(r.rounds, func(each *round) bool { return each.open == 0 })
-}
-
-func (r *readings) succeed(ours *round, shard string, took time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now, before := time.Now(), r.readAt[shard]
-	for _, other := range r.rounds {
-		if !ours.began.After(other.began) || took > roundTime && before.Before(other.began.Add(roundTime)) {
-			other.moved = now
+		r.open.Remove(oldest.place)
+		oldest.place = nil
+		go oldest.giveUp()
+		if !all {
+			r.timer = time.AfterFunc(queueTime, func() { r.giveUpHung(true) })
+			return
 		}
 	}
-	r.readAt[shard] = now
-}
-
-func (r *readings) sinceMoved(ours *round) time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Since(ours.moved)
+	r.busy, r.timer = nil, nil
 }

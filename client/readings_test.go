@@ -4,20 +4,19 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tenure/internal/core/holder"
 	"tenure/verify/bubble"
-	"tenure/verify/known"
 )
 
-// lonelyNode reaches no server. Its positions take 40 ms each over one connection, but for that of the shard "hung".
+// lonelyNode reaches no server. Its positions take 40 ms each over one connection, but for that of the shard "hung". The shard "hog" hangs
+// while it has the connection.
 func lonelyNode(t *testing.T) (n *Node, read, givenUp *atomic.Int32) {
 	read, givenUp = new(atomic.Int32), new(atomic.Int32)
 	connection := make(chan struct{}, 1)
@@ -29,6 +28,12 @@ func lonelyNode(t *testing.T) (n *Node, read, givenUp *atomic.Int32) {
 		select {
 		case turn <- struct{}{}:
 		case <-ctx.Done():
+			givenUp.Add(1)
+			return 0, ctx.Err()
+		}
+		if shard == "hog" {
+			<-ctx.Done()
+			<-connection
 			givenUp.Add(1)
 			return 0, ctx.Err()
 		}
@@ -51,7 +56,7 @@ func TestAPositionThatWaitsItsTurnIsNotTakenToHaveHung(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, read, givenUp := lonelyNode(t)
 		for i := range 1000 {
-			go n.bid(fmt.Sprint(i))
+			go n.bid(n.life, fmt.Sprint(i))
 			time.Sleep(5 * time.Millisecond)
 		}
 		if time.Sleep(time.Minute); read.Load() != 1000 || givenUp.Load() != 0 {
@@ -63,36 +68,12 @@ func TestAPositionThatWaitsItsTurnIsNotTakenToHaveHung(t *testing.T) {
 func TestAHungPositionIsGivenUpThoughLaterOnesAreRead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _, givenUp := lonelyNode(t)
-		go n.bid("hung")
-		for began := time.Now(); givenUp.Load() == 0; n.bid("sound") {
-			if time.Since(began) > positionTimeout+2*roundTime {
+		go n.bid(n.life, "hung")
+		for began := time.Now(); givenUp.Load() == 0; n.bid(n.life, "sound") {
+			if time.Since(began) > positionTimeout+2*queueTime {
 				t.Fatal("it is still waited for")
 			}
 		}
-	})
-}
-
-// database/sql gives a free connection to any of those that wait for it.
-func TestAPositionThatLaterOnesOvertakeIsNotTakenToHaveHung(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n, read, givenUp := lonelyNode(t)
-		go n.bid("hung")
-		time.Sleep(2 * roundTime)
-		for i := range 1000 {
-			go func() {
-				for n.Err() == nil {
-					n.bid(fmt.Sprint(i))
-				}
-			}()
-		}
-		for givenUp.Load() == 0 && read.Load() < 2000 {
-			time.Sleep(time.Second)
-		}
-		if read.Load() < 1000 || givenUp.Load() != 1 {
-			t.Errorf("%d were given up after %d readings; each other shard should be let past once", givenUp.Load(), read.Load())
-		}
-		n.end(ErrClosed)
-		time.Sleep(time.Second)
 	})
 }
 
@@ -114,40 +95,59 @@ func TestLastPositionsAreWaitedForWhileTheyCome(t *testing.T) {
 	})
 }
 
-func TestCloseReleasesNoShardWithoutItsLastPosition(t *testing.T) {
-	bug := known.Bug(t, "positions-run-out-of-time")
+// "hung" stands for a call that a pool keeps passing over, in favour of the same few shards.
+func TestAPositionThatIsOvertakenAgainAndAgainIsNotTakenToHaveHung(t *testing.T) {
+	for _, others := range []int{2, 100, 1000} {
+		bubble.Test(t, func(t *testing.T) {
+			n, _, givenUp := lonelyNode(t)
+			go n.bid(n.life, "hung")
+			time.Sleep(queueTime / 2)
+			var stop atomic.Bool
+			var all sync.WaitGroup
+			for i := range others {
+				all.Go(func() {
+					for !stop.Load() {
+						n.bid(n.life, fmt.Sprint(i))
+					}
+				})
+			}
+			time.Sleep(2 * time.Minute)
+			stop.Store(true)
+			if all.Wait(); givenUp.Load() > 0 {
+				t.Errorf("it has been given up behind %d others", others)
+			}
+			if time.Sleep(positionTimeout + queueTime); givenUp.Load() != 1 {
+				t.Errorf("%d have been given up once it has had its turn", givenUp.Load())
+			}
+			n.end(ErrClosed)
+		})
+	}
+}
+
+func TestPositionsThatWaitBehindAHungOneAreNotGivenUpWithIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n, read, _ := lonelyNode(t)
-		n.grants = map[holder.Token]*grant{}
-		for token := range holder.Token(200) {
-			n.grants[token] = &grant{shard: fmt.Sprint(token)}
+		n, read, givenUp := lonelyNode(t)
+		go n.bid(n.life, "hog")
+		time.Sleep(time.Millisecond)
+		for i := range 100 {
+			go n.bid(n.life, fmt.Sprint(i))
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		if n.tellLastPositions(ctx, slices.Collect(maps.Keys(n.grants))...); read.Load() < 200 && ctx.Err() == nil {
-			bug.Errorf("it goes on to release 200 shards, with %d positions", read.Load())
+		if time.Sleep(positionTimeout + 5*time.Second); read.Load() != 100 || givenUp.Load() != 1 {
+			t.Errorf("%d were read, and %d given up", read.Load(), givenUp.Load())
 		}
-		time.Sleep(time.Minute)
+		n.end(ErrClosed)
 	})
 }
 
-// "hung" stands for a call that a pool keeps passing over, in favour of the same hundred shards.
-func TestAPositionThatIsOvertakenAgainAndAgainIsNotTakenToHaveHung(t *testing.T) {
-	bug := known.Bug(t, "positions-run-out-of-time")
+func TestThousandsOfHungPositionsAreGivenUpTogether(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n, _, givenUp := lonelyNode(t)
-		go n.bid("hung")
-		for i := range 100 {
-			go func() {
-				for n.Err() == nil {
-					n.bid(fmt.Sprint(i))
-				}
-			}()
+		var r readings
+		var givenUp atomic.Int32
+		for range 5000 {
+			r.begin(func() { givenUp.Add(1) })
 		}
-		if time.Sleep(time.Minute); givenUp.Load() > 0 {
-			bug.Errorf("it has been given up")
+		if time.Sleep(positionTimeout + 2*queueTime); givenUp.Load() != 5000 {
+			t.Errorf("%d were given up", givenUp.Load())
 		}
-		n.end(ErrClosed)
-		time.Sleep(time.Second)
 	})
 }

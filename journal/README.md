@@ -172,7 +172,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | the advice for a wait on a doubt did not always work | open |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
-| [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | open |
+| [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | fixed |
 | [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
 | [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |

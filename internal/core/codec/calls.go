@@ -282,6 +282,10 @@ func position(f Fields, b *pb.BidRequest_Bid) {
 			b.Decline = f.Number != 0
 		case 4<<3 | Varint:
 			b.CanvassedAt = f.Number
+		case 7<<3 | Varint:
+			b.Epoch = new(f.Number)
+		case 8<<3 | Varint:
+			b.Ordered = f.Number != 0
 		default:
 			f.Merge(b)
 		}
@@ -309,6 +313,8 @@ func Notice(f Fields) *pb.Notice {
 			f.texts(&n.Canvass)
 		case 2<<3 | Sized:
 			f.texts(&n.Invite)
+		case 5<<3 | Varint:
+			n.Vacant = uint32(f.Number)
 		default:
 			f.Merge(n)
 		}

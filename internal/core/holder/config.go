@@ -31,7 +31,8 @@ type Config struct {
 	Known     *pb.Configuration // The last one saved, if any...
 	Stamp     []byte            // ...and the stamp that was saved with it.
 	// Positions means that canvasses go to the caller. Otherwise the Node bids zero by itself.
-	Positions bool
+	Positions  bool
+	Generation uint64
 
 	TTL, Margin       time.Duration
 	MinTTL            time.Duration // As in replica.Options.

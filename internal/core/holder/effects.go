@@ -19,7 +19,7 @@ type Effects struct {
 	calls.Traffic
 	routing.Orders
 	Leases []LeaseEvent
-	// Canvass lists shards whose position is wanted. Answer each with Bid.
+	// Canvass lists shards whose position is wanted. End each reading with Answer or Hung.
 	Canvass []string
 	// Wake is when to call Flush again if nothing happens before.
 	Wake mono.Instant

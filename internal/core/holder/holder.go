@@ -83,7 +83,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	}
 	lot := rng.Uint64()
 	register := &pb.RegisterRequest{
-		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone,
+		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone, Generation: cfg.Generation,
 		RequestId:         lot | 1,
 		HeartbeatInterval: durationpb.New(cfg.HeartbeatInterval),
 	}
@@ -94,7 +94,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	n.leases = leases.New(cfg.terms(), &n.out.Leases)
 	n.calls = calls.New(cfg.calls(), &n.alarm, &n.out.Traffic)
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
-	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls)
+	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls, &n.out.Canvass)
 	n.grants = grants.New(cfg.terms(), n.calls, n.leases, n.candidacy.Fit)
 	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
 	n.register(now, register, 0)
@@ -121,6 +121,9 @@ func (n *Node) Incarnation() Incarnation { return n.calls.Incarnation() }
 
 // Stamp names the history that the node has been told of, for its next process. It may be empty, and must not be changed.
 func (n *Node) Stamp() []byte { return n.calls.Stamp() }
+
+// Revision is the newest that the node has been told of, by which it dates a request.
+func (n *Node) Revision() uint64 { return n.calls.Revision() }
 
 // RenewsAt returns the address to which renewals go, which is empty if no session is sound.
 func (n *Node) RenewsAt() string {
@@ -194,7 +197,18 @@ func (n *Node) ReleaseAs(now mono.Instant, token Token, why pb.ReleaseRequest_Wh
 
 // Stand changes the node's candidacies, at most pb.MaxShards of each kind at a time.
 func (n *Node) Stand(now mono.Instant, candidacies []*pb.Candidacy, withdraw []string) *Op {
-	op := n.candidacy.Change(candidacies, withdraw)
+	return n.stand(now, n.candidacy.Change(candidacies, withdraw))
+}
+
+// Restarted reports that the replicas of at most pb.MaxShards shards may have lost data. They are declined until the Op has finished.
+func (n *Node) Restarted(now mono.Instant, shards []string) *Op {
+	op := n.candidacy.Change(nil, nil)
+	op.Call.GetStand().Restarted = shards
+	n.grants.Uninvite(shards)
+	return n.stand(now, op)
+}
+
+func (n *Node) stand(now mono.Instant, op *Op) *Op {
 	if err := n.refusal(now, op, withdrawn); err != nil {
 		n.calls.Reject(now, op, err)
 	} else {
@@ -206,10 +220,13 @@ func (n *Node) Stand(now mono.Instant, candidacies []*pb.Candidacy, withdraw []s
 // A Reading is what the application has found out about a replica.
 type Reading = candidacy.Reading
 
+// ForVacancy reports whether a shard of the latest Effects.Canvass is vacant.
+func (n *Node) ForVacancy(shard string) bool { return n.candidacy.ForVacancy(shard) }
+
 // Answer answers Effects.Canvass for one shard.
 func (n *Node) Answer(shard string, r Reading) { n.candidacy.Answer(shard, r) }
 
-// Hung says that the application is taking so long to Answer that the replica should count as down until it does.
+// Hung takes the place of an Answer that has taken too long. The shard is read again, and its replica counts as down until that is answered.
 func (n *Node) Hung(shard string) { n.candidacy.Hung(shard) }
 
 // TellLast gives the position at which the application has stopped acting on a token that it is about to release.
@@ -310,7 +327,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 		return held
 	}
 	for _, notice := range d.Notices {
-		n.out.Canvass = append(n.out.Canvass, n.candidacy.Canvassed(notice.Canvass, notice.Revision, holds)...)
+		n.candidacy.Canvassed(notice, holds)
 		n.candidacy.Invited(notice.Invite, notice.Revision)
 		for _, token := range notice.Yield {
 			n.leases.Yield(now, Token(token))

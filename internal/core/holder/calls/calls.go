@@ -108,6 +108,9 @@ func New(cfg Config, alarm *mono.Alarm, out *Traffic) *Table {
 // Stamp names the history that the node has been told of. It may be empty.
 func (t *Table) Stamp() []byte { return t.stamp }
 
+// Revision is the highest that any answer has had.
+func (t *Table) Revision() uint64 { return uint64(t.seenRevision) }
+
 // Node and Incarnation say in whose name the calls are made. The incarnation is zero until Registered.
 func (t *Table) Node() string             { return t.cfg.Node }
 func (t *Table) Incarnation() Incarnation { return t.incarnation }

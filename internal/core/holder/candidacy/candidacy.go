@@ -30,7 +30,11 @@ type Candidate struct {
 	lastStand uint64
 	retired   bool // It has withdrawn for good.
 
+	// restarts has the shards whose replicas have restarted under this incarnation.
+	restarts map[string]restart
+
 	canvassed map[string]canvass // The application is finding its position.
+	wanted    *[]string          // The shards whose positions it has yet to be asked for.
 	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts, unless it has a last position here.
 	bids    gathering[bid]
 	bidding bool
@@ -43,22 +47,34 @@ type Candidate struct {
 }
 
 type bid struct {
-	position, canvassedAt    uint64
-	decline, following, last bool
+	reading       Reading
+	canvassedAt   uint64
+	decline, last bool
+}
+
+type restart struct {
+	untold int    // How many of the calls that report one have yet to be answered.
+	toldBy uint64 // The revision of the last answer. An earlier invitation may rest on data that is gone.
 }
 
 type canvass struct {
-	revision  uint64
-	hung      bool // The application has taken so long that the replica counts as down.
-	overtaken bool // By the last position, whose place its answer must not take.
-	held      bool // A holder gives its position whether or not it stands, since a max_lag is measured from that.
+	revision uint64
+	vacant   bool
+	held     bool // A holder gives its position whether or not it stands, since a max_lag is measured from that.
+	hung     bool // The application has taken so long that the replica counts as down.
+	spoiled  bool // The reading that is under way does not count.
+	again    bool // Another must follow that one.
 }
 
 // A Reading is what the application has found out about a replica.
 type Reading struct {
 	Position  uint64
+	Epoch     uint64
+	HasEpoch  bool // Otherwise the Position is a bare number.
+	Ordered   bool // That number never forks.
 	None      bool // The replica keeps no position, and cannot lag.
 	Failed    bool // It cannot lead.
+	Unread    bool // It is sound, but its last position could not be read in time.
 	Following bool // It does not lead at present.
 }
 
@@ -68,11 +84,11 @@ type change struct {
 	replaced map[string]bool
 }
 
-// New returns a Candidate for no shard.
-func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
+// New returns a Candidate for no shard. It adds to wanted each shard whose position the application must find, and give to Answer.
+func New(positions bool, alarm *mono.Alarm, table *calls.Table, wanted *[]string) *Candidate {
 	return &Candidate{
-		positions: positions, alarm: alarm, calls: table,
-		fit: map[string]bool{}, canvassed: map[string]canvass{}, toTell: map[string]bool{},
+		positions: positions, alarm: alarm, calls: table, wanted: wanted,
+		fit: map[string]bool{}, restarts: map[string]restart{}, canvassed: map[string]canvass{}, toTell: map[string]bool{},
 	}
 }
 
@@ -88,7 +104,34 @@ func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *call
 // Stand makes a Change here at once, and starts telling the cluster.
 func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
 	c.changes = append(c.changes, c.apply(op.Call.GetStand()))
+	c.restarted(op.Call.GetStand().Restarted)
 	c.calls.Start(now, op)
+}
+
+// restarted lets nothing that was read of the shards so far win or vote.
+func (c *Candidate) restarted(shards []string) {
+	if len(shards) == 0 {
+		return
+	}
+	for _, shard := range shards {
+		r := c.restarts[shard]
+		r.untold++
+		c.restarts[shard] = r
+		c.spoil(shard)
+		delete(c.toTell, shard)
+	}
+	c.bids.drop(c.restarting)
+	c.invitations.drop(c.restarting)
+}
+
+func (c *Candidate) restarting(shard string) bool { return c.restarts[shard].untold > 0 }
+
+// spoil discards the reading of a shard that is under way, if there is one.
+func (c *Candidate) spoil(shard string) {
+	if asked, finding := c.canvassed[shard]; finding {
+		asked.spoiled, asked.again = true, false
+		c.canvassed[shard] = asked
+	}
 }
 
 func (c *Candidate) apply(r *pb.StandRequest) change {
@@ -130,6 +173,14 @@ func (c *Candidate) Stood(op *calls.Op) {
 			c.changes[i] = c.apply(c.changes[i].request)
 		}
 	}
+	for _, shard := range op.Call.GetStand().Restarted {
+		c.restarts[shard] = restart{c.restarts[shard].untold - 1, op.Answer.GetRevision()}
+	}
+	for _, shard := range op.Call.GetStand().Withdrawn {
+		if op.Err == nil && !c.restarting(shard) {
+			delete(c.restarts, shard)
+		}
+	}
 	queue.Shift(&c.changes)
 }
 
@@ -144,42 +195,55 @@ func (c *Candidate) WithdrawAll(now mono.Instant) {
 	}
 }
 
-// Canvassed returns those of the shards whose position the application must now find, and give to Answer.
-func (c *Candidate) Canvassed(shards []string, revision uint64, holds func(shard string) bool) (wanted []string) {
-	c.bids.expect(len(shards))
-	if c.positions && len(c.canvassed) == 0 && len(shards) > 0 {
-		c.canvassed = make(map[string]canvass, len(shards))
-		wanted = make([]string, 0, len(shards))
+// Canvassed takes a notice's canvass. A replica that is unfit still gives its position, since it may be a member of a quorum.
+func (c *Candidate) Canvassed(notice *pb.Notice, holds func(shard string) bool) {
+	c.bids.expect(len(notice.Canvass))
+	if c.positions && len(c.canvassed) == 0 && len(notice.Canvass) > 0 {
+		c.canvassed = make(map[string]canvass, len(notice.Canvass))
+		*c.wanted = slices.Grow(*c.wanted, len(notice.Canvass))
 	}
-	for _, shard := range shards {
-		held := c.positions && holds(shard)
+	for i, shard := range notice.Canvass {
+		question := canvass{revision: notice.Revision, vacant: i < int(notice.Vacant), held: c.positions && holds(shard)}
+		fit, stands := c.fit[shard]
 		switch asked, finding := c.canvassed[shard]; {
-		case !c.fit[shard] && !held, asked.hung:
-			c.decline(shard, revision)
+		case !stands && !question.held, !fit && !c.positions, c.restarting(shard):
+			c.decline(shard, notice.Revision)
 		case !c.positions:
-			c.Answer(shard, Reading{None: true})
+			c.gather(shard, bid{})
 		case !finding:
-			c.canvassed[shard] = canvass{revision: revision, held: held}
-			wanted = append(wanted, shard)
+			c.canvassed[shard] = question
+			*c.wanted = append(*c.wanted, shard)
+		default:
+			if asked.hung {
+				c.decline(shard, notice.Revision)
+			}
+			// A replica that was read for a shard that was led may have gone on receiving.
+			if asked.spoiled || question.vacant && !asked.vacant {
+				question.hung, question.spoiled, question.again = asked.hung, true, true
+				c.canvassed[shard] = question
+			}
 		}
 	}
-	return wanted
 }
+
+// ForVacancy reports whether the reading of a shard that has just come to be wanted is for a vacancy.
+func (c *Candidate) ForVacancy(shard string) bool { return c.canvassed[shard].vacant }
 
 // Invited notes invitations, or declines them.
 func (c *Candidate) Invited(shards []string, revision uint64) {
 	c.invitations.expect(len(shards))
 	for _, shard := range shards {
-		if c.fit[shard] {
-			c.invitations.add(shard, struct{}{})
-		} else {
+		switch {
+		case !c.Fit(shard):
 			c.decline(shard, revision)
+		case revision >= c.restarts[shard].toldBy:
+			c.invitations.add(shard, struct{}{})
 		}
 	}
 }
 
 // Fit reports whether the node stands for the shard, and may lead it.
-func (c *Candidate) Fit(shard string) bool { return c.fit[shard] }
+func (c *Candidate) Fit(shard string) bool { return c.fit[shard] && !c.restarting(shard) }
 
 // HasInvitations reports whether any have gathered.
 func (c *Candidate) HasInvitations() bool { return !c.invitations.empty() }
@@ -193,36 +257,49 @@ func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
 	}
 }
 
-// Answer ends a canvass. A node that keeps no position says so by leaving out the date.
+// Answer ends a reading. A node that keeps no position says so by leaving out the date.
 func (c *Candidate) Answer(shard string, r Reading) {
-	asked, b := c.canvassed[shard], bid{following: r.Following}
+	asked := c.canvassed[shard]
 	delete(c.canvassed, shard)
-	switch {
-	case asked.overtaken:
-		return
-	case r.Failed, !c.fit[shard] && !asked.held:
-		b.canvassedAt, b.decline = asked.revision, true
-	case !r.None:
-		b.canvassedAt, b.position = asked.revision, r.Position
+	switch fit, stands := c.fit[shard]; {
+	case asked.again:
+		asked.hung = false
+		c.readAgain(shard, asked)
+	case asked.spoiled:
+	case r.Failed, !asked.held && (!stands || r.None && !fit):
+		c.gather(shard, bid{reading: Reading{Following: r.Following}, canvassedAt: asked.revision, decline: true})
+	case r.None:
+		c.gather(shard, bid{reading: Reading{Following: r.Following}})
+	default:
+		c.gather(shard, bid{reading: r, canvassedAt: asked.revision})
 	}
-	c.gather(shard, b)
 }
 
-// Hung has canvasses of the shard declined until the application answers.
+// Hung ends a reading that the application has given up, and asks for another. Canvasses of the shard are declined until one is answered.
 func (c *Candidate) Hung(shard string) {
 	asked := c.canvassed[shard]
+	if !asked.again {
+		// The vacancy may be over, and a replica must not be told again and again to stop receiving.
+		asked = canvass{}
+	}
 	asked.hung = true
-	c.canvassed[shard] = asked
+	c.readAgain(shard, asked)
 }
 
-// TellLast gives the position at which the holder of a token has stopped.
+// readAgain starts the next reading. One that answers no canvass only shows whether the replica still hangs.
+func (c *Candidate) readAgain(shard string, asked canvass) {
+	asked.spoiled, asked.again = !asked.again, false
+	c.canvassed[shard] = asked
+	*c.wanted = append(*c.wanted, shard)
+}
+
+// TellLast gives the position at which the holder of a token has stopped, or says that it could not be read.
 func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
-	if !r.None && !r.Failed {
-		c.bids.add(shard, bid{position: r.Position, canvassedAt: token, last: true})
+	if !r.None && !r.Failed && !c.restarting(shard) {
+		r.Following = false
+		c.bids.add(shard, bid{reading: r, canvassedAt: token, last: true, decline: r.Unread})
 		c.toTell[shard] = true
-		if _, finding := c.canvassed[shard]; finding {
-			c.canvassed[shard] = canvass{overtaken: true}
-		}
+		c.spoil(shard) // Its answer must not take the place of this one.
 	}
 }
 
@@ -253,8 +330,11 @@ func (c *Candidate) SendBids(now mono.Instant) {
 	for shard, b := range c.bids.take {
 		delete(c.toTell, shard)
 		next := &all[len(request.Bids)]
-		next.Shard, next.Position, next.CanvassedAt, next.Decline = shard, b.position, b.canvassedAt, b.decline
-		next.Following, next.Last = b.following, b.last
+		next.Shard, next.CanvassedAt, next.Decline, next.Last = shard, b.canvassedAt, b.decline, b.last
+		next.Position, next.Ordered, next.Following = b.reading.Position, b.reading.Ordered, b.reading.Following
+		if b.reading.HasEpoch {
+			next.Epoch = new(b.reading.Epoch)
+		}
 		if request.Bids = append(request.Bids, next); len(request.Bids) == len(all) {
 			break
 		}

@@ -32,6 +32,12 @@ func (g *gathering[T]) add(shard string, item T) {
 	g.items = append(g.items, gathered[T]{shard, len(g.items), item})
 }
 
+// drop forgets the items of some shards.
+func (g *gathering[T]) drop(unwanted func(shard string) bool) {
+	g.tidy() // Or a later item could be given an earlier place in the order.
+	g.items = slices.DeleteFunc(g.items, func(each gathered[T]) bool { return unwanted(each.shard) })
+}
+
 // tidy leaves the latest for each shard, in order of name.
 func (g *gathering[T]) tidy() {
 	slices.SortFunc(g.items, func(a, b gathered[T]) int {

@@ -142,6 +142,15 @@ func (b *Broker) Accept(now mono.Instant, invitations iter.Seq[string]) {
 	b.calls.Start(now, call)
 }
 
+// Uninvite gives up the invitations to some shards that have been taken up. What they win is released unused.
+func (b *Broker) Uninvite(shards []string) {
+	for _, shard := range shards {
+		if sought := b.acquiring[shard]; sought != nil {
+			sought.invited = false
+		}
+	}
+}
+
 // Awaits reports whether op is an Acquire that has yet to finish.
 func (b *Broker) Awaits(op *calls.Op) bool { return b.waiting[op] != nil }
 

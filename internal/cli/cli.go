@@ -116,7 +116,11 @@ func (p *program) run(ctx context.Context, args []string) int {
 		err = refuseStrays(command)
 	}
 	if err != nil {
-		p.say("tenure: %v; see --help", err)
+		if strings.HasSuffix(err.Error(), "?") {
+			p.say("tenure: %v", err)
+		} else {
+			p.say("tenure: %v; see --help", err)
+		}
 		return exitUsage
 	}
 	p.args = args
@@ -141,7 +145,7 @@ func (p *program) cluster() (c client.Cluster, err error) {
 	c.Servers = p.Servers
 	if source := p.Discovery; source != "" {
 		if path, isFile := strings.CutPrefix(source, "file:"); isFile {
-			if path, err = expandHome(path); err != nil {
+			if path, err = parsePath(path); err != nil {
 				return c, err
 			}
 			source = "file:" + path

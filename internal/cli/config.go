@@ -37,13 +37,19 @@ func (p *program) BeforeReset(parsed *kong.Context) error {
 	return nil
 }
 
-// BeforeResolve reads the file. It is the program's hook and not the flag's, which would miss TENURE_CONFIG.
+// BeforeResolve checks the variables, and reads the file. It is the program's hook and not the flag's, which would miss TENURE_CONFIG.
 func (p *program) BeforeResolve(parsed *kong.Context) error {
+	// What `tenure hold` starts inherits its variables, and must be able to stop a database whatever has become of the file.
+	if command := parsed.Selected(); command == nil || command.Hidden {
+		return nil
+	}
 	flags := parsed.Flags()
+	if err := cmp.Or(refuseUnknownVariables(os.Environ(), parsed.Model.Node), refuseLeftovers(flags)); err != nil {
+		return err
+	}
 	flag := flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == "config" })]
 	path := cmp.Or(parsed.FlagValue(flag).(string), p.Config)
-	// What `tenure hold` starts inherits the variable, and must be able to stop a database whatever has become of the file.
-	if command := parsed.Selected(); path == "" || command == nil || command.Hidden {
+	if path == "" {
 		return nil
 	}
 	s, err := readSettings(path, variablesOf(parsed.Model.Node))
@@ -84,10 +90,10 @@ func (s settings) add(lines *yaml.Node, known []string, text string) error {
 	}
 	for line := range slices.Chunk(lines.Content, 2) {
 		name, value := line[0], cmp.Or(line[1].Alias, line[1])
-		variable := "TENURE_" + strings.ToUpper(strings.ReplaceAll(name.Value, "-", "_"))
+		variable := variableFor(name.Value)
 		switch {
 		case !slices.Contains(known, variable) || variable == "TENURE_CONFIG":
-			return fmt.Errorf("line %d: %q is not a flag that a file may set", name.Line, name.Value)
+			return fmt.Errorf("line %d: %q is not a flag that a file may set%s", name.Line, name.Value, suggestSetting(variable, known))
 		case s[variable] != nil:
 			return fmt.Errorf("line %d: %s was already set on line %d", name.Line, name.Value, s[variable].Line)
 		case negation.MatchString(textFrom(value, text)):
@@ -98,6 +104,14 @@ func (s settings) add(lines *yaml.Node, known []string, text string) error {
 		s[variable] = value
 	}
 	return nil
+}
+
+func suggestSetting(variable string, known []string) string {
+	near := nearest(strings.Replace(variable, "TENURE_TENURE_", "TENURE_", 1), known)
+	if near == "" || near == "TENURE_CONFIG" {
+		return ""
+	}
+	return fmt.Sprintf("; did you mean %s?", strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(near, "TENURE_"), "_", "-")))
 }
 
 // To YAML a shell's negation is a tag, and the parser keeps no trace of a bare one.
@@ -111,17 +125,6 @@ func textFrom(node *yaml.Node, text string) string {
 	lines := lineEnd.Split(text, node.Line)
 	rest := []rune(lines[len(lines)-1])
 	return string(rest[min(node.Column-1, len(rest)):])
-}
-
-// variablesOf returns those of a command and of the commands under it.
-func variablesOf(command *kong.Node) (names []string) {
-	for _, flag := range command.Flags {
-		names = append(names, flag.Envs...)
-	}
-	for _, child := range command.Children {
-		names = append(names, variablesOf(child)...)
-	}
-	return names
 }
 
 // resolve returns the text as it was written, for the flag's own parser: to YAML, a zone named 01 is the number 1.

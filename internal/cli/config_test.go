@@ -1,31 +1,25 @@
 package cli
 
 import (
-	"slices"
 	"strings"
 	"testing"
-
-	"github.com/alecthomas/kong"
 )
 
 func TestNoVariableGivesAnOperatorsWord(t *testing.T) {
-	for _, name := range []string{"ACCEPT_LOSS", "NO_WAIT", "OVERWRITE", "OLD_SERVERS_STOPPED"} {
-		t.Setenv("TENURE_"+name, "true")
-	}
-	for _, line := range []string{
-		"lease move orders db-2 --accept-loss",
-		"lease resume orders --no-wait",
-		"etcd import /app/ --from http://a:1 --to b:1 --overwrite",
-		"restore file --data-dir dir --old-servers-stopped",
+	for variable, line := range map[string]string{
+		"TENURE_ACCEPT_LOSS":         "lease move orders db-2",
+		"TENURE_OVERWRITE":           "etcd import /app/ --from http://a:1 --to b:1",
+		"TENURE_OLD_SERVERS_STOPPED": "restore file --data-dir dir",
 	} {
-		command, word := line[:strings.LastIndex(line, " --")], line[strings.LastIndex(line, "--")+2:]
-		parsed, err := kong.Must(&program{}, append(slices.Clip(asTyped), kong.DefaultEnvars("TENURE"))...).Parse(strings.Fields(command))
-		if err != nil {
-			t.Fatal(err)
-		}
-		flags := parsed.Flags()
-		if flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == word })].Target.Bool() {
-			t.Errorf("`%s` takes --%s from a variable", command, word)
-		}
+		t.Run(variable, func(t *testing.T) {
+			if err := parseWith(t, line, variable+"=true"); err == nil || !strings.Contains(err.Error(), "only on the command line") {
+				t.Errorf("`%s` gives %v", line, err)
+			}
+		})
+	}
+	t.Setenv("TENURE_NO_WAIT", "true") // Other commands have this one.
+	p := &program{}
+	if _, err := p.parser().Parse([]string{"lease", "resume", "orders"}); err != nil || p.Lease.Resume.NoWait {
+		t.Errorf("`lease resume` takes --no-wait from a variable, or fails: %v", err)
 	}
 }

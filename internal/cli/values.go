@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -20,7 +22,7 @@ import (
 // asTyped reads values as people type them. A field chooses one of the named kinds with a tag, such as `type:"size"`.
 var asTyped = []kong.Option{
 	kong.TypeMapper(reflect.TypeFor[time.Duration](), one(parseDuration)),
-	kong.PostBuild(expandHomes),
+	kong.PostBuild(readByPlaceholder),
 	kong.NamedMapper("size", one(parseSize)),
 	kong.NamedMapper("rate", one(func(text string) (int64, error) { return parseSize(strings.TrimSuffix(text, "/s")) })),
 	kong.NamedMapper("address", one(hostport.Parse)),
@@ -71,26 +73,71 @@ func several(split func(string) []string, parse func(string) (string, error)) ko
 	}
 }
 
-// expandHomes reads a leading ~ in every flag that the help shows as a path. No shell does so in a file, in a unit's variable, or after an =.
-func expandHomes(parser *kong.Kong) error {
+// readByPlaceholder gives every flag that the help shows as a path or a command the parser for that.
+func readByPlaceholder(parser *kong.Kong) error {
 	return kong.Visit(parser.Model, func(node kong.Visitable, next kong.Next) error {
-		if flag, ok := node.(*kong.Flag); ok && flag.Target.Kind() == reflect.String && slices.Contains([]string{"DIR", "FILE", "PATH"}, flag.PlaceHolder) {
-			flag.Mapper = kong.MapperFunc(decodePath)
+		switch flag, ok := node.(*kong.Flag); {
+		case !ok || flag.Target.Kind() != reflect.String:
+		case isPath(flag):
+			flag.Mapper = untrimmed(parsePath)
+		case flag.PlaceHolder == "COMMAND":
+			flag.Mapper = untrimmed(parseHook)
 		}
 		return next(nil)
 	})
 }
 
-func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
-	var path string
-	if err := ctx.Scan.PopValueInto("path", &path); err != nil {
-		return err
-	}
-	path, err := expandHome(path)
-	target.SetString(path)
-	return err
+func isPath(flag *kong.Flag) bool {
+	return slices.Contains([]string{"DIR", "FILE", "PATH"}, flag.PlaceHolder)
 }
 
+func untrimmed(parse func(string) (string, error)) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		var text string
+		if err := ctx.Scan.PopValueInto("string", &text); err != nil {
+			return err
+		}
+		text, err := parse(text)
+		target.SetString(text)
+		return err
+	}
+}
+
+// parseHook refuses a command that would succeed and do nothing, or that would be taken for none, and one that no shell could run.
+func parseHook(command string) (string, error) {
+	trimmed := strings.TrimSpace(command)
+	switch {
+	case trimmed == "" || trimmed[0] == '#' && !strings.Contains(trimmed, "\n"):
+		return "", errors.New("the command is empty, as from a variable that is not set; give one, or leave the setting out")
+	case strings.HasSuffix(command, "\r"):
+		return "", fmt.Errorf("%q ends in a carriage return, which the shell would take for part of its last word; save the file with Unix's line ends", command)
+	case quoted.MatchString(trimmed) && strings.Contains(trimmed, " "):
+		if _, err := exec.LookPath(os.ExpandEnv(strings.Trim(trimmed, `"'`))); err != nil {
+			return "", fmt.Errorf("the quotes around %s would make all of it one program's name; take them out", trimmed)
+		}
+	}
+	return command, nil
+}
+
+// parsePath refuses what was hardly meant to be part of a path, and does not tidy it: data may be there already.
+func parsePath(path string) (string, error) {
+	what := leftoverIn(path)
+	if strings.HasPrefix(path, "$") {
+		what = "a variable that nothing has expanded"
+	}
+	if what == "" {
+		return expandHome(path)
+	}
+	if _, err := os.Stat(path); err != nil {
+		return "", fmt.Errorf("the path %q has %s; take that out", path, what)
+	}
+	if filepath.IsAbs(path) { // Somebody has made it, and it can mean nothing else.
+		return path, nil
+	}
+	return "", fmt.Errorf("the path %q has %s, but something of that name is here; move it to where it was meant to be and correct the path, or write the path in full", path, what)
+}
+
+// expandHome reads a leading ~. No shell does so in a file, in a unit's variable, or after an =.
 func expandHome(path string) (string, error) {
 	if first, _, _ := strings.Cut(path, "/"); first == "~" {
 		home, err := os.UserHomeDir()

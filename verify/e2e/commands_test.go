@@ -132,9 +132,10 @@ func TestOnlyTheOperatorsOwnWordStartsASecondCluster(t *testing.T) {
 	c.tenure("backup", file).succeeds()
 	c.servers[0].kill()
 	for _, args := range [][]string{{"restore", file, "--data-dir", filepath.Join(c.dir, "new")}, {"recover", file, "--data-dir", c.servers[0].dir}} {
+		launch(t, []string{"TENURE_OLD_SERVERS_STOPPED=true"}, args...).fails("only on the command line")
 		typing := func(answer io.Reader) *process {
 			cmd := exec.Command(must(os.Executable()), args...)
-			cmd.Env, cmd.Stdin = []string{asTenure + "=1", "TENURE_OLD_SERVERS_STOPPED=true"}, answer
+			cmd.Env, cmd.Stdin = []string{asTenure + "=1"}, answer
 			return start(t, cmd)
 		}
 		for _, answer := range []string{"", "\n", "no\n", "yes\n", "not stopped\n"} {

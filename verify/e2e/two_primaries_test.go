@@ -629,9 +629,10 @@ func TestHoldDoesNotPromoteADatabaseThatTheKernelWouldNotKill(t *testing.T) {
 func TestHoldStartsOnlyWithAWayToStopTheDatabase(t *testing.T) {
 	p := newPair(t)
 	const unfenced = `unset TENURE_FENCED; exec "$@"`
-	for _, flags := range [][]string{nil, {"--pids", " "}, {"--fenced=false"}} {
+	for _, flags := range [][]string{nil, {"--fenced=false"}} {
 		p.nodeUnder(unfenced, "a", flags...).fails("Give --pids COMMAND, .* or --fenced if")
 	}
+	p.nodeUnder(unfenced, "a", "--pids", " ").fails("--pids: the command is empty")
 	p.nodeUnder(unfenced, "a", "--fenced").prints("msg=leading")
 	_, pids := p.server()
 	p.nodeUnder(unfenced, "b", pids).prints("standing")

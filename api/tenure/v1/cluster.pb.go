@@ -146,7 +146,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{39, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Server struct {
@@ -747,7 +747,9 @@ type StatusResponse struct {
 	Warnings []string `protobuf:"bytes,43,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Version  uint32   `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent unless an operator has named spares.
-	Healing       *Healing `protobuf:"bytes,251,opt,name=healing,proto3" json:"healing,omitempty"`
+	Healing *Healing `protobuf:"bytes,251,opt,name=healing,proto3" json:"healing,omitempty"`
+	// Since a restore or an accepted loss, etcd's locks are refused under every prefix that OpenEtcd has not opened.
+	EtcdShut      bool `protobuf:"varint,330,opt,name=etcd_shut,json=etcdShut,proto3" json:"etcd_shut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +973,103 @@ func (x *StatusResponse) GetHealing() *Healing {
 	return nil
 }
 
+func (x *StatusResponse) GetEtcdShut() bool {
+	if x != nil {
+		return x.EtcdShut
+	}
+	return false
+}
+
+type OpenEtcdRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An empty one opens every key.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The revision of the status that the operator went by. If the locks have been shut again since, the call is TOO_OLD.
+	IfNoneSince   uint64 `protobuf:"varint,2,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenEtcdRequest) Reset() {
+	*x = OpenEtcdRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenEtcdRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenEtcdRequest) ProtoMessage() {}
+
+func (x *OpenEtcdRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenEtcdRequest.ProtoReflect.Descriptor instead.
+func (*OpenEtcdRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OpenEtcdRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *OpenEtcdRequest) GetIfNoneSince() uint64 {
+	if x != nil {
+		return x.IfNoneSince
+	}
+	return 0
+}
+
+type OpenEtcdResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenEtcdResponse) Reset() {
+	*x = OpenEtcdResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenEtcdResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenEtcdResponse) ProtoMessage() {}
+
+func (x *OpenEtcdResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenEtcdResponse.ProtoReflect.Descriptor instead.
+func (*OpenEtcdResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
 // LostHistory reports the nodes that are barred because they were told of history which the cluster lacks.
 type LostHistory struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -983,7 +1082,7 @@ type LostHistory struct {
 
 func (x *LostHistory) Reset() {
 	*x = LostHistory{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1094,7 @@ func (x *LostHistory) String() string {
 func (*LostHistory) ProtoMessage() {}
 
 func (x *LostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1107,7 @@ func (x *LostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostHistory.ProtoReflect.Descriptor instead.
 func (*LostHistory) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LostHistory) GetBarred() uint32 {
@@ -1038,7 +1137,7 @@ type BarredNode struct {
 
 func (x *BarredNode) Reset() {
 	*x = BarredNode{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1149,7 @@ func (x *BarredNode) String() string {
 func (*BarredNode) ProtoMessage() {}
 
 func (x *BarredNode) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1162,7 @@ func (x *BarredNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarredNode.ProtoReflect.Descriptor instead.
 func (*BarredNode) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BarredNode) GetName() string {
@@ -1097,7 +1196,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1208,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1221,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcceptLossRequest) GetIfNoneSince() uint64 {
@@ -1144,7 +1243,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1255,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1268,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptLossResponse) GetNodes() uint32 {
@@ -1201,7 +1300,7 @@ type Granting struct {
 
 func (x *Granting) Reset() {
 	*x = Granting{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1312,7 @@ func (x *Granting) String() string {
 func (*Granting) ProtoMessage() {}
 
 func (x *Granting) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1325,7 @@ func (x *Granting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granting.ProtoReflect.Descriptor instead.
 func (*Granting) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Granting) GetFilled() uint64 {
@@ -1268,7 +1367,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1379,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1392,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReshapeRequest) GetVoters() []string {
@@ -1338,7 +1437,7 @@ type ReshapeResponse struct {
 
 func (x *ReshapeResponse) Reset() {
 	*x = ReshapeResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1449,7 @@ func (x *ReshapeResponse) String() string {
 func (*ReshapeResponse) ProtoMessage() {}
 
 func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1462,7 @@ func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReshapeResponse) GetChange() *Change {
@@ -1411,7 +1510,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1522,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1535,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelRequest) GetChange() uint64 {
@@ -1455,7 +1554,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1566,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1579,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelResponse) GetChange() *Change {
@@ -1498,7 +1597,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1609,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1622,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type HistoryResponse struct {
@@ -1537,7 +1636,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1648,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1661,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryResponse) GetChanges() []*Change {
@@ -1593,7 +1692,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1704,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1717,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1651,7 +1750,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1762,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1775,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferResponse) GetLeader() string {
@@ -1698,7 +1797,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1809,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1822,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Build) GetOldest() uint32 {
@@ -1758,7 +1857,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1869,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1882,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpgradeRequest) GetVersion() uint32 {
@@ -1810,7 +1909,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1921,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1934,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpgradeResponse) GetVersion() uint32 {
@@ -1863,7 +1962,7 @@ type SetSparesRequest struct {
 
 func (x *SetSparesRequest) Reset() {
 	*x = SetSparesRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1974,7 @@ func (x *SetSparesRequest) String() string {
 func (*SetSparesRequest) ProtoMessage() {}
 
 func (x *SetSparesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1987,7 @@ func (x *SetSparesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSparesRequest.ProtoReflect.Descriptor instead.
 func (*SetSparesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetSparesRequest) GetSpares() []string {
@@ -1934,7 +2033,7 @@ type SetSparesResponse struct {
 
 func (x *SetSparesResponse) Reset() {
 	*x = SetSparesResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2045,7 @@ func (x *SetSparesResponse) String() string {
 func (*SetSparesResponse) ProtoMessage() {}
 
 func (x *SetSparesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2058,7 @@ func (x *SetSparesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSparesResponse.ProtoReflect.Descriptor instead.
 func (*SetSparesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 // Healing is the replacement of dead voters by spares that were named in advance.
@@ -1981,7 +2080,7 @@ type Healing struct {
 
 func (x *Healing) Reset() {
 	*x = Healing{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2092,7 @@ func (x *Healing) String() string {
 func (*Healing) ProtoMessage() {}
 
 func (x *Healing) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2105,7 @@ func (x *Healing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Healing.ProtoReflect.Descriptor instead.
 func (*Healing) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Healing) GetSpares() []*Healing_Spare {
@@ -2052,7 +2151,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2163,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2176,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 type NoteBackupRequest struct {
@@ -2088,7 +2187,7 @@ type NoteBackupRequest struct {
 
 func (x *NoteBackupRequest) Reset() {
 	*x = NoteBackupRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2199,7 @@ func (x *NoteBackupRequest) String() string {
 func (*NoteBackupRequest) ProtoMessage() {}
 
 func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2212,7 @@ func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
 func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 type NoteBackupResponse struct {
@@ -2124,7 +2223,7 @@ type NoteBackupResponse struct {
 
 func (x *NoteBackupResponse) Reset() {
 	*x = NoteBackupResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2235,7 @@ func (x *NoteBackupResponse) String() string {
 func (*NoteBackupResponse) ProtoMessage() {}
 
 func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2248,7 @@ func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteBackupResponse.ProtoReflect.Descriptor instead.
 func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 // A BackupChunk is the next bytes of the file. Only the file's own digest shows that it is whole.
@@ -2162,7 +2261,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2273,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2286,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -2211,7 +2310,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2322,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2335,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Certificate) GetRole() string {
@@ -2281,7 +2380,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2392,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2405,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ban) GetRole() string {
@@ -2354,7 +2453,7 @@ type BanRequest struct {
 
 func (x *BanRequest) Reset() {
 	*x = BanRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2465,7 @@ func (x *BanRequest) String() string {
 func (*BanRequest) ProtoMessage() {}
 
 func (x *BanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2478,7 @@ func (x *BanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanRequest.ProtoReflect.Descriptor instead.
 func (*BanRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BanRequest) GetRole() string {
@@ -2425,7 +2524,7 @@ type BanResponse struct {
 
 func (x *BanResponse) Reset() {
 	*x = BanResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2536,7 @@ func (x *BanResponse) String() string {
 func (*BanResponse) ProtoMessage() {}
 
 func (x *BanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2549,7 @@ func (x *BanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanResponse.ProtoReflect.Descriptor instead.
 func (*BanResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 type BansRequest struct {
@@ -2461,7 +2560,7 @@ type BansRequest struct {
 
 func (x *BansRequest) Reset() {
 	*x = BansRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2572,7 @@ func (x *BansRequest) String() string {
 func (*BansRequest) ProtoMessage() {}
 
 func (x *BansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2585,7 @@ func (x *BansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BansRequest.ProtoReflect.Descriptor instead.
 func (*BansRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 type BansResponse struct {
@@ -2499,7 +2598,7 @@ type BansResponse struct {
 
 func (x *BansResponse) Reset() {
 	*x = BansResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2610,7 @@ func (x *BansResponse) String() string {
 func (*BansResponse) ProtoMessage() {}
 
 func (x *BansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2623,7 @@ func (x *BansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BansResponse.ProtoReflect.Descriptor instead.
 func (*BansResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BansResponse) GetBans() []*Ban {
@@ -2544,7 +2643,7 @@ type SeenRequest struct {
 
 func (x *SeenRequest) Reset() {
 	*x = SeenRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2655,7 @@ func (x *SeenRequest) String() string {
 func (*SeenRequest) ProtoMessage() {}
 
 func (x *SeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2668,7 @@ func (x *SeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
 func (*SeenRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SeenRequest) GetRole() string {
@@ -2595,7 +2694,7 @@ type SeenResponse struct {
 
 func (x *SeenResponse) Reset() {
 	*x = SeenResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2706,7 @@ func (x *SeenResponse) String() string {
 func (*SeenResponse) ProtoMessage() {}
 
 func (x *SeenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2719,7 @@ func (x *SeenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenResponse.ProtoReflect.Descriptor instead.
 func (*SeenResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SeenResponse) GetSeen() bool {
@@ -2640,7 +2739,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2751,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2764,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -2709,7 +2808,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2820,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2833,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Description) GetServer() *Server {
@@ -2878,7 +2977,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2989,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3002,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Aside) GetDirectory() string {
@@ -2970,7 +3069,7 @@ type AcceptRiskRequest struct {
 
 func (x *AcceptRiskRequest) Reset() {
 	*x = AcceptRiskRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3081,7 @@ func (x *AcceptRiskRequest) String() string {
 func (*AcceptRiskRequest) ProtoMessage() {}
 
 func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[41]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3094,7 @@ func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRiskRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 type AcceptRiskResponse struct {
@@ -3006,7 +3105,7 @@ type AcceptRiskResponse struct {
 
 func (x *AcceptRiskResponse) Reset() {
 	*x = AcceptRiskResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3117,7 @@ func (x *AcceptRiskResponse) String() string {
 func (*AcceptRiskResponse) ProtoMessage() {}
 
 func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[42]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3130,7 @@ func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskResponse.ProtoReflect.Descriptor instead.
 func (*AcceptRiskResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 type ReserveRequest struct {
@@ -3043,7 +3142,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3154,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[43]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3167,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -3086,7 +3185,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3197,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[44]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3210,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 type FoundRequest struct {
@@ -3123,7 +3222,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3234,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[45]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3247,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -3166,7 +3265,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3277,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[46]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3290,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 type StatusResponse_Unled struct {
@@ -3204,7 +3303,7 @@ type StatusResponse_Unled struct {
 
 func (x *StatusResponse_Unled) Reset() {
 	*x = StatusResponse_Unled{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3315,7 @@ func (x *StatusResponse_Unled) String() string {
 func (*StatusResponse_Unled) ProtoMessage() {}
 
 func (x *StatusResponse_Unled) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[47]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3357,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3369,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[48]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3382,7 @@ func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse_Tolerance.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse_Tolerance) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *ReshapeResponse_Tolerance) GetServers() uint32 {
@@ -3318,7 +3417,7 @@ type Healing_Spare struct {
 
 func (x *Healing_Spare) Reset() {
 	*x = Healing_Spare{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[49]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3429,7 @@ func (x *Healing_Spare) String() string {
 func (*Healing_Spare) ProtoMessage() {}
 
 func (x *Healing_Spare) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[49]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3442,7 @@ func (x *Healing_Spare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Healing_Spare.ProtoReflect.Descriptor instead.
 func (*Healing_Spare) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Healing_Spare) GetAddress() string {
@@ -3399,7 +3498,7 @@ type Healing_Dead struct {
 
 func (x *Healing_Dead) Reset() {
 	*x = Healing_Dead{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[50]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3510,7 @@ func (x *Healing_Dead) String() string {
 func (*Healing_Dead) ProtoMessage() {}
 
 func (x *Healing_Dead) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[50]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3523,7 @@ func (x *Healing_Dead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Healing_Dead.ProtoReflect.Descriptor instead.
 func (*Healing_Dead) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25, 1}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *Healing_Dead) GetName() string {
@@ -3501,7 +3600,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xb1\b\n" +
+	"\rStatusRequest\"\xcf\b\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3533,10 +3632,15 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"disks_full\x18* \x01(\bR\tdisksFull\x12\x1a\n" +
 	"\bwarnings\x18+ \x03(\tR\bwarnings\x12\x19\n" +
 	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12-\n" +
-	"\ahealing\x18\xfb\x01 \x01(\v2\x12.tenure.v1.HealingR\ahealing\x1a/\n" +
+	"\ahealing\x18\xfb\x01 \x01(\v2\x12.tenure.v1.HealingR\ahealing\x12\x1c\n" +
+	"\tetcd_shut\x18\xca\x02 \x01(\bR\betcdShut\x1a/\n" +
 	"\x05Unled\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why\"R\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\"M\n" +
+	"\x0fOpenEtcdRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\"\n" +
+	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\"\x12\n" +
+	"\x10OpenEtcdResponse\"R\n" +
 	"\vLostHistory\x12\x16\n" +
 	"\x06barred\x18\x01 \x01(\rR\x06barred\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.tenure.v1.BarredNodeR\x05nodes\"d\n" +
@@ -3702,7 +3806,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\xe6\b\n" +
+	"\rFoundResponse2\xab\t\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
@@ -3712,7 +3816,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\aUpgrade\x12\x19.tenure.v1.UpgradeRequest\x1a\x1a.tenure.v1.UpgradeResponse\x12F\n" +
 	"\tSetSpares\x12\x1b.tenure.v1.SetSparesRequest\x1a\x1c.tenure.v1.SetSparesResponse\x12I\n" +
 	"\n" +
-	"AcceptLoss\x12\x1c.tenure.v1.AcceptLossRequest\x1a\x1d.tenure.v1.AcceptLossResponse\x12<\n" +
+	"AcceptLoss\x12\x1c.tenure.v1.AcceptLossRequest\x1a\x1d.tenure.v1.AcceptLossResponse\x12C\n" +
+	"\bOpenEtcd\x12\x1a.tenure.v1.OpenEtcdRequest\x1a\x1b.tenure.v1.OpenEtcdResponse\x12<\n" +
 	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x124\n" +
 	"\x03Ban\x12\x15.tenure.v1.BanRequest\x1a\x16.tenure.v1.BanResponse\x127\n" +
 	"\x04Bans\x12\x16.tenure.v1.BansRequest\x1a\x17.tenure.v1.BansResponse\x127\n" +
@@ -3738,7 +3843,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -3749,141 +3854,145 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*Download)(nil),                  // 6: tenure.v1.Download
 	(*StatusRequest)(nil),             // 7: tenure.v1.StatusRequest
 	(*StatusResponse)(nil),            // 8: tenure.v1.StatusResponse
-	(*LostHistory)(nil),               // 9: tenure.v1.LostHistory
-	(*BarredNode)(nil),                // 10: tenure.v1.BarredNode
-	(*AcceptLossRequest)(nil),         // 11: tenure.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),        // 12: tenure.v1.AcceptLossResponse
-	(*Granting)(nil),                  // 13: tenure.v1.Granting
-	(*ReshapeRequest)(nil),            // 14: tenure.v1.ReshapeRequest
-	(*ReshapeResponse)(nil),           // 15: tenure.v1.ReshapeResponse
-	(*CancelRequest)(nil),             // 16: tenure.v1.CancelRequest
-	(*CancelResponse)(nil),            // 17: tenure.v1.CancelResponse
-	(*HistoryRequest)(nil),            // 18: tenure.v1.HistoryRequest
-	(*HistoryResponse)(nil),           // 19: tenure.v1.HistoryResponse
-	(*TransferRequest)(nil),           // 20: tenure.v1.TransferRequest
-	(*TransferResponse)(nil),          // 21: tenure.v1.TransferResponse
-	(*Build)(nil),                     // 22: tenure.v1.Build
-	(*UpgradeRequest)(nil),            // 23: tenure.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),           // 24: tenure.v1.UpgradeResponse
-	(*SetSparesRequest)(nil),          // 25: tenure.v1.SetSparesRequest
-	(*SetSparesResponse)(nil),         // 26: tenure.v1.SetSparesResponse
-	(*Healing)(nil),                   // 27: tenure.v1.Healing
-	(*BackupRequest)(nil),             // 28: tenure.v1.BackupRequest
-	(*NoteBackupRequest)(nil),         // 29: tenure.v1.NoteBackupRequest
-	(*NoteBackupResponse)(nil),        // 30: tenure.v1.NoteBackupResponse
-	(*BackupChunk)(nil),               // 31: tenure.v1.BackupChunk
-	(*Certificate)(nil),               // 32: tenure.v1.Certificate
-	(*Ban)(nil),                       // 33: tenure.v1.Ban
-	(*BanRequest)(nil),                // 34: tenure.v1.BanRequest
-	(*BanResponse)(nil),               // 35: tenure.v1.BanResponse
-	(*BansRequest)(nil),               // 36: tenure.v1.BansRequest
-	(*BansResponse)(nil),              // 37: tenure.v1.BansResponse
-	(*SeenRequest)(nil),               // 38: tenure.v1.SeenRequest
-	(*SeenResponse)(nil),              // 39: tenure.v1.SeenResponse
-	(*DescribeRequest)(nil),           // 40: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 41: tenure.v1.Description
-	(*Aside)(nil),                     // 42: tenure.v1.Aside
-	(*AcceptRiskRequest)(nil),         // 43: tenure.v1.AcceptRiskRequest
-	(*AcceptRiskResponse)(nil),        // 44: tenure.v1.AcceptRiskResponse
-	(*ReserveRequest)(nil),            // 45: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 46: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 47: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 48: tenure.v1.FoundResponse
-	(*StatusResponse_Unled)(nil),      // 49: tenure.v1.StatusResponse.Unled
-	(*ReshapeResponse_Tolerance)(nil), // 50: tenure.v1.ReshapeResponse.Tolerance
-	(*Healing_Spare)(nil),             // 51: tenure.v1.Healing.Spare
-	(*Healing_Dead)(nil),              // 52: tenure.v1.Healing.Dead
-	(*durationpb.Duration)(nil),       // 53: google.protobuf.Duration
-	(*Risks)(nil),                     // 54: tenure.v1.Risks
-	(*Policy)(nil),                    // 55: tenure.v1.Policy
-	(*Rebalancing)(nil),               // 56: tenure.v1.Rebalancing
-	(*Pause)(nil),                     // 57: tenure.v1.Pause
-	(*Fleet)(nil),                     // 58: tenure.v1.Fleet
+	(*OpenEtcdRequest)(nil),           // 9: tenure.v1.OpenEtcdRequest
+	(*OpenEtcdResponse)(nil),          // 10: tenure.v1.OpenEtcdResponse
+	(*LostHistory)(nil),               // 11: tenure.v1.LostHistory
+	(*BarredNode)(nil),                // 12: tenure.v1.BarredNode
+	(*AcceptLossRequest)(nil),         // 13: tenure.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),        // 14: tenure.v1.AcceptLossResponse
+	(*Granting)(nil),                  // 15: tenure.v1.Granting
+	(*ReshapeRequest)(nil),            // 16: tenure.v1.ReshapeRequest
+	(*ReshapeResponse)(nil),           // 17: tenure.v1.ReshapeResponse
+	(*CancelRequest)(nil),             // 18: tenure.v1.CancelRequest
+	(*CancelResponse)(nil),            // 19: tenure.v1.CancelResponse
+	(*HistoryRequest)(nil),            // 20: tenure.v1.HistoryRequest
+	(*HistoryResponse)(nil),           // 21: tenure.v1.HistoryResponse
+	(*TransferRequest)(nil),           // 22: tenure.v1.TransferRequest
+	(*TransferResponse)(nil),          // 23: tenure.v1.TransferResponse
+	(*Build)(nil),                     // 24: tenure.v1.Build
+	(*UpgradeRequest)(nil),            // 25: tenure.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),           // 26: tenure.v1.UpgradeResponse
+	(*SetSparesRequest)(nil),          // 27: tenure.v1.SetSparesRequest
+	(*SetSparesResponse)(nil),         // 28: tenure.v1.SetSparesResponse
+	(*Healing)(nil),                   // 29: tenure.v1.Healing
+	(*BackupRequest)(nil),             // 30: tenure.v1.BackupRequest
+	(*NoteBackupRequest)(nil),         // 31: tenure.v1.NoteBackupRequest
+	(*NoteBackupResponse)(nil),        // 32: tenure.v1.NoteBackupResponse
+	(*BackupChunk)(nil),               // 33: tenure.v1.BackupChunk
+	(*Certificate)(nil),               // 34: tenure.v1.Certificate
+	(*Ban)(nil),                       // 35: tenure.v1.Ban
+	(*BanRequest)(nil),                // 36: tenure.v1.BanRequest
+	(*BanResponse)(nil),               // 37: tenure.v1.BanResponse
+	(*BansRequest)(nil),               // 38: tenure.v1.BansRequest
+	(*BansResponse)(nil),              // 39: tenure.v1.BansResponse
+	(*SeenRequest)(nil),               // 40: tenure.v1.SeenRequest
+	(*SeenResponse)(nil),              // 41: tenure.v1.SeenResponse
+	(*DescribeRequest)(nil),           // 42: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 43: tenure.v1.Description
+	(*Aside)(nil),                     // 44: tenure.v1.Aside
+	(*AcceptRiskRequest)(nil),         // 45: tenure.v1.AcceptRiskRequest
+	(*AcceptRiskResponse)(nil),        // 46: tenure.v1.AcceptRiskResponse
+	(*ReserveRequest)(nil),            // 47: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 48: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 49: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 50: tenure.v1.FoundResponse
+	(*StatusResponse_Unled)(nil),      // 51: tenure.v1.StatusResponse.Unled
+	(*ReshapeResponse_Tolerance)(nil), // 52: tenure.v1.ReshapeResponse.Tolerance
+	(*Healing_Spare)(nil),             // 53: tenure.v1.Healing.Spare
+	(*Healing_Dead)(nil),              // 54: tenure.v1.Healing.Dead
+	(*durationpb.Duration)(nil),       // 55: google.protobuf.Duration
+	(*Risks)(nil),                     // 56: tenure.v1.Risks
+	(*Policy)(nil),                    // 57: tenure.v1.Policy
+	(*Rebalancing)(nil),               // 58: tenure.v1.Rebalancing
+	(*Pause)(nil),                     // 59: tenure.v1.Pause
+	(*Fleet)(nil),                     // 60: tenure.v1.Fleet
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	53, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	55, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	22, // 6: tenure.v1.Progress.build:type_name -> tenure.v1.Build
-	53, // 7: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	24, // 6: tenure.v1.Progress.build:type_name -> tenure.v1.Build
+	55, // 7: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 8: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 9: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 10: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	49, // 11: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
-	54, // 12: tenure.v1.StatusResponse.risks:type_name -> tenure.v1.Risks
-	55, // 13: tenure.v1.StatusResponse.policies:type_name -> tenure.v1.Policy
-	13, // 14: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	56, // 15: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
-	57, // 16: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
-	58, // 17: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
-	9,  // 18: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
-	27, // 19: tenure.v1.StatusResponse.healing:type_name -> tenure.v1.Healing
-	10, // 20: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
-	53, // 21: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	51, // 11: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
+	56, // 12: tenure.v1.StatusResponse.risks:type_name -> tenure.v1.Risks
+	57, // 13: tenure.v1.StatusResponse.policies:type_name -> tenure.v1.Policy
+	15, // 14: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
+	58, // 15: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
+	59, // 16: tenure.v1.StatusResponse.pauses:type_name -> tenure.v1.Pause
+	60, // 17: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
+	11, // 18: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
+	29, // 19: tenure.v1.StatusResponse.healing:type_name -> tenure.v1.Healing
+	12, // 20: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
+	55, // 21: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
 	4,  // 22: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	50, // 23: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	50, // 24: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	50, // 25: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	52, // 23: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	52, // 24: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	52, // 25: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
 	4,  // 26: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
 	4,  // 27: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
 	3,  // 28: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	53, // 29: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
-	53, // 30: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
-	51, // 31: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
-	53, // 32: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
-	53, // 33: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
-	53, // 34: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
-	52, // 35: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
-	33, // 36: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	55, // 29: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
+	55, // 30: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
+	53, // 31: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
+	55, // 32: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
+	55, // 33: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
+	55, // 34: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
+	54, // 35: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
+	35, // 36: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
 	2,  // 37: tenure.v1.Description.server:type_name -> tenure.v1.Server
 	1,  // 38: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
 	3,  // 39: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
 	6,  // 40: tenure.v1.Description.download:type_name -> tenure.v1.Download
 	3,  // 41: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	42, // 42: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	22, // 43: tenure.v1.Description.build:type_name -> tenure.v1.Build
+	44, // 42: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	24, // 43: tenure.v1.Description.build:type_name -> tenure.v1.Build
 	3,  // 44: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	22, // 45: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
-	53, // 46: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
+	24, // 45: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
+	55, // 46: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
 	7,  // 47: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	14, // 48: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	16, // 49: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	18, // 50: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	20, // 51: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	23, // 52: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
-	25, // 53: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
-	11, // 54: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
-	28, // 55: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	34, // 56: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
-	36, // 57: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
-	38, // 58: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
-	40, // 59: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	43, // 60: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	29, // 61: tenure.v1.ClusterService.NoteBackup:input_type -> tenure.v1.NoteBackupRequest
-	45, // 62: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	47, // 63: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 64: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	15, // 65: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	17, // 66: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	19, // 67: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	21, // 68: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	24, // 69: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
-	26, // 70: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
-	12, // 71: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
-	31, // 72: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	35, // 73: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
-	37, // 74: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
-	39, // 75: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
-	41, // 76: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	44, // 77: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	30, // 78: tenure.v1.ClusterService.NoteBackup:output_type -> tenure.v1.NoteBackupResponse
-	46, // 79: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	48, // 80: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	64, // [64:81] is the sub-list for method output_type
-	47, // [47:64] is the sub-list for method input_type
+	16, // 48: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	18, // 49: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	20, // 50: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	22, // 51: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	25, // 52: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
+	27, // 53: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
+	13, // 54: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
+	9,  // 55: tenure.v1.ClusterService.OpenEtcd:input_type -> tenure.v1.OpenEtcdRequest
+	30, // 56: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	36, // 57: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	38, // 58: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	40, // 59: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
+	42, // 60: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	45, // 61: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	31, // 62: tenure.v1.ClusterService.NoteBackup:input_type -> tenure.v1.NoteBackupRequest
+	47, // 63: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	49, // 64: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 65: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	17, // 66: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	19, // 67: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	21, // 68: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	23, // 69: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	26, // 70: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
+	28, // 71: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
+	14, // 72: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	10, // 73: tenure.v1.ClusterService.OpenEtcd:output_type -> tenure.v1.OpenEtcdResponse
+	33, // 74: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	37, // 75: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	39, // 76: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	41, // 77: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
+	43, // 78: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	46, // 79: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	32, // 80: tenure.v1.ClusterService.NoteBackup:output_type -> tenure.v1.NoteBackupResponse
+	48, // 81: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	50, // 82: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	65, // [65:83] is the sub-list for method output_type
+	47, // [47:65] is the sub-list for method input_type
 	47, // [47:47] is the sub-list for extension type_name
 	47, // [47:47] is the sub-list for extension extendee
 	0,  // [0:47] is the sub-list for field type_name
@@ -3897,17 +4006,17 @@ func file_tenure_v1_cluster_proto_init() {
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_succession_proto_init()
-	file_tenure_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tenure_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
-	file_tenure_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
-	file_tenure_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
+	file_tenure_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{}
+	file_tenure_v1_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tenure_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tenure_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	ClusterService_Upgrade_FullMethodName    = "/tenure.v1.ClusterService/Upgrade"
 	ClusterService_SetSpares_FullMethodName  = "/tenure.v1.ClusterService/SetSpares"
 	ClusterService_AcceptLoss_FullMethodName = "/tenure.v1.ClusterService/AcceptLoss"
+	ClusterService_OpenEtcd_FullMethodName   = "/tenure.v1.ClusterService/OpenEtcd"
 	ClusterService_Backup_FullMethodName     = "/tenure.v1.ClusterService/Backup"
 	ClusterService_Ban_FullMethodName        = "/tenure.v1.ClusterService/Ban"
 	ClusterService_Bans_FullMethodName       = "/tenure.v1.ClusterService/Bans"
@@ -61,6 +62,8 @@ type ClusterServiceClient interface {
 	// leaps past that history's, so that no later token repeats one of its. It does nothing unless the status has
 	// lost_history or other_histories.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
+	// OpenEtcd lets etcd's leases and locks be used again under a prefix of keys, after a restore or an accepted loss.
+	OpenEtcd(ctx context.Context, in *OpenEtcdRequest, opts ...grpc.CallOption) (*OpenEtcdResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
@@ -166,6 +169,16 @@ func (c *clusterServiceClient) AcceptLoss(ctx context.Context, in *AcceptLossReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcceptLossResponse)
 	err := c.cc.Invoke(ctx, ClusterService_AcceptLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) OpenEtcd(ctx context.Context, in *OpenEtcdRequest, opts ...grpc.CallOption) (*OpenEtcdResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OpenEtcdResponse)
+	err := c.cc.Invoke(ctx, ClusterService_OpenEtcd_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -294,6 +307,8 @@ type ClusterServiceServer interface {
 	// leaps past that history's, so that no later token repeats one of its. It does nothing unless the status has
 	// lost_history or other_histories.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
+	// OpenEtcd lets etcd's leases and locks be used again under a prefix of keys, after a restore or an accepted loss.
+	OpenEtcd(context.Context, *OpenEtcdRequest) (*OpenEtcdResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
@@ -348,6 +363,9 @@ func (UnimplementedClusterServiceServer) SetSpares(context.Context, *SetSparesRe
 }
 func (UnimplementedClusterServiceServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedClusterServiceServer) OpenEtcd(context.Context, *OpenEtcdRequest) (*OpenEtcdResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OpenEtcd not implemented")
 }
 func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -537,6 +555,24 @@ func _ClusterService_AcceptLoss_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).AcceptLoss(ctx, req.(*AcceptLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_OpenEtcd_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OpenEtcdRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).OpenEtcd(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_OpenEtcd_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).OpenEtcd(ctx, req.(*OpenEtcdRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -734,6 +770,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _ClusterService_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "OpenEtcd",
+			Handler:    _ClusterService_OpenEtcd_Handler,
 		},
 		{
 			MethodName: "Ban",

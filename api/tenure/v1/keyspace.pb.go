@@ -45,6 +45,9 @@ const (
 	// Takes the revision up to from_revision, if it is lower, so that an import repeats none of its source's. It needs a session.
 	// Its txn is the prefix that is imported. A READ with a from_revision is told, as its keys, the prefixes whose sources had reached that.
 	KeyspaceRequest_RAISE KeyspaceRequest_Op = 13
+	// Opens the prefix in txn, which a restore has shut. It needs no session. It is COMPACTED if the cluster's history
+	// has begun again since its serial, which is one of Tenure's own revisions.
+	KeyspaceRequest_OPEN_PREFIX KeyspaceRequest_Op = 14
 )
 
 // Enum value maps for KeyspaceRequest_Op.
@@ -64,6 +67,7 @@ var (
 		11: "REVOKE",
 		12: "LAPSE",
 		13: "RAISE",
+		14: "OPEN_PREFIX",
 	}
 	KeyspaceRequest_Op_value = map[string]int32{
 		"MEMBERS":      0,
@@ -80,6 +84,7 @@ var (
 		"REVOKE":       11,
 		"LAPSE":        12,
 		"RAISE":        13,
+		"OPEN_PREFIX":  14,
 	}
 )
 
@@ -622,7 +627,7 @@ var File_tenure_v1_keyspace_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\n" +
-	"\x18tenure/v1/keyspace.proto\x12\ttenure.v1\x1a\x17tenure/v1/cluster.proto\"\xcb\x04\n" +
+	"\x18tenure/v1/keyspace.proto\x12\ttenure.v1\x1a\x17tenure/v1/cluster.proto\"\xdc\x04\n" +
 	"\x0fKeyspaceRequest\x12-\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1d.tenure.v1.KeyspaceRequest.OpR\x02op\x129\n" +
 	"\x06effort\x18\x02 \x01(\x0e2!.tenure.v1.KeyspaceRequest.EffortR\x06effort\x12\x10\n" +
@@ -635,7 +640,7 @@ const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12#\n" +
 	"\rsettled_below\x18\n" +
 	" \x01(\x04R\fsettledBelow\x12\x16\n" +
-	"\x06serial\x18\v \x01(\x04R\x06serial\"\xb9\x01\n" +
+	"\x06serial\x18\v \x01(\x04R\x06serial\"\xca\x01\n" +
 	"\x02Op\x12\v\n" +
 	"\aMEMBERS\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -657,7 +662,8 @@ const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\n" +
 	"\x06REVOKE\x10\v\x12\t\n" +
 	"\x05LAPSE\x10\f\x12\t\n" +
-	"\x05RAISE\x10\r\"*\n" +
+	"\x05RAISE\x10\r\x12\x0f\n" +
+	"\vOPEN_PREFIX\x10\x0e\"*\n" +
 	"\x06Effort\x12\t\n" +
 	"\x05LIGHT\x10\x00\x12\n" +
 	"\n" +

@@ -1687,7 +1687,9 @@ type Head struct {
 	Rebalancing *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	Orders      *Orders      `protobuf:"bytes,171,opt,name=orders,proto3" json:"orders,omitempty"`
 	// The first revision after a restore, once an accepted loss has moved first_revision on.
-	RestoredAt    uint64 `protobuf:"varint,320,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	RestoredAt uint64 `protobuf:"varint,320,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// From first_revision on, etcd's locks are served only under the prefixes that an operator has opened.
+	Shut          bool `protobuf:"varint,330,opt,name=shut,proto3" json:"shut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1797,6 +1799,13 @@ func (x *Head) GetRestoredAt() uint64 {
 		return x.RestoredAt
 	}
 	return 0
+}
+
+func (x *Head) GetShut() bool {
+	if x != nil {
+		return x.Shut
+	}
+	return false
 }
 
 // Orders is what it takes to tell a late copy of an operator's call, where nothing else has its date.
@@ -3994,7 +4003,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xbd\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd2\x03\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -4007,7 +4016,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\vrebalancing\x18\xa0\x01 \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\x12,\n" +
 	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\x12 \n" +
 	"\vrestored_at\x18\xc0\x02 \x01(\x04R\n" +
-	"restoredAt\"\xef\x01\n" +
+	"restoredAt\x12\x13\n" +
+	"\x04shut\x18\xca\x02 \x01(\bR\x04shut\"\xef\x01\n" +
 	"\x06Orders\x12\"\n" +
 	"\rspares_set_at\x18\x01 \x01(\x04R\vsparesSetAt\x12$\n" +
 	"\x0evoters_kept_at\x18\x02 \x01(\x04R\fvotersKeptAt\x12,\n" +

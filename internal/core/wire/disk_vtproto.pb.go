@@ -2022,6 +2022,18 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shut {
+		i--
+		if m.Shut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RestoredAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredAt))
 		i--
@@ -4659,6 +4671,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.RestoredAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredAt))
+	}
+	if m.Shut {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9644,6 +9659,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

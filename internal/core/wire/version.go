@@ -60,6 +60,9 @@ var introduced = map[protoreflect.FullName]uint32{
 	"tenure.wire.Node.generation_since":    10,
 	"tenure.wire.Shard.last_token":         10,
 	"tenure.wire.Shard.late":               10,
+
+	"tenure.v1.KeyspaceRequest.OPEN_PREFIX": 10,
+	"tenure.wire.Head.shut":                 10,
 }
 
 // Build returns the versions of this build.

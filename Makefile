@@ -155,7 +155,7 @@ scenarios: build next
 
 # The expected failures that are too slow for CI, with what each shows. The full-size one runs only as root on 32 cores.
 known: build
-	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom|LosesNoRowInARestore|FormerPrimaryInAStorm' ./client ./verify/e2e ./verify/failover
+	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom|FormerPrimaryInAStorm' ./client ./verify/e2e
 
 # Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
 ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \

@@ -104,6 +104,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [damaged-disks](damaged-disks.md) | telling a crash from rot or a copy | stands |  |
 | [set-aside](set-aside.md) | when data that was set aside may be deleted | stands |  |
 | [restores](restores.md) | what a restored cluster may count from | stands |  |
+| [shut-after-a-restore](shut-after-a-restore.md) | etcd's locks wait for an operator after a restore | stands |  |
 
 ## The house
 
@@ -188,7 +189,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
-| [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | open |
+| [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | fixed |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
 | [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | open |
 | [census-excuses-a-voter](bug-census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | open |

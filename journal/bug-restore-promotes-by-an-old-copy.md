@@ -1,6 +1,6 @@
 # restore-promotes-by-an-old-copy: after a restore of Tenure, Patroni promoted a former primary
 
-**Open.** The manual now has steps that avoid it, but nothing enforces them. Found by a model that tested the fix of [etcd-lock-after-a-restore](bug-etcd-lock-after-a-restore.md). It is in e5991674 too.
+**Fixed** at version 10, by [keeping the keys shut](shut-after-a-restore.md). Found by a model that tested the fix of [etcd-lock-after-a-restore](bug-etcd-lock-after-a-restore.md). It is in e5991674 too.
 
 A backup named p1 as the leader. p1 died, and p2 took over. Tenure was restored at the same names, and p1 booted. After the wait p1 was the primary, and lacked 372 of 1,109 committed rows. With a backup from after the failover no row was lost.
 
@@ -16,7 +16,7 @@ A backup named p1 as the leader. p1 died, and p2 took over. Tenure was restored 
 | `/leader` and the members, which are all that have leases | are down when p1 boots | 213 of 883 |
 | those and `/sync` | are down when p1 boots | 213 of 962 |
 
-**Why no fix is possible.** In the last two runs Tenure has the backup, and hears only p1. It would have and hear just the same had there been no failover, and then p1 is the right primary. So it must either promote p1 in both cases, or wait for an operator in both, which is what the steps do.
-To enforce that wait would close etcd's port after every restore, for all its users. To drop the keys anyway would help only when the others are up, and a backup would no longer open whole.
+**Why only a wait will do.** In the last two runs Tenure has the backup, and hears only p1. It would have and hear just the same had there been no failover, and then p1 is the right primary. So it must either promote p1 in both cases, or wait for an operator in both, which is what the steps do.
+To drop the keys anyway would help only when the others are up, and a backup would no longer open whole.
 
-**The test.** `TestPatroniLosesNoRowInARestore` in `verify/failover` is expected to fail, and is run by `make known`.
+**The test.** `go run ./verify/failover patroni-restore`.

@@ -53,7 +53,7 @@ type program struct {
 	Lease        leaseCommands   `cmd:"" help:"See who holds each shard and why, and move, pause or retire shards."`
 	Node         nodeCommands    `cmd:"" help:"See, drain and forget the database nodes."`
 	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
-	Etcd         etcdCommands    `cmd:"" help:"Bring keys over from etcd."`
+	Etcd         etcdCommands    `cmd:"" help:"Bring keys over from etcd, or open them after a restore."`
 	Hold         holdCommand     `cmd:"" help:"Keep leases for a database, and promote and demote it with shell commands."`
 	Watchdog     watchdog        `cmd:"" hidden:""`
 	Promoter     promoter        `cmd:"" hidden:""`

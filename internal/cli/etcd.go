@@ -18,6 +18,7 @@ import (
 
 type etcdCommands struct {
 	Import etcdImport `cmd:"" help:"Copy the keys under a prefix from a running etcd, with their leases."`
+	Open   etcdOpen   `cmd:"" help:"Let the locks under some prefixes be used again, after a restore or an accepted loss."`
 }
 
 type etcdImport struct {

@@ -166,3 +166,15 @@ func (etcdHost) Decode(ctx context.Context, text []byte, into proto.Message) err
 		return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, into)
 	})
 }
+
+func (s clusterService) OpenEtcd(ctx context.Context, r *pb.OpenEtcdRequest) (*pb.OpenEtcdResponse, error) {
+	open := &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_PREFIX, Txn: r.Prefix, Serial: r.IfNoneSince}
+	answer, err := unary(ctx, s.server, &pb.Call{Request: &pb.Call_Keyspace{Keyspace: open}}, (*pb.Answer).GetKeyspace)
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.Failure != pb.KeyspaceResponse_NONE:
+		return nil, pb.Refuse(pb.Reason_TOO_OLD, "etcd's locks have been shut since revision %d; look at the cluster's status again", r.IfNoneSince)
+	}
+	return &pb.OpenEtcdResponse{}, nil
+}

@@ -85,7 +85,8 @@ func await(ctx context.Context, session *session, wake <-chan struct{}) *pb.Answ
 // isOperatorAction leaves out the pages of keys that follow a retirement, and what another server passes on from etcd's API.
 func isOperatorAction(c *pb.Call) bool {
 	kind := c.Kind()
-	return kind.By == pb.ByOperator && !kind.Is(pb.ReadOnly) && c.GetRetire().Erased() == 0 && c.GetKeyspace() == nil
+	passedOn := c.GetKeyspace() != nil && c.GetKeyspace().Op != pb.KeyspaceRequest_OPEN_PREFIX
+	return kind.By == pb.ByOperator && !kind.Is(pb.ReadOnly) && c.GetRetire().Erased() == 0 && !passedOn
 }
 
 // unary makes a call, and picks its response out of the answer.

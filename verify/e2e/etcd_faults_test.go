@@ -99,7 +99,9 @@ func TestARestoredClusterGivesNobodyEtcdsLocksUntilTheOldLeasesHaveEnded(t *test
 		m.kill()
 	}
 
-	e = anotherCluster(t).withEtcd().restored(file).servers[0].etcdCaller(nil)
+	c := anotherCluster(t).withEtcd().restored(file)
+	c.tenure("etcd", "open", "--all").succeeds("opened every key") // The wait is the same with the operator's word.
+	e = c.servers[0].etcdCaller(nil)
 	refused := failsAs(t, status.Error(codes.Unavailable, "was restored"))
 	grant := func() (any, error) { return e.LeaseGrant(t.Context(), &etcd.LeaseGrantRequest{TTL: 60}) }
 	refused(grant())
@@ -119,6 +121,39 @@ func TestARestoredClusterGivesNobodyEtcdsLocksUntilTheOldLeasesHaveEnded(t *test
 	}
 	equal(t, time.Since(began) > pb.MaxTTL, true)
 	equal(t, e.keepAlive(former), int64(60))
+}
+
+// A lock may have any ttl, and a key may name a primary that has been replaced, so no wait is enough.
+func TestARestoredClusterKeepsEachOfEtcdsPrefixesShutUntilItIsOpened(t *testing.T) {
+	old := newCluster(t).withEtcd().founded()
+	e, file := old.servers[0].etcdCaller(nil), filepath.Join(old.dir, "backup")
+	lease := e.grant(10)
+	e.put("/b/leader", "former", lease)
+	old.tenure("backup", file).succeeds()
+	old.tenure("etcd", "open", "/a/").succeeds("no key is shut")
+	for _, m := range old.servers {
+		m.kill()
+	}
+
+	c := anotherCluster(t).withEtcd().restored(file)
+	e = c.servers[0].etcdCaller(nil)
+	shut := failsAs(t, status.Error(codes.Unavailable, "tenure etcd open PREFIX"))
+	shut(e.tryPut("/a/lock", "", lease))
+	c.tenure("health").succeeds("degraded", `etcd's locks are shut .*opened: 0.*tenure etcd open PREFIX`)
+	c.tenure("etcd", "open", "").fails("give --all")
+	c.tenure("etcd", "open", "/a/").succeeds()
+	refusedWith(t, pb.Reason_TOO_OLD)(c.operator().Cluster.OpenEtcd(within(t, patience), &pb.OpenEtcdRequest{IfNoneSince: 1}))
+	for _, m := range c.servers {
+		m.kill()
+		m.start()
+	}
+	c.settles(c.servers...)
+	e = c.servers[0].etcdCaller(nil)
+	c.tenure("health").succeeds("opened: 1")
+	shut(e.tryPut("/b/lock", "", lease))
+	failsAs(t, status.Error(codes.Unavailable, "waits 60 s"))(e.tryPut("/a/lock", "", lease))
+	c.tenure("etcd", "open", "--all").succeeds()
+	equal(t, c.status().EtcdShut, false)
 }
 
 func TestEtcdsStreamsEndWhenTheirServerIsASpareAgain(t *testing.T) {

@@ -4,18 +4,21 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	pb "tenure/api/tenure/v1"
 )
 
-// patroniRestore restores Tenure from a backup that is older than Patroni's last failover, with none of the steps that
-// docs/operate/patroni.md adds. The former primary is the first machine to come back.
+// patroniRestore restores Tenure from a backup that is older than Patroni's last failover. The former primary is the first
+// machine to come back, and must not be promoted. Then the steps of docs/operate/patroni.md must bring back every row.
 type patroniRestore struct {
 	Fleet fleetFlags `embed:""`
 }
 
 func (o *patroniRestore) Run(ctx context.Context) error {
 	return o.Fleet.run(ctx, false, fleetTimes, func(ctx context.Context, f *fleet) error {
-		former := f.primary
+		former, last := f.primary, f.primary
 		nextCommit := func() error {
 			_, err := f.app.firstCommit(ctx, time.Now(), func(commit) bool { return true })
 			return err
@@ -27,16 +30,26 @@ func (o *patroniRestore) Run(ctx context.Context) error {
 			func() error { return f.run(ctx, f.dir+"/tenure", "backup", "backup") },
 			func() error { former.kill(); return pause(ctx, time.Second) },
 			nextCommit,
-			func() error { return f.loseAllAndRestore(ctx) },
+			func() error { last = f.app.primary(); return f.loseAllAndRestore(ctx) },
 			f.publish,
 			func() error { return f.patroni.start(former) },
 			func() error {
+				watched, cancel := context.WithTimeout(ctx, pb.MaxTTL+outlastLeases)
+				defer cancel()
+				if err := former.staysAStandby(watched); !errors.Is(err, context.DeadlineExceeded) {
+					return err
+				}
+				former.kill()
+				return f.reopen(ctx)
+			},
+			func() error { return f.patroni.start(last) },
+			func() error {
 				return eventually(ctx, "a primary", func() bool {
-					rows, _ := former.column(ctx, "select 1 where not pg_is_in_recovery()") // It may be starting.
+					rows, _ := last.column(ctx, "select 1 where not pg_is_in_recovery()") // It may be starting.
 					return len(rows) > 0
 				})
 			},
-			func() error { return f.app.isWholeAt(ctx, former) },
+			func() error { return f.app.isWholeAt(ctx, last) },
 		)
 	})
 }
@@ -54,4 +67,16 @@ func (f *fleet) loseAllAndRestore(ctx context.Context) error {
 		}
 	}
 	return f.reshape(ctx, "init")
+}
+
+func (f *fleet) reopen(ctx context.Context) error {
+	certs := f.dir + "/certs/etcd-postgres/"
+	for _, key := range []string{"leader", "sync", "failover"} {
+		err := f.run(ctx, "etcdctl", "--endpoints", "https://"+tenureNames[0]+":"+etcdPort,
+			"--cacert", certs+"ca.crt", "--cert", certs+"tls.crt", "--key", certs+"tls.key", "del", fleetPrefix+key)
+		if err != nil {
+			return err
+		}
+	}
+	return f.run(ctx, f.dir+"/tenure", "etcd", "open", fleetPrefix)
 }

@@ -49,6 +49,8 @@ func (r *KeyspaceRequest) validate() *Refusal {
 		return Refuse(Reason_INVALID, "only the leader may say that a lease has run out")
 	case r.GetOp() == KeyspaceRequest_RAISE && r.FromRevision > maxRaisedRevision:
 		return Refuse(Reason_INVALID, "the revision cannot be raised past %d", int64(maxRaisedRevision))
+	case r.GetOp() == KeyspaceRequest_OPEN_PREFIX:
+		return atMost("bytes in the prefix", len(r.Txn), MaxNameBytes)
 	case r.GetTtl() < 0, r.GetTtl() > MaxKeyspaceTTL:
 		return Refuse(Reason_INVALID, "the ttl is %d s; it must be from 0 to %d", r.Ttl, int64(MaxKeyspaceTTL))
 	}

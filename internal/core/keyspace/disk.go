@@ -23,6 +23,7 @@ const (
 	sessionPrefix = "vs"         // SESSION: wire.KeyspaceSession
 	receiptPrefix = "vr"         // SESSION SEQUENCE: the pb.KeyspaceResponse to that request
 	importPrefix  = "vi"         // PREFIX: the first revision that the source of its import had not reached
+	openedPrefix  = "vo"         // PREFIX: nothing
 	windowPrefix  = "w"          // REVISION: its events, as an etcdserverpb.WatchResponse
 )
 
@@ -62,6 +63,7 @@ func Load(store Reader, head *wire.Head) (*Replica, error) {
 	}{
 		{headKey, s.loadHead}, {leasePrefix, s.loadLease}, {keyPrefix, s.loadKey},
 		{sessionPrefix, s.loadSession}, {receiptPrefix, s.loadReceipt}, {windowPrefix, s.loadEvents}, {importPrefix, s.loadImport},
+		{openedPrefix, s.loadOpened},
 	} {
 		var bad error
 		err := store.Scan([]byte(part.prefix), PrefixEnd([]byte(part.prefix)), func(key, value []byte) bool {

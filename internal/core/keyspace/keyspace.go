@@ -37,6 +37,7 @@ type Snapshot struct {
 	attached *btreemap.BTreeMap[attachment, struct{}]
 	window   *btreemap.BTreeMap[int64, []byte] // An encoded etcdserverpb.WatchResponse for each of the latest revisions.
 	imports  imports
+	opened   opened
 }
 
 type lease struct {
@@ -78,7 +79,7 @@ func newSpace() *space {
 }
 
 func (s *space) snapshot() *Snapshot {
-	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Clone(), s.leases.Clone(), s.attached.Clone(), s.window.Clone(), s.imports}
+	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Clone(), s.leases.Clone(), s.attached.Clone(), s.window.Clone(), s.imports, s.opened}
 }
 
 // raise takes the keyspace past every revision that another history issued.
@@ -129,6 +130,8 @@ type Replica struct {
 	written bool     // Since the last batch.
 	batches []*Batch // On their way to the store.
 	first   uint64   // Of the last of those.
+
+	openedAt mono.Instant // When a prefix was last opened.
 }
 
 // Applied takes each write that will be in the next update.
@@ -154,6 +157,9 @@ func (r *Replica) Stored(now mono.Instant, index uint64) {
 	for len(r.batches) > 0 && r.batches[0].applied.Index <= index {
 		b := queue.Shift(&r.batches)
 		r.Snapshot = b.After()
+		if b.opens {
+			r.openedAt = now
+		}
 		for _, l := range b.leaseChanges {
 			r.leases.change(now, l)
 		}

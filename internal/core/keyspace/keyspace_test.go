@@ -51,6 +51,7 @@ type rig struct {
 	serial, session, sequence uint64
 	first                     uint64
 	terms                     Terms
+	shut                      bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -113,7 +114,7 @@ func (r *rig) keepAlive(id int64) *pb.KeyspaceResponse {
 func (r *rig) wait(d time.Duration) (lapses []*pb.KeyspaceRequest) {
 	r.now = r.now.Add(d)
 	for range 1 + len(r.keeper.leases.all)/sweptAtOnce {
-		lapses = append(lapses, r.keeper.Sweep(r.now, 0)...)
+		lapses = append(lapses, r.keeper.Sweep(r.now, 0, r.shut)...)
 	}
 	return lapses
 }
@@ -280,7 +281,7 @@ func TestNoLeaseRunsOutWhileItsKeepAliveMayBeWaiting(t *testing.T) {
 	r.grant(1, 2)
 	stuck := r.now.Add(time.Second)
 	for r.now = stuck; r.now < stuck.Add(10*time.Second); r.now = r.now.Add(time.Second) {
-		r.want(r.keeper.Sweep(r.now, r.now.Sub(stuck)), []int{})
+		r.want(r.keeper.Sweep(r.now, r.now.Sub(stuck), false), []int{})
 	}
 	r.want(r.wait(-900*time.Millisecond), []int{}) // The server says that it has caught up, and the call is on its way here.
 	r.want(len(r.wait(time.Second)), 1)
@@ -291,7 +292,7 @@ func TestAServerThatWakesPutsOffNoExpiry(t *testing.T) {
 	r := newRig(t)
 	r.grant(1, 2)
 	r.want(r.wait(time.Second), []int{})
-	r.want(r.keeper.Sweep(r.now, time.Hour), []int{})
+	r.want(r.keeper.Sweep(r.now, time.Hour, false), []int{})
 	r.want(len(r.wait(1100*time.Millisecond)), 1)
 }
 

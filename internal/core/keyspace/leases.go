@@ -67,7 +67,13 @@ func (r *Replica) TakeOffice(now mono.Instant) *Keeper {
 func (k *Keeper) WaitOut(now mono.Instant) { k.tookAt, k.sweptAt = now, now }
 
 // age starts over with each term, since our predecessor may have kept the lease alive just before it lost office.
-func (k *Keeper) age(now mono.Instant, e *entry) time.Duration { return now.Sub(max(e.kept, k.tookAt)) }
+// An old lease's starts over whenever a prefix is opened too, since its keep-alives may have been refused until then.
+func (k *Keeper) age(now mono.Instant, e *entry) time.Duration {
+	if k.isOld(e.Serial) {
+		return now.Sub(max(e.kept, k.tookAt, k.openedAt))
+	}
+	return now.Sub(max(e.kept, k.tookAt))
+}
 
 // ranOut takes no server's queue for evidence against a lease.
 func (k *Keeper) ranOut(now mono.Instant, e *entry) bool {
@@ -95,7 +101,9 @@ func (k *Keeper) Decide(now mono.Instant, req *pb.KeyspaceRequest) *pb.KeyspaceR
 // It takes for how long a keep-alive may have been waiting at any server. That is believed to fall no faster than time passes,
 // since it is told of only now and then, and a call may be between two queues just then. Nor does it rise faster, or a server
 // that woke from an hour's pause would put off every expiry by half an hour.
-func (k *Keeper) Sweep(now mono.Instant, behind time.Duration) (lapses []*pb.KeyspaceRequest) {
+//
+// While the keyspace is shut, an old lease that has an unopened key does not end. A waiter would take that for its turn.
+func (k *Keeper) Sweep(now mono.Instant, behind time.Duration, shut bool) (lapses []*pb.KeyspaceRequest) {
 	passed := now.Sub(k.sweptAt)
 	k.behind = min(max(behind, k.behind-passed), k.behind+passed)
 	k.sweptAt = now
@@ -104,7 +112,11 @@ func (k *Keeper) Sweep(now mono.Instant, behind time.Duration) (lapses []*pb.Key
 			break
 		}
 		k.next = (k.next + 1) % len(k.leases.all)
-		if e := &k.leases.all[k.next]; e.lapsing == 0 && k.ranOut(now, e) {
+		switch e := &k.leases.all[k.next]; {
+		case e.lapsing > 0 || !k.ranOut(now, e):
+		case shut && k.isOld(e.Serial) && k.hasUnopenedKey(e.Id):
+			e.kept = now
+		default:
 			l, _ := k.lease(e.Id, nil)
 			e.lapsing = keyWork + l.weight
 			k.leases.lapsingWork += e.lapsing

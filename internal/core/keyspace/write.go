@@ -36,6 +36,7 @@ type Batch struct {
 	to     Writer
 	record []byte
 	used   []*session
+	opens  bool // It opens a prefix.
 
 	after        *Snapshot
 	leaseChanges []*wire.KeyspaceLease // In order. One that has ended has only its id.
@@ -51,6 +52,8 @@ func (b *Batch) Write(to Writer, req *pb.KeyspaceRequest, serial uint64, terms T
 		return nil
 	case pb.KeyspaceRequest_OPEN_SESSION:
 		return b.Answer(b.applied.Term, &pb.KeyspaceResponse{Revision: b.revision, Session: b.openSession(serial)})
+	case pb.KeyspaceRequest_OPEN_PREFIX:
+		return b.Answer(b.applied.Term, &pb.KeyspaceResponse{Revision: b.revision, Failure: b.open(req)})
 	}
 	receipt := b.once(req, serial, func() *pb.KeyspaceResponse { return b.write(req, serial, terms) })
 	return b.Answer(b.applied.Term, &pb.KeyspaceResponse{Failure: receipt.Failure, Revision: receipt.Revision, Txn: receipt.Txn})

@@ -24,10 +24,11 @@ type restoration struct {
 	takenAtUnix   int64
 	firstRevision uint64 // Zero until the revision is raised.
 	restoredAt    uint64 // What that was, once an accepted loss has moved it on.
+	shut          bool   // See keyspace/shut.go.
 }
 
 func restorationOf(head *wire.Head) restoration {
-	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision(), head.GetRestoredAt()}
+	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision(), head.GetRestoredAt(), head.GetShut()}
 }
 
 // reissuing reports whether the next revision may be one that an earlier cluster has issued.
@@ -75,6 +76,7 @@ func RevisionAfter(revision uint64, takenAtUnix int64, wall time.Time) (uint64, 
 func (t *Table) beginHistory(revision uint64) {
 	t.revision = max(t.revision, Revision(revision))
 	t.restored.beginAt(t.Revision())
+	t.restored.shut = t.rules >= wire.RulesOf10
 }
 
 func (r *restoration) beginAt(revision uint64) {
@@ -83,6 +85,9 @@ func (r *restoration) beginAt(revision uint64) {
 	}
 	r.firstRevision = max(r.firstRevision, revision)
 }
+
+// Shut reports whether etcd's locks have needed an operator's word since the history last began.
+func (t *Table) Shut() bool { return t.restored.shut }
 
 // FirstRevision is where the history last began, or zero.
 func (t *Table) FirstRevision() uint64 { return t.restored.firstRevision }

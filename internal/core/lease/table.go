@@ -265,7 +265,7 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 		Applied: applied, Revision: t.Revision(), Orders: t.orders,
 		Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt, UnretiredAt: t.retired.undoneAt,
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision, RestoredAt: t.restored.restoredAt,
-		Rebalancing: t.rebalancing,
+		Rebalancing: t.rebalancing, Shut: t.restored.shut,
 	}
 }
 

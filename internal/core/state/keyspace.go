@@ -21,6 +21,12 @@ func loadKeyspace(r Reader, head *wire.Head) (*keyspace.Replica, error) {
 // KeyspaceUnraised reports whether the cluster was restored, and the keyspace that can be read is still at its backup's revision.
 func (m *Memory) KeyspaceUnraised() bool { return m.Leases.Reissuing() || m.Keyspace.Raising() }
 
+// KeyspaceShut reports whether etcd's locks are refused under any prefix. The keyspace forgets what was opened only when it is raised.
+func (m *Memory) KeyspaceShut() bool {
+	_, all := m.Keyspace.Opened()
+	return m.Leases.Shut() && (!all || m.Keyspace.Raising())
+}
+
 // Outlives reports whether a record is of the part of the state that outlives a cluster: the metadata, the keyspace, and how far each shard had got.
 func Outlives(key []byte) bool {
 	return IsMetadata(key) || keyspace.Outlives(key) || bytes.HasPrefix(key, []byte(shardPrefix))

@@ -64,6 +64,6 @@ func withoutTotals(s *pb.StatusResponse, within pb.Prefixes) *pb.StatusResponse 
 	return &pb.StatusResponse{
 		ClusterId: s.ClusterId, Config: s.Config, Leader: s.Leader, Servers: s.Servers, Change: s.Change, Progress: s.Progress,
 		Term: s.Term, Revision: s.Revision, Tolerates: s.Tolerates, TotalsWithheld: true, Pauses: pauses, Version: s.Version, Healing: s.Healing,
-		LeaderId: s.LeaderId, DisksFull: s.DisksFull, Warnings: s.Warnings, OtherHistories: s.OtherHistories,
+		LeaderId: s.LeaderId, DisksFull: s.DisksFull, Warnings: s.Warnings, OtherHistories: s.OtherHistories, EtcdShut: s.EtcdShut,
 	}
 }

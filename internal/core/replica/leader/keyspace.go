@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -31,7 +33,7 @@ func (d Door) Tell(now mono.Instant, g *wire.Gossip) {
 
 // sweepKeyspace proposes to end the keyspace's leases that have run out.
 func (d *desk) sweepKeyspace() {
-	if d.office.Embargoed() {
+	if d.office.Embargoed() || d.State.KeyspaceUnraised() {
 		d.keeper.WaitOut(d.now())
 		return
 	}
@@ -41,18 +43,33 @@ func (d *desk) sweepKeyspace() {
 			behind = max(behind, time.Duration(p.Gossip.GetEtcdBehindNanos()))
 		}
 	}
-	for _, lapse := range d.keeper.Sweep(d.now(), behind) {
+	for _, lapse := range d.keeper.Sweep(d.now(), behind, d.State.KeyspaceShut()) {
 		d.office.Propose(commandOf(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: lapse}}))
 	}
 }
 
-// refuseEmbargoed keeps a restored cluster from giving anybody a lock whose holder it has not heard of.
-func (d *desk) refuseEmbargoed(c *requests.Call) (refused bool) {
-	if d.office.Embargoed() && keyspace.MayLock(c.GetKeyspace()) {
+// refuseLock keeps a restored cluster from giving anybody a lock whose holder it has not heard of.
+func (d *desk) refuseLock(c *requests.Call) (refused bool) {
+	switch req := c.GetKeyspace(); {
+	case d.State.KeyspaceShut() && d.keeper.LocksUnopened(req):
+		d.Requests.Refuse(c, pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, or has accepted a loss, so a lock under these keys may have a holder "+
+			"that it does not know; %s", howToOpen))
+	case d.office.Embargoed() && keyspace.MayLock(req):
 		d.Requests.Refuse(c, pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and waits %.0f s for the leases of the one before it to end; "+
 			"until then it serves no lease and no conditional put", pb.MaxTTL.Seconds()))
 	}
 	return c.Answered()
+}
+
+const howToOpen = "stop the programs that used a prefix, and run `tenure etcd open PREFIX`, or `tenure etcd open --all`"
+
+// warnOfShutKeys says nothing if no server serves etcd's API.
+func (d *desk) warnOfShutKeys() []string {
+	if !d.State.KeyspaceShut() || !slices.ContainsFunc(d.keyspaceMembers().Addresses, func(address string) bool { return address != "" }) {
+		return nil
+	}
+	opened, _ := d.keeper.Opened()
+	return []string{fmt.Sprintf("etcd's locks are shut since a restore or an accepted loss (prefixes opened: %d); %s", opened, howToOpen)}
 }
 
 // proposeKeyspace treats what takes room as proposePut does.
@@ -61,7 +78,7 @@ func (d *desk) proposeKeyspace(c *requests.Call) {
 	cmd, growth := commandOf(&pb.Call{Request: c.Request}), keyspace.Growth(req)
 	takes, atNine := growth+keyspace.Receipt(req), d.State.Rules() >= wire.RulesOf9
 	switch {
-	case d.Requests.RefuseUnraised(c), d.refuseEmbargoed(c):
+	case d.Requests.RefuseUnraised(c), d.refuseLock(c):
 		return
 	case d.room.full && growth > 0:
 		bare := &pb.KeyspaceRequest{Op: req.Op, Session: req.Session, Sequence: req.Sequence, SettledBelow: req.SettledBelow}
@@ -83,7 +100,7 @@ func (d *desk) decideKeyspace(c *requests.Call, req *pb.KeyspaceRequest) {
 	switch {
 	case c.Kind.Is(pb.Write):
 		d.start(c) // It came this way only to have its stamp checked.
-	case d.Requests.RefuseUnraised(c), d.refuseEmbargoed(c):
+	case d.Requests.RefuseUnraised(c), d.refuseLock(c):
 	case req.Op == pb.KeyspaceRequest_MEMBERS:
 		d.answerKeyspace(c, &pb.KeyspaceResponse{Revision: d.keeper.Revision(), Members: d.keyspaceMembers()})
 	default:

@@ -63,6 +63,8 @@ func (d *desk) status() *pb.StatusResponse {
 	status.Unled += uint32(d.tally.lastStranded.count)
 	status.LeaderId = d.Env.ID
 	status.DisksFull = d.room.full
+	status.EtcdShut = d.State.KeyspaceShut() || d.office.Reissuing() // That is shut once it is raised.
+	status.Warnings = d.warnOfShutKeys()
 	status.Version = config.VersionInForce()
 	status.Healing = d.reshape.healer.status()
 	status.Rebalancing = d.balancer.Status(d.now())

@@ -144,6 +144,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [changed-tests](changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
 | [planted-bugs-of-version-9](planted-bugs-of-version-9.md) | why six planted bugs were no longer found | sharper stories |  |
 | [audit-of-upkeep](audit-of-upkeep.md) | the audit tries healing and upgrades behind a flag; two failures that came by chance | stands |  |
+| [one-behaviour](one-behaviour.md) | no cluster serves at version 8; its first leader raises it | stands |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |
 | [suspicions](suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |
 | [what-gives-way-first](what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |
@@ -191,13 +192,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | fixed |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
-| [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | open |
 | [census-excuses-a-voter](bug-census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | open |
 | [rot-in-the-tail](bug-rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | open |
 | [majority-moved-at-once](bug-majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | open |
 | [lost-history-goes-unseen](bug-lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | open |
 | [cancel-gives-up-on-slow-disks](bug-cancel-gives-up-on-slow-disks.md) | `cluster cancel` with nothing in flight gave up when syncs took 2 s | open |
-| [late-reshape-at-8](bug-late-reshape-at-8.md) | at version 8 a delayed reshape begins after a cancel that found nothing | open |
 | [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | open |
 | [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
@@ -238,6 +237,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | bug | what went wrong | now |
 |---|---|---|
 | [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | fixed |
+| [late-reshape-at-8](bug-late-reshape-at-8.md) | at version 8 a delayed reshape begins after a cancel that found nothing | fixed |
+| [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | fixed |
 | [heir-of-a-paused-shard-doubts-nobody](bug-heir-of-a-paused-shard-doubts-nobody.md) | a fork won after a loss had been accepted for a paused shard | fixed |
 | [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
 | [forget-ends-a-doubt](bug-forget-ends-a-doubt.md) | a former primary that had been forgotten came back undoubted | fixed |

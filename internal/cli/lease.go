@@ -11,7 +11,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/timing"
-	"tenure/internal/core/wire"
 )
 
 // pollEvery is how often a command that waits for shards to move looks at them.
@@ -211,22 +210,8 @@ type leaseMove struct {
 	AcceptLoss bool `env:"-" help:"Give the node the shard even if it is behind, and lose the writes that it lacks."`
 }
 
-// order says whether the move accepts a loss. A cluster of version 8 cannot be told, and takes every move for that.
-func (c *leaseMove) order(ctx context.Context, o *operator.Operator) error {
-	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
-	if err != nil {
-		return err
-	}
-	request := &pb.MoveRequest{Shard: c.Shard, Node: c.Node, AcceptLoss: &c.AcceptLoss}
-	if wire.RulesAt(status.Version) < wire.RulesOf9 {
-		request.AcceptLoss = nil
-	}
-	_, err = o.Leases.Move(ctx, request)
-	return err
-}
-
 func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	if err := c.order(ctx, o); err != nil {
+	if _, err := o.Leases.Move(ctx, &pb.MoveRequest{Shard: c.Shard, Node: c.Node, AcceptLoss: &c.AcceptLoss}); err != nil {
 		return err
 	}
 	var longestTTL time.Duration

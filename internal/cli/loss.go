@@ -9,7 +9,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/core/wire"
 )
 
 const lossAdvice = `Acknowledged writes may be missing, and tokens may be issued twice. If servers were put back to an earlier disk or image, stop them
@@ -42,16 +41,7 @@ func describeOtherHistories(status *pb.StatusResponse) string {
 	}
 	return "\nHISTORY IS LOST: the cluster lacks what was committed at " + strings.Join(addresses, ", ") + ".\n" +
 		"To keep that, and give up what was written since, stop every server and run `tenure recover` there.\n" +
-		"To give it up, run `tenure cluster accept-loss`. If you only empty such a server, its tokens are issued again.\n" + afterAcceptance(status)
-}
-
-// afterAcceptance is empty unless an acceptance leaves work for the operator.
-func afterAcceptance(status *pb.StatusResponse) string {
-	if len(status.OtherHistories) == 0 || wire.RulesAt(status.Version) >= wire.RulesOf9 {
-		return ""
-	}
-	return "At this cluster's version, accepting the loss does not end the alarm. After it, stop the server at " + strings.Join(status.OtherHistories, " and at ") +
-		",\nempty its directory and start it. Then run `tenure cluster upgrade`: until then etcd's revisions may repeat.\n"
+		"To give it up, run `tenure cluster accept-loss`. If you only empty such a server, its tokens are issued again.\n"
 }
 
 type clusterAcceptLoss struct{}
@@ -79,7 +69,7 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	if status.LostHistory != nil {
 		text = count(status.LostHistory.Barred, "node") + " may register again, and " + text
 	}
-	return p.print(accepted, strings.TrimSpace(text+"\n"+afterAcceptance(status)))
+	return p.print(accepted, text)
 }
 
 // tookEffect tells an acceptance from a call that found nothing to accept. Only a leap moves the revision by more than one in a microsecond.

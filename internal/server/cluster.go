@@ -21,6 +21,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 	"tenure/internal/lookup"
 	"tenure/internal/server/watch"
 )
@@ -130,7 +131,7 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 	}
 	switch {
 	case recorded == seen.Address, s.sight(ctx, recorded).Found.GetServer().GetId() == found.Id:
-		if member != nil || !seen.Found.Build.Knows(config.VersionInForce()) { // The plan refuses the second, and says more.
+		if member != nil || !seen.Found.Build.Knows(wire.ServedAt(config.VersionInForce())) { // The plan refuses the second, and says more.
 			return nil
 		}
 		newcomer := found.ReachedAt(seen.Address)

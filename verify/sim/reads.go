@@ -102,9 +102,6 @@ func (r *run) ban(since *uint64) *pb.Call {
 	if r.Chance(0.4) {
 		return pb.CallOf(&pb.BansRequest{})
 	}
-	if r.Configuration(1).Version == world.OldBuild.Newest { // Some server may not know of the upgrade, and would refuse the date.
-		since = nil
-	}
 	call := pb.CallOf(&pb.BanRequest{Role: "operator", Name: pick(r, "ann", "bob"), BeforeUnix: pick[int64](r, 0, 1, 2), Undo: r.Chance(0.3), IfNoneSince: since})
 	call.Certificate = &pb.Certificate{Role: "operator", Name: pick(r, "ann", "bob"), NotBeforeUnix: pick[int64](r, 1, 2)}
 	return call

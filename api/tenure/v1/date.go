@@ -7,9 +7,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// versionOfDatedBans is the first whose log can hold the date of a ban, or of a list of spares.
-const versionOfDatedBans = 9
-
 // Message returns the call's request, or nil if it has none. It is the inverse of CallOf.
 func (c *Call) Message() proto.Message {
 	m := c.ProtoReflect()
@@ -41,7 +38,7 @@ func (c *Call) Date() *uint64 {
 
 // LacksDate reports whether WithDate could add anything to a request.
 func LacksDate(request proto.Message) bool {
-	return !proto.Equal(request, WithDate(request, &StatusResponse{Config: 1, Term: 1, Version: versionOfDatedBans}))
+	return !proto.Equal(request, WithDate(request, &StatusResponse{Config: 1, Term: 1}))
 }
 
 // WithDate returns a Dated request, or a registration, with each date that it lacks taken from the status. It leaves the one given alone.
@@ -56,10 +53,6 @@ func WithDate(request proto.Message, now *StatusResponse) proto.Message {
 		r.IfConfig = cmp.Or(r.IfConfig, now.Config)
 	case *TransferRequest:
 		r.IfTerm = cmp.Or(r.IfTerm, now.Term)
-	case *BanRequest, *SetSparesRequest:
-		if now.Version < versionOfDatedBans {
-			return request
-		}
 	}
 	if field := dateField(request); field != nil && call.Date() == nil {
 		request.ProtoReflect().Set(field, protoreflect.ValueOfUint64(now.Revision))

@@ -93,15 +93,9 @@ func TestEveryOrderThatMayBeRepeatedIsGivenADate(t *testing.T) {
 		if wanted := kind.Is(Dated) && name != "accept_loss" || name == "register"; LacksDate(request) != wanted { // That one requires its date.
 			t.Errorf("%s can be given a date: %t", name, !wanted)
 		}
-		dated := WithDate(request, &StatusResponse{Revision: 5, Config: 6, Term: 7, Version: versionOfDatedBans})
+		dated := WithDate(request, &StatusResponse{Revision: 5, Config: 6, Term: 7})
 		if LacksDate(dated) {
 			t.Errorf("%s still lacks a date: {%v}", name, dated)
 		}
-	}
-}
-
-func TestABanIsNotDatedForAClusterThatWouldRefuseIt(t *testing.T) {
-	if dated := WithDate(&BanRequest{}, &StatusResponse{Revision: 5, Version: 8}); CallOf(dated).Date() != nil {
-		t.Errorf("it is sent as {%v}", dated)
 	}
 }

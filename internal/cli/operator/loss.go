@@ -4,15 +4,11 @@ import (
 	"context"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/wire"
 )
 
 // AwaitEpoch takes the status from before a loss was accepted. It waits until the configuration and the term have
 // passed those of any lost history, which takes an election.
 func (o *Operator) AwaitEpoch(ctx context.Context, before *pb.StatusResponse) error {
-	if wire.RulesAt(before.Version) < wire.RulesOf9 {
-		return nil
-	}
 	ctx, cancel := o.withPatience(ctx)
 	defer cancel()
 	for {

@@ -32,11 +32,6 @@ func Outlives(record []byte) bool {
 	return IsKey(record) || bytes.HasPrefix(record, []byte(leasePrefix)) || string(record) == headKey
 }
 
-// Untouched returns a record that means the same as a keyspace with none.
-func Untouched() (key, record []byte) {
-	return []byte(headKey), wire.Encode(&wire.KeyspaceHead{Revision: newSpace().revision})
-}
-
 // IsKey reports whether a record is a caller's key.
 func IsKey(record []byte) bool { return bytes.HasPrefix(record, []byte(keyPrefix)) }
 

@@ -118,7 +118,7 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 	case found.Stage == pb.Description_SPARE && s.EverVoted(id):
 		return nil, pb.Refuse(pb.Reason_INVALID, "%s has the id of a server that was removed, as when two machines are made from one image; "+
 			"restart it on an empty directory", seen.Address)
-	case found.Stage == pb.Description_SPARE && !found.Build.Knows(s.Version()):
+	case found.Stage == pb.Description_SPARE && !found.Build.Knows(wire.ServedAt(s.Version())):
 		return nil, pb.Refuse(pb.Reason_UNSUPPORTED, "%s %s", seen.Address, Misfit(found.Build, s.Version()))
 	case found.Stage == pb.Description_SPARE:
 		return found.Server.ReachedAt(seen.Address), nil

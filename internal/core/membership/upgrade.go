@@ -31,9 +31,26 @@ func (s State) PlanUpgrade(version uint32, health func(id uint64) Health) (*wire
 			return nil, pb.Refuse(pb.Reason_UNSUPPORTED, "%s knows only %s; restart it with a build that knows version %d", server.Name, h.Build.Versions(), version)
 		}
 	}
+	return s.upgradeTo(version), nil
+}
+
+// Outdated reports whether the cluster's version is older than any that this build serves in. Until it is raised, a leader only
+// renews leases and ends a change that is in flight, so that no call is carried out in an old and less safe way.
+func (s State) Outdated() bool { return s.Version() < wire.Oldest }
+
+// OverdueUpgrade returns the step that raises an outdated cluster, or nil if that is not due. It waits for no member, since a
+// build that cannot follow it has no version in common with ours, and so takes no part.
+func (s State) OverdueUpgrade() *wire.Step {
+	if !s.Outdated() || s.Change() != nil {
+		return nil
+	}
+	return s.upgradeTo(wire.Oldest)
+}
+
+func (s State) upgradeTo(version uint32) *wire.Step {
 	step := s.Step(wire.Step_UPGRADE)
 	step.Version = version
-	return step, nil
+	return step
 }
 
 // Version is the cluster's.
@@ -41,5 +58,5 @@ func (s State) Version() uint32 { return s.Config().VersionInForce() }
 
 // Misfit says, of a server whose name comes before it, why its build cannot serve in a cluster.
 func Misfit(b *pb.Build, version uint32) string {
-	return fmt.Sprintf("knows %s, and the cluster is at version %d; run a build there that knows version %[2]d", b.Versions(), version)
+	return fmt.Sprintf("knows %s, and the cluster is at version %d; run a build there that knows version %d", b.Versions(), version, wire.ServedAt(version))
 }

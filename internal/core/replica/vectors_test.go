@@ -38,7 +38,6 @@ func (r *relayTo) fill(copies int) {
 	v := &wire.Renewals{Term: r.term, Tickets: make([]uint64, copies), Sessions: make([]uint64, copies), Arrivals: make([]int64, copies)}
 	for range copies {
 		v.Calls = codec.AppendElement(v.Calls, r.heartbeat)
-		v.Incarnations = append(v.Incarnations, r.heartbeat.GetHeartbeat().Incarnation)
 	}
 	r.envelope.Renewals = []*wire.Renewals{v}
 }

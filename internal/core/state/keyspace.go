@@ -47,14 +47,6 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 			return err
 		}
 	}
-	positioned := false
-	if err := scan(r, shardPrefix, "", func(s *wire.Shard) bool { positioned = outlivingPosition(s) != nil; return !positioned }); err != nil || !positioned {
-		return err
-	}
-	config, err := Config(r)
-	if err != nil || wire.RulesAt(config.VersionInForce()) < wire.RulesOf9 { // An earlier build would refuse the backup.
-		return err
-	}
 	return scan(r, shardPrefix, "", func(s *wire.Shard) bool {
 		outliving := &wire.Shard{Name: s.Name, Retired: s.Retired, Known: outlivingPosition(s)}
 		return outliving.Known == nil || visit([]byte(shardPrefix+s.Name), wire.Encode(outliving))

@@ -166,9 +166,6 @@ type Envelope struct {
 	Applied uint64 `protobuf:"varint,150,opt,name=applied,proto3" json:"applied,omitempty"`
 	// A lineage.Stamp of the state that the sender has applied, if it has one.
 	Stamp []byte `protobuf:"bytes,18,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// A build that knows only version 8 takes a node for silent unless its leader has named the node's renewals, and may end its leases by that
-	// when it comes to lead. So at that version this always rises, which tells such a build that it has missed some names.
-	NamedBefore uint64 `protobuf:"varint,16,opt,name=named_before,json=namedBefore,proto3" json:"named_before,omitempty"`
 	// With gossip: the revision of the bans that the sender enforces, and those bans if the receiver has named an earlier one.
 	BansRevision  uint64 `protobuf:"varint,40,opt,name=bans_revision,json=bansRevision,proto3" json:"bans_revision,omitempty"`
 	Bans          *Bans  `protobuf:"bytes,41,opt,name=bans,proto3" json:"bans,omitempty"`
@@ -344,13 +341,6 @@ func (x *Envelope) GetStamp() []byte {
 		return x.Stamp
 	}
 	return nil
-}
-
-func (x *Envelope) GetNamedBefore() uint64 {
-	if x != nil {
-		return x.NamedBefore
-	}
-	return 0
 }
 
 func (x *Envelope) GetBansRevision() uint64 {
@@ -1620,10 +1610,8 @@ type Renewals struct {
 	Sessions []uint64               `protobuf:"varint,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	Arrivals []int64                `protobuf:"fixed64,4,rep,packed,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// An encoded tenure.v1.Calls, and what those weigh.
-	Calls  []byte `protobuf:"bytes,5,opt,name=calls,proto3" json:"calls,omitempty"`
-	Weight uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
-	// Of each call, for a leader whose build knows only version 8. See Envelope.named_before.
-	Incarnations  []uint64 `protobuf:"varint,7,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Calls         []byte `protobuf:"bytes,5,opt,name=calls,proto3" json:"calls,omitempty"`
+	Weight        uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,13 +1686,6 @@ func (x *Renewals) GetWeight() uint32 {
 		return x.Weight
 	}
 	return 0
-}
-
-func (x *Renewals) GetIncarnations() []uint64 {
-	if x != nil {
-		return x.Incarnations
-	}
-	return nil
 }
 
 // Renewed has the answers to some Renewals, none of which is a refusal. They share a revision and a stamp.
@@ -2024,7 +2005,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xfa\x05\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xdd\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -2047,11 +2028,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12\x15\n" +
 	"\x06gap_ms\x18x \x01(\rR\x05gapMs\x12\x19\n" +
 	"\aapplied\x18\x96\x01 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05stamp\x18\x12 \x01(\fR\x05stamp\x12!\n" +
-	"\fnamed_before\x18\x10 \x01(\x04R\vnamedBefore\x12#\n" +
+	"\x05stamp\x18\x12 \x01(\fR\x05stamp\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
 	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bansB\x06\n" +
-	"\x04_runJ\x04\b\x0f\x10\x10J\x04\b\x11\x10\x12\"\xb4\x02\n" +
+	"\x04_runJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xb4\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -2206,15 +2186,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
 	"\x04call\x18\x03 \x01(\v2\x0f.tenure.v1.CallR\x04call\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
-	"\aarrived\x18\x05 \x01(\x03R\aarrived\"\xc2\x01\n" +
+	"\aarrived\x18\x05 \x01(\x03R\aarrived\"\xa4\x01\n" +
 	"\bRenewals\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x04R\bsessions\x12\x1a\n" +
 	"\barrivals\x18\x04 \x03(\x10R\barrivals\x12\x14\n" +
 	"\x05calls\x18\x05 \x01(\fR\x05calls\x12\x16\n" +
-	"\x06weight\x18\x06 \x01(\rR\x06weight\x12\"\n" +
-	"\fincarnations\x18\a \x03(\x04R\fincarnations\"\x83\x01\n" +
+	"\x06weight\x18\x06 \x01(\rR\x06weightJ\x04\b\a\x10\b\"\x83\x01\n" +
 	"\aRenewed\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +

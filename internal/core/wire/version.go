@@ -32,21 +32,6 @@ const (
 var introduced = map[protoreflect.FullName]uint32{
 	"tenure.v1.RetireRequest.before_deleting": 10,
 
-	"tenure.v1.BanRequest.if_none_since":       9,
-	"tenure.v1.SetSparesRequest.if_none_since": 9,
-	"tenure.wire.Head.orders":                  9,
-	"tenure.wire.Node.cut_short":               9,
-	"tenure.wire.Step.keeps_voters":            9,
-
-	"tenure.v1.MoveRequest.accept_loss": 9,
-	"tenure.wire.Command.learned":       9,
-	"tenure.wire.Node.positioned":       9,
-	"tenure.wire.Shard.succession":      9,
-
-	"tenure.v1.KeyspaceRequest.RAISE": 9,
-	"tenure.wire.Step.EPOCH":          9,
-	"tenure.wire.Step.epoch":          9,
-
 	"tenure.v1.Call.accept_shard_loss":     10,
 	"tenure.v1.Call.follows":               10,
 	"tenure.v1.Call.policy":                10,
@@ -76,8 +61,11 @@ func RulesAt(version uint32) uint32 {
 	case version == Oldest:
 		return rulesOfOldest
 	}
-	return RulesOf9 - 1 // Every earlier cluster went by these once it was at version 8.
+	return RulesOf9 - 1 // Nothing is logged by these any longer.
 }
+
+// ServedAt returns the version at which a cluster serves. One that is older than Oldest is raised by its first leader.
+func ServedAt(version uint32) uint32 { return max(version, Oldest) }
 
 // ErrVersion marks what is of another version than this build's. It is not damage, and must be left as it is.
 var ErrVersion = errors.New("wrong version of Tenure")

@@ -26,7 +26,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/keyspace"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
@@ -36,8 +35,7 @@ const (
 	magic = "tenure backup "
 	// format changes only with the file itself, so that a backup outlives changes to the protocol and to the data directory.
 	format = 6
-	// formatOf8 has the same layout. But some programs that read it do not look at the header's version, and would drop what they do not know.
-	// It is written only for a cluster that may yet go back to a build of version 8.
+	// formatOf8 is only read, and has the same layout. The programs that wrote it would drop the records that they do not know.
 	formatOf8 = 5
 	// frameTarget is when a frame is full. With one more record it is still far below frame.MaxPayload.
 	frameTarget = 256 << 10
@@ -47,13 +45,6 @@ func firstLine(format int) string { return fmt.Sprintf("%s%d\n", magic, format) 
 
 func knownFormat(line []byte) bool {
 	return string(line) == firstLine(format) || string(line) == firstLine(formatOf8)
-}
-
-func formatAt(version uint32) int {
-	if version <= 8 {
-		return formatOf8
-	}
-	return format
 }
 
 // ErrDamaged means that a file is not a whole backup, as it was written.
@@ -90,7 +81,7 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	header := &wire.BackupHeader{ClusterId: config.ClusterId, Version: config.Version, Revision: head.Revision, TakenAtUnix: takenAt}
+	header := &wire.BackupHeader{ClusterId: config.ClusterId, Version: wire.ServedAt(config.Version), Revision: head.Revision, TakenAtUnix: takenAt}
 	banned, err := state.Bans(from)
 	if err != nil {
 		return Summary{}, err
@@ -98,13 +89,13 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	header.Bans = banned.GetBans()
 	summary, digest := summarize(header), sha256.New()
 	hashed := io.MultiWriter(digest, w)
-	if _, err := io.WriteString(hashed, firstLine(formatAt(config.Version))); err != nil {
+	if _, err := io.WriteString(hashed, firstLine(format)); err != nil {
 		return Summary{}, err
 	}
 	if err := frame.WriteMessage(hashed, header); err != nil {
 		return Summary{}, err
 	}
-	if summary.Keys, err = writeRecords(hashed, from, header); err != nil {
+	if summary.Keys, err = writeRecords(hashed, from); err != nil {
 		return Summary{}, err
 	}
 	summary.Digest = hex.EncodeToString(digest.Sum(nil))
@@ -113,8 +104,8 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 }
 
 // writeRecords writes the frames of records, and the empty one after them.
-func writeRecords(w io.Writer, from state.Reader, header *wire.BackupHeader) (keys int, err error) {
-	records := guardOfBans(header)
+func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
+	var records []byte
 	var failed error
 	err = state.ScanOutliving(from, func(key, value []byte) bool {
 		if len(records) >= frameTarget {
@@ -132,16 +123,6 @@ func writeRecords(w io.Writer, from state.Reader, header *wire.BackupHeader) (ke
 		return 0, err
 	}
 	return keys, frame.Write(w, nil)
-}
-
-// guardOfBans makes the readers of formatOf8 that would drop the bans refuse the file. They know nothing of the keyspace either,
-// and take no record of it. In the others the keyspace's own record follows, if it has one, and replaces this.
-func guardOfBans(header *wire.BackupHeader) (records []byte) {
-	if len(header.Bans) == 0 || formatAt(header.Version) != formatOf8 {
-		return nil
-	}
-	key, record := keyspace.Untouched()
-	return appendField(appendField(nil, key), record)
 }
 
 // countOf leaves the keyspace's own records out of the number of keys.

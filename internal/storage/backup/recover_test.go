@@ -39,8 +39,8 @@ func TestARestoreLeavesTheDirectoryAtTheBackupsVersion(t *testing.T) {
 	d := disktest.On(vfs.NewMem())
 	_, err := Restore(d, bytes.NewReader(file), "new", takenAt)
 	must(t, err)
-	if names, _ := d.FS.List("new"); !slices.Contains(names, "tenure-format-8") {
-		t.Errorf("a backup of version 8 has left %v", names)
+	if names, _ := d.FS.List("new"); !slices.Contains(names, "tenure-format-9") {
+		t.Errorf("a backup of version 9 has left %v", names)
 	}
 }
 
@@ -69,7 +69,6 @@ func TestABackupShowsNoValueToWhoeverHasTheFile(t *testing.T) {
 }
 
 func TestABackupAtVersion8KeepsTheKnownPositions(t *testing.T) {
-	bug := known.Bug(t, "recover-at-8-forgets-max-lag")
 	d, key := disktest.On(vfs.NewMem()), []byte("sorders")
 	record := wire.Encode(&wire.Shard{Name: "orders", Known: &wire.Known{Position: 1000, MaxLag: 100}})
 	old := found(t, d, "old", "old-cluster")
@@ -83,6 +82,6 @@ func TestABackupAtVersion8KeepsTheKnownPositions(t *testing.T) {
 	restored := found(t, d, "new", "new-cluster")
 	defer restored.Close()
 	if got, _, err := restored.Store().Get(key); !bytes.Equal(got, record) {
-		bug.Errorf("the shard's record is %q (%v)", got, err)
+		t.Errorf("the shard's record is %q (%v)", got, err)
 	}
 }

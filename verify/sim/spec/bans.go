@@ -35,7 +35,7 @@ func (s *Spec) ban(r *pb.BanRequest, by *pb.Certificate) outcome {
 		return outcome{allows: succeeded}
 	case late:
 		return refusedAs(pb.Reason_TOO_OLD)
-	case !r.Undo && was != until(0) && until(r.BeforeUnix) < was && !s.orders.before9:
+	case !r.Undo && was != until(0) && until(r.BeforeUnix) < was:
 		return refusedAs(pb.Reason_INVALID)
 	case s.latest().bans.shutOut(by):
 		return refusedAs(pb.Reason_UNAUTHENTICATED)

@@ -101,7 +101,7 @@ func (s *Spec) pause(at time.Duration, r *pb.PauseRequest) outcome {
 		st.pauses = with(st.pauses, r.Prefix, pause{st.revision, at + length - length/50}) // A clock may be fast.
 		st.changedAt = st.revision
 		return s.carriedOut(r)
-	case since(r.IfNoneSince, st.pauses[r.Prefix].revision) && (s.orders.before9 || st.pauses[r.Prefix].revision == s.doneAt(r)):
+	case since(r.IfNoneSince, st.pauses[r.Prefix].revision) && st.pauses[r.Prefix].revision == s.doneAt(r):
 		return outcome{allows: succeeded}
 	}
 	return refusedAs(pb.Reason_TOO_OLD)
@@ -116,9 +116,7 @@ func (s *Spec) resume(r *pb.ResumeRequest) outcome {
 	case late:
 		return outcome{allows: succeeded}
 	case !paused:
-		if !s.orders.before9 {
-			st.changedAt = st.revision
-		}
+		st.changedAt = st.revision
 		return refusedAs(pb.Reason_NOT_FOUND)
 	}
 	delete(st.pauses, r.Prefix)
@@ -164,7 +162,7 @@ func (s *Spec) pin(m *wire.Pin) {
 func (s *Spec) forget(r *pb.ForgetRequest) outcome {
 	st := s.latest()
 	n, known := st.nodes[r.Node]
-	switch late := since(r.IfNoneSince, n.incarnation) || !s.orders.before9 && since(r.IfNoneSince, st.lastWordOn(r.Node)); {
+	switch late := since(r.IfNoneSince, n.incarnation) || since(r.IfNoneSince, st.lastWordOn(r.Node)); {
 	case !known && s.doneAt(r) != 0:
 		return outcome{allows: succeeded}
 	case !known:
@@ -193,7 +191,7 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		return refusedAs(pb.Reason_TOO_OLD)
 	case !r.KeepMetadata && slices.ContainsFunc(r.Shards, func(shard string) bool { return st.leases[shard].token != 0 }):
 		return refusedAs(pb.Reason_HELD)
-	case !r.KeepMetadata && !s.orders.before9 && slices.ContainsFunc(r.Shards, func(shard string) bool {
+	case !r.KeepMetadata && slices.ContainsFunc(r.Shards, func(shard string) bool {
 		return st.retired[shard] == 0 && (st.inUse(shard) && since(r.IfNoneSince, st.movedAt[shard]) || since(r.IfNoneSince, st.pausedAt(shard)))
 	}):
 		return refusedAs(pb.Reason_TOO_OLD)
@@ -202,9 +200,7 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		if st.retired[shard] == 0 && !r.KeepMetadata && st.writtenSince(shard, r.IfNoneSince) {
 			s.violate(RightAnswer, "{%v} retired %s, which has been written to since", r, shard)
 		}
-		if st.retired[shard] == 0 || !s.orders.before9 {
-			st.retired = with(st.retired, shard, st.revision)
-		}
+		st.retired = with(st.retired, shard, st.revision)
 		b := begun{st.revision - 1, st.revision, r.KeepMetadata, st.revision}
 		if since(r.IfNoneSince, st.revision) {
 			b.date, b.last = *r.IfNoneSince, max(*r.IfNoneSince, st.leases[shard].token, st.leases[shard].revokedAt, st.movedAt[shard])
@@ -218,7 +214,7 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 	for i, of := range r.Erase {
 		for _, name := range of.Keys {
 			delete(st.values, key{r.Shards[i], name})
-			st.erased = with(st.erased, r.Shards[i], !s.orders.before9)
+			st.erased = with(st.erased, r.Shards[i], true)
 		}
 	}
 	return outcome{true, succeeded}
@@ -273,7 +269,7 @@ func (s *Spec) mayKeepOut(st *state, w Window, reason pb.Reason) bool {
 	}
 	unsure := since(r.IfNoneSince, slices.Max(s.leaderStarts[w.leader:]))
 	for _, shard := range r.Shards {
-		usedBy := func(revision uint64) bool { // Before version 9 movedAt does not tell.
+		usedBy := func(revision uint64) bool {
 			return slices.ContainsFunc(s.changes, func(c *pb.WatchResponse_Change) bool {
 				return c.Lease.Shard == shard && c.Revision <= revision && since(r.IfNoneSince, c.Revision)
 			})

@@ -167,7 +167,7 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 	was, known := st.nodes[r.Node]
 	if !known {
 		was = node{since: st.revision, drainedAt: st.forgotten}
-		if st.forgotten != 0 && !s.orders.before9 {
+		if st.forgotten != 0 {
 			was.drainedAt = st.revision
 		}
 	}
@@ -392,7 +392,7 @@ func (s *Spec) revoke(token uint64, late bool) {
 	if late && !l.revoked {
 		delete(s.latest().successors, t.shard)
 	}
-	if !l.revoked && !s.orders.before9 {
+	if !l.revoked {
 		s.latest().movedAt[t.shard] = s.latest().revision
 	}
 	l.revoked, l.revokedAt = true, cmp.Or(l.revokedAt, s.latest().revision)
@@ -410,9 +410,7 @@ func (s *Spec) abandon(shard string, revision uint64) {
 func (s *Spec) vacate(shard string, revision uint64, led bool) {
 	s.noteEnd(shard, led)
 	delete(s.latest().leases, shard)
-	if !s.orders.before9 {
-		s.latest().movedAt[shard] = revision
-	}
+	s.latest().movedAt[shard] = revision
 	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: revision, Lease: &pb.Lease{Shard: shard}})
 }
 
@@ -484,7 +482,7 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		return refusedAs(pb.Reason_NOT_FOUND)
 	case st.retired[r.Shard] != 0:
 		return refusedAs(pb.Reason_INVALID)
-	case since(r.IfNoneSince, st.movedAt[r.Shard]), !s.orders.before9 && since(r.IfNoneSince, st.pausedAt(r.Shard)):
+	case since(r.IfNoneSince, st.movedAt[r.Shard]), since(r.IfNoneSince, st.pausedAt(r.Shard)):
 		if next := st.successors[r.Shard]; next == r.Node || next == "" && holds {
 			return outcome{allows: succeeded}
 		}
@@ -497,12 +495,11 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		st.successors[r.Shard] = r.Node
 	}
 	st.movedAt[r.Shard] = st.revision
-	if n := st.nodes[r.Node]; !s.orders.before9 {
-		s.orders.movedAt = st.revision
-		if !n.drained {
-			n.drainedAt = st.revision
-			st.nodes[r.Node] = n
-		}
+	n := st.nodes[r.Node]
+	s.orders.movedAt = st.revision
+	if !n.drained {
+		n.drainedAt = st.revision
+		st.nodes[r.Node] = n
 	}
 	return outcome{true, succeeded}
 }

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/wire"
 )
 
 // So many dated calls have their copies confirmed.
@@ -17,17 +16,14 @@ const rememberedOrders = 16
 type orders struct {
 	done                        []order
 	bannedAt, sparesAt, movedAt uint64
-	before9                     bool // The rules of version 9 are not yet in force.
 }
 
 // JudgeOrdersBy takes the wire.Batch.Rules of the commands that are committed next.
 func (s *Spec) JudgeOrdersBy(rules uint32) {
-	s.orders.before9 = rules < wire.RulesOf9
 	s.table.GoBy(rules)
 }
 
-// mayBeCopy is true of any request before version 9.
-func (s *Spec) mayBeCopy(r proto.Message) bool { return s.orders.before9 || s.doneAt(r) != 0 }
+func (s *Spec) mayBeCopy(r proto.Message) bool { return s.doneAt(r) != 0 }
 
 type order struct {
 	request  proto.Message
@@ -35,7 +31,7 @@ type order struct {
 }
 
 func (s *Spec) carriedOut(r proto.Message) outcome {
-	if pb.CallOf(r).Date() != nil && !s.orders.before9 {
+	if pb.CallOf(r).Date() != nil {
 		s.orders.done = append(s.orders.done, order{r, s.latest().revision})
 	}
 	return outcome{true, succeeded}

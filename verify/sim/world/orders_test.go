@@ -164,20 +164,6 @@ func cancelOnSlowDisks(t *testing.T, sync time.Duration) (took time.Duration) {
 	return took
 }
 
-func TestAtVersion8ALateReshapeUndoesNoCancel(t *testing.T) {
-	t.Parallel()
-	bug, w := known.Bug(t, "late-reshape-at-8"), New(1)
-	w.Replica.Build = &pb.Build{Oldest: 8, Newest: 8}
-	s := storyIn(t, w)
-	late := s.datedReshape("s1", "s2", "s4")
-	if refusal := s.ask(s.Leader(), pb.CallOf(&pb.CancelRequest{})).GetRefusal(); refusal.GetReason() != pb.Reason_NOT_FOUND {
-		t.Fatalf("the cancel: %v", refusal)
-	}
-	if s.ask(s.Leader(), late).GetReshape().GetChange().GetId() != 0 {
-		bug.Errorf("the reshape began")
-	}
-}
-
 func TestACancelThatFindsNothingFitsACommandsTimeoutOnSlowDisks(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "cancel-gives-up-on-slow-disks")

@@ -75,8 +75,10 @@ func (w *World) serverAt(address string) *Server {
 }
 
 // Found makes a cluster of spares, as `tenure cluster init` does.
-func (w *World) Found(names ...string) {
-	first := &pb.Configuration{ClusterId: "simulated", Number: 1, Version: w.Server(names[0]).Build.Newest}
+func (w *World) Found(names ...string) { w.foundAt(w.Server(names[0]).Build.Newest, names...) }
+
+func (w *World) foundAt(version uint32, names ...string) {
+	first := &pb.Configuration{ClusterId: "simulated", Number: 1, Version: version}
 	for _, name := range names {
 		founder := w.Server(name).Status().Description.Server
 		founder.Role = pb.Voter

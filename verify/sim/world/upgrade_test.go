@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
 )
 
 func newUpgradeStory(t *testing.T) story {
@@ -92,21 +94,22 @@ func TestAnOldBuildOnAnEmptyDiskIsNotBroughtIn(t *testing.T) {
 	s.nothingBeginsFor(5 * time.Second)
 }
 
-// A leader of version 8 would take the call for a session's, and send the node's notices nowhere.
-func TestAUnaryCallIsRelayedOnlyFromVersion9(t *testing.T) {
+func TestTheFirstLeaderRaisesAnOutdatedClusterBeforeItServes(t *testing.T) {
 	t.Parallel()
-	for version, want := range map[uint32]pb.Reason{8: pb.Reason_NOT_LEADER, 9: pb.Reason_REASON_UNSPECIFIED} {
-		w := New(1)
-		w.Replica.Build = &pb.Build{Oldest: 8, Newest: version}
-		s := storyIn(t, w)
-		follower := s.Servers[0]
-		if follower == s.Leader() {
-			follower = s.Servers[1]
-		}
-		var answer *pb.Answer
-		follower.Read(pb.CallOf(&pb.RegisterRequest{Node: "unary"}), func(a *pb.Answer) { answer = a })
-		if s.Run(Promptly); answer == nil || answer.GetRefusal().GetReason() != want {
-			t.Errorf("at version %d a follower answers %v", version, answer)
+	w := New(1)
+	w.foundAt(wire.Oldest-1, "s1", "s2", "s3")
+	s := story{w, t}
+	s.await("a leader", Promptly, func() bool { return s.Leader() != nil })
+	if s.Config().Version >= wire.Oldest {
+		t.Fatal("the call would come too late")
+	}
+	answer := s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n"}))
+	if w.Err() != nil || answer.GetRegister() == nil || w.Config().Version != wire.Oldest {
+		t.Errorf("the answer is {%v}, and the cluster is at version %d: %v", answer, w.Config().Version, w.Err())
+	}
+	for _, e := range w.CommittedLog() {
+		if batch := must(state.BatchIn(e)); len(batch.Commands) > 0 && batch.Rules != wire.RulesAt(wire.Oldest) {
+			t.Errorf("entry %d goes by rules %d: %v", e.GetIndex(), batch.Rules, batch)
 		}
 	}
 }

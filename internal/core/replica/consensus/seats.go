@@ -98,9 +98,9 @@ func (n *Node) AskedBy(boot uint64, m *raftpb.Message) {
 }
 
 // votesForAnotherReplica keeps a delayed vote from electing a copy of the server that it has elected already, in the same term. A commit
-// hint can give that copy its seat, and tells it nothing of the terms that have passed. A vote of version 8 names nobody.
+// hint can give that copy its seat, and tells it nothing of the terms that have passed.
 func (n *Node) votesForAnotherReplica(m *raftpb.Message) bool {
-	return grantsVote(m) && len(m.Context) == 8 && binary.LittleEndian.Uint64(m.Context) != n.env.Boot
+	return grantsVote(m) && (len(m.Context) != 8 || binary.LittleEndian.Uint64(m.Context) != n.env.Boot)
 }
 
 func grantsVote(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVoteResp && !m.GetReject() }

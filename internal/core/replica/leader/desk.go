@@ -341,11 +341,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Check:
 		d.Requests.Answer(c, d.State.LookUp(c.Call))
 	case *pb.Call_Confirm: // Nobody has seen what we have yet to apply, so no reader need wait for our disk.
-		index := d.State.Applied.Index
-		if d.State.Rules() < wire.RulesOf9 { // Unless a follower of version 8 has shown it.
-			index = d.Raft.Hard().GetCommit()
-		}
-		d.Requests.AnswerAsItIs(c, &pb.Answer{ReadIndex: index, Stamp: d.State.Stamp()})
+		d.Requests.AnswerAsItIs(c, &pb.Answer{ReadIndex: d.State.Applied.Index, Stamp: d.State.Stamp()})
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(c.Call))
 	case *pb.Call_FindLeases:

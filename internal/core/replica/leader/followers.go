@@ -15,6 +15,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 )
 
 const (
@@ -156,7 +157,7 @@ func (f *followers) health(id uint64) membership.Health {
 	if id == f.Env.ID {
 		h.Build = f.Env.Build
 	}
-	if f.Peers.SpareBuild(id).Knows(f.State.Members.Version()) {
+	if f.Peers.SpareBuild(id).Knows(wire.ServedAt(f.State.Members.Version())) {
 		h.Spare = f.Peers.SpareInPlaceOf(id)
 	}
 	if f.keepsUp(id) {

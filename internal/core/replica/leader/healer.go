@@ -176,7 +176,7 @@ func (h *healer) next(unvetted func(id uint64) membership.Health) (step *wire.St
 		}
 		return of
 	}
-	if step := members.NextEpoch(h.State.Leases.LossAcceptedAt()); step != nil {
+	if step := cmp.Or(members.OverdueUpgrade(), members.NextEpoch(h.State.Leases.LossAcceptedAt())); step != nil {
 		return step, false
 	}
 	step, handOver = members.Next(h.Env.Now, h.Env.ID, health)

@@ -76,7 +76,7 @@ func (d *desk) warnOfShutKeys() []string {
 func (d *desk) proposeKeyspace(c *requests.Call) {
 	req := c.GetKeyspace()
 	cmd, growth := commandOf(&pb.Call{Request: c.Request}), keyspace.Growth(req)
-	takes, atNine := growth+keyspace.Receipt(req), d.State.Rules() >= wire.RulesOf9
+	takes := growth + keyspace.Receipt(req)
 	switch {
 	case d.Requests.RefuseUnraised(c), d.refuseLock(c):
 		return
@@ -85,11 +85,11 @@ func (d *desk) proposeKeyspace(c *requests.Call) {
 		cmd.GetCall().Request = &pb.Call_Keyspace{Keyspace: bare}
 		cmd.NoRoom = true
 	case d.room.full: // Only the log can tell whether a delete's answer takes more than it frees.
-		cmd.NoRoom = takes > 0 && atNine
+		cmd.NoRoom = takes > 0
 	case takes > 0 && !d.room.spend(takes):
 		d.Requests.Refuse(c, d.Requests.Policy.DisksFilling())
 		return
-	case growth > 0 && atNine && !c.Within().All():
+	case growth > 0 && !c.Within().All():
 		cmd.GetCall().Certificate = &pb.Certificate{Prefixes: c.Within()}
 	}
 	d.proposals.add(d.office, c, cmd)

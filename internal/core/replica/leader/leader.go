@@ -147,6 +147,10 @@ func (t *Term) takeOffice() {
 	if err := t.desk.office.RaiseRevision(t.Wall()); err != nil {
 		t.Env.Note(slog.LevelError, "this restored cluster will register no node until a server with a right clock leads", "error", err)
 	}
+	if t.State.Members.Outdated() && t.State.Members.Change() != nil {
+		t.Env.Note(slog.LevelWarn, "this cluster's version is too old to serve in, and is raised once its reshape has ended or is cancelled")
+	}
+	t.reshape.reconsider = t.State.Members.Outdated()
 	t.followers.beginAgain()
 	t.Requests.Reroute()
 }
@@ -188,7 +192,9 @@ func (t *Term) Tick() {
 		t.interim.watch(t.followers.received())
 		return
 	}
-	t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
+	if !t.State.Members.Outdated() {
+		t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
+	}
 	t.readIndex.refuseStalled()
 	t.healer.tick()
 	t.readIndex.ticked = true
@@ -215,7 +221,9 @@ func (t *Term) Flush() {
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
 	// configuration in force at its place in the log.
 	if !t.transfer.underWay() && !t.Election.Yielding() && !t.reshape.proposed && !t.reshape.seat() {
-		t.desk.flushProposals()
+		if !t.State.Members.Outdated() {
+			t.desk.flushProposals()
+		}
 		t.reshape.advance()
 	}
 	t.transfer.advance()
@@ -247,6 +255,7 @@ func (t *Term) Applied(e *raftpb.Entry, calls []*requests.Call, answers []*pb.An
 	}
 	if t.reshape.proposed && t.proposals.none() {
 		t.desk.block(t.reshape.stepped())
+		t.Requests.Reroute() // Calls are parked while the cluster is outdated.
 	}
 	return t.desk.applied(calls, answers)
 }

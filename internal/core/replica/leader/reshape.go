@@ -128,7 +128,7 @@ func (r *reshaper) forgetCall() {
 // wait to be judged against a state that is not moving.
 func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	switch {
-	case r.proposed || r.step != nil || r.transfer.underWay():
+	case r.proposed || r.step != nil || r.transfer.underWay() || r.State.Members.OverdueUpgrade() != nil:
 		return nil
 	case c.GetCancel() != nil:
 		return r.cancel(c)
@@ -160,7 +160,7 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 // A change that is leaving has made its last configuration, so the number would not do that.
 func (r *reshaper) keepsVoters(req *pb.ReshapeRequest, answer *pb.ReshapeResponse) bool {
 	keepsNumber := answer.Change.Id == 0 || answer.Change.Phase == pb.Change_LEAVING
-	return req.IfNoneSince != nil && !req.DryRun && keepsNumber && r.State.Rules() >= wire.RulesOf9
+	return req.IfNoneSince != nil && !req.DryRun && keepsNumber
 }
 
 func keepingVoters() *wire.Step { return &wire.Step{Kind: wire.Step_BARRIER, KeepsVoters: true} }
@@ -173,9 +173,9 @@ func (r *reshaper) cancel(c *requests.Call) *pb.Answer {
 		}
 	}
 	switch change := members.Change(); {
-	case change == nil && r.State.Rules() >= wire.RulesOf9: // The reshape that it was meant for may be on its way.
+	case change == nil: // The reshape that it was meant for may be on its way.
 		r.step = keepingVoters()
-	case change == nil || wanted != 0 && wanted != change.Id:
+	case wanted != 0 && wanted != change.Id:
 		return nothingToCancel()
 	case change.Phase != pb.Change_CATCHING_UP:
 		return pb.Refuse(pb.Reason_CHANGE_IN_FLIGHT, "change %d is past the point of no return; let it finish, and then reshape back", change.Id).Answer()

@@ -168,7 +168,7 @@ func (l *Life) Reserve(first *pb.Configuration) *pb.Refusal {
 		return refusal
 	case first.Server(l.env.ID) == nil:
 		return pb.Refuse(pb.Reason_INVALID, "the configuration does not list this server's id; its directory may have been emptied")
-	case !l.env.Build.Knows(first.VersionInForce()):
+	case !l.env.Build.Knows(wire.ServedAt(first.VersionInForce())):
 		return pb.Refuse(pb.Reason_UNSUPPORTED, "server %s %s", l.self.Name, membership.Misfit(l.env.Build, first.VersionInForce()))
 	case l.stage == pb.Description_SPARE:
 		l.Invite(first)

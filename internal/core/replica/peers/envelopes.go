@@ -22,9 +22,6 @@ func (t *Table) Envelope(to uint64, lane wire.Lane, bytes int) *wire.Envelope {
 	e := &wire.Envelope{ClusterId: t.known.ClusterId, From: t.env.ID, To: to, Config: t.known.Number, Boot: t.env.Boot}
 	e.Lane = uint32(lane)
 	e.Clock = int64(t.env.Now)
-	if t.known.VersionInForce() == 8 {
-		e.NamedBefore = uint64(e.Clock)
-	}
 	p.envelopes[lane] = e
 	p.filled[lane] = bytes
 	t.outgoing = append(t.outgoing, p)

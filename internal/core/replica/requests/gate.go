@@ -32,3 +32,13 @@ func (t *Table) gate(c *Call) *pb.Refusal {
 func (c *Call) mayLogAnEnum() bool {
 	return c.Kind.Is(pb.Logged) && (c.Kind.By != pb.ByNode || c.GetRelease() != nil || c.GetReleaseMany() != nil)
 }
+
+// awaitsUpgrade reports whether a call must wait for the first leader to raise an outdated cluster (membership.State.Outdated).
+// Leases are renewed meanwhile, and an operator can see and cancel a reshape that holds the upgrade up.
+func (t *Table) awaitsUpgrade(c *Call) bool {
+	known := t.peers.Known()
+	if known == nil || known.VersionInForce() >= wire.Oldest {
+		return false
+	}
+	return c.Kind.Class != pb.Renewals && (!c.Kind.Is(pb.AboutCluster) || c.Kind.Is(pb.Dated))
+}

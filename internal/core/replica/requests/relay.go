@@ -61,15 +61,12 @@ func (c *Call) lane() wire.Lane {
 // noSession stands for the session of a unary call that is relayed. No host gives a session that number.
 const noSession = math.MaxUint64
 
-// A leader of an earlier version would send notices to noSession, and the node would never hear of a vacancy.
-const relaysUnaryFrom = 9
-
 // mayRelay takes a node's unary call too, if any server will do, or a node that is cut off from the leader alone would lose its leases.
 func (t *Table) mayRelay(c *Call) bool {
 	if c.from.via != 0 {
 		return false
 	}
-	return !c.Unary || !c.forLeader && c.Kind.By == pb.ByNode && t.peers.Known().VersionInForce() >= relaysUnaryFrom
+	return !c.Unary || !c.forLeader && c.Kind.By == pb.ByNode
 }
 
 func (c *Call) relayedSession() uint64 {

@@ -34,7 +34,6 @@ func (t *Table) forwardRenewal(e *wire.Envelope, c *Call, arrived int64) {
 	v := e.Renewals[len(e.Renewals)-1]
 	v.Tickets = append(v.Tickets, c.ticket)
 	v.Sessions = append(v.Sessions, c.relayedSession())
-	v.Incarnations = append(v.Incarnations, c.Renews())
 	v.Arrivals = append(v.Arrivals, arrived)
 	v.Calls = codec.AppendElement(v.Calls, c.Call)
 	v.Weight += uint32(c.Kind.Weight)
@@ -46,7 +45,7 @@ func (t *Table) newVector() *wire.Renewals {
 	calls := len(last.GetTickets()) * 5 / 4
 	t.relay.vector = &wire.Renewals{
 		Term: t.role.Term, Calls: make([]byte, 0, len(last.GetCalls())*5/4), Arrivals: make([]int64, 0, calls),
-		Tickets: make([]uint64, 0, calls), Sessions: make([]uint64, 0, calls), Incarnations: make([]uint64, 0, calls),
+		Tickets: make([]uint64, 0, calls), Sessions: make([]uint64, 0, calls),
 	}
 	return t.relay.vector
 }

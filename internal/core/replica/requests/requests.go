@@ -234,6 +234,8 @@ func (t *Table) route(c *Call) {
 		}
 	case c.InDoubt && !(mayRelay && c.mayResend()):
 		t.giveUp(c)
+	case t.life.Applying() && t.awaitsUpgrade(c):
+		t.parked = append(t.parked, c)
 	case t.local != nil:
 		c.anotherCopy()
 		t.local.Serve(c)

@@ -60,6 +60,7 @@ type holdCommand struct {
 	Fenced bool `help:"The database checks $$TENURE_TOKEN itself, so a leader that nothing is left to stop does no harm. This or --pids is required."`
 
 	PromoteTime time.Duration `default:"1m" help:"The longest that --promote takes (default: ${default})."`
+	CheckTime   time.Duration `default:"10s" help:"The longest that --check or --pids takes, or --position on a leader. A leader that passes no check for this long gives the shard up (default: ${default})."`
 	DemoteTime  time.Duration `default:"2s" help:"The longest that --demote takes (default: ${default})."`
 	StopTime    time.Duration `default:"1s" help:"The longest that --stop takes (default: ${default})."`
 	// StopIsFinal spares the wait for --promote-time after a promotion that was cut short, which left PostgreSQL with no primary for a
@@ -75,8 +76,8 @@ func (c *holdCommand) Validate(parsed *kong.Context) error {
 		}
 	}
 	switch {
-	case min(c.DemoteTime, c.StopTime) < sidecar.MinHookTime:
-		return fmt.Errorf("--demote-time and --stop-time must each be at least %v", sidecar.MinHookTime)
+	case min(c.PromoteTime, c.CheckTime, c.DemoteTime, c.StopTime) < sidecar.MinHookTime:
+		return fmt.Errorf("--promote-time, --check-time, --demote-time and --stop-time must each be at least %v", sidecar.MinHookTime)
 	case c.DemoteTime+c.StopTime > c.TTL/2:
 		return fmt.Errorf("--demote-time and --stop-time take more than half of the ttl, and leave too little for renewing; give --ttl=%v",
 			2*(c.DemoteTime+c.StopTime))
@@ -115,7 +116,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 		Host: host,
 		Hooks: sidecar.Hooks{
 			Position: c.Position, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Pids: c.Pids, Demote: c.Demote, Stop: c.Stop,
-			PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime, StopIsFinal: c.StopIsFinal,
+			PromoteTime: c.PromoteTime, CheckTime: c.CheckTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime, StopIsFinal: c.StopIsFinal,
 		},
 		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
 		Cluster: func() (client.Cluster, error) {

@@ -256,3 +256,63 @@ func TestHoldPromotesAnyReplicaOnlyIfThatIsAskedFor(t *testing.T) {
 	p.nodeUnder(unsaid, "a", "--position=echo 1", "--no-position").fails("give only one")
 	p.nodeUnder(unsaid, "a", "--no-position").prints("msg=leading")
 }
+
+func TestAPrimaryWhoseHooksAreSlowAndSucceedIsNotDeposed(t *testing.T) {
+	p := newPair(t)
+	p.server()
+	a := p.node("a", "--ttl=60s", "--max-lag=10", "--pids", "cat a.pid; [ ! -e busy ] || sleep 2.2",
+		"--position", "[ ! -e busy ] || sleep 4; echo 1", "--check", "[ ! -e busy ] || { sleep 2.2; echo passed; }")
+	a.prints("msg=leading")
+	p.touch("busy")
+	a.prints(`(?s)(text=passed.*){3}|stepping down`)
+	if strings.Contains(a.stderr.String(), "stepping down") {
+		t.Error("it was deposed")
+	}
+}
+
+func TestAPrimaryThatPassesNoCheckWithinItsTimeIsDeposed(t *testing.T) {
+	newPair(t).node("a", "--check-time=1s", "--check", "sleep 600").prints("stepping down.*--check-time")
+}
+
+// The database's volume has gone, so every hook fails. The ttl is longer than the test's patience.
+func TestHoldLetsGoOfADatabaseThatHasDiedThoughItsStopHookFails(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]fault{"hold lives": func(pair, *process) {}, "hold is killed": killed} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			server, pids := p.server()
+			a := p.node("a", pids, "--ttl=60s", "--demote", "[ -e a.pid ]", "--stop", "[ -e a.pid ]")
+			a.prints("msg=leading")
+			p.successor()
+			check(t, os.Remove(p.path("a.pid")))
+			a.prints("the stop hook failed, and the database may still be leading")
+			if p.has("b.leads") {
+				t.Fatal("b leads, and the database of a still runs")
+			}
+			fault(p, a)
+			server.signal(syscall.SIGKILL)
+			p.comes("b.leads")
+		})
+	}
+}
+
+// A service manager may send the signal to every process of the unit.
+func TestHoldsWatchdogAndHooksSurviveSIGHUP(t *testing.T) {
+	p := newPair(t)
+	proceed := p.delayPromotions()
+	a := p.node("a", "--ttl=60s", "--promote", "echo promoting; while [ -e waiting ]; do sleep 0.05; done",
+		"--monitor", "echo monitoring; sleep 600", "--check", "[ ! -e sent ] || echo checked")
+	hangUp := func() {
+		a.signal(syscall.SIGHUP)
+		a.signalBelow(syscall.SIGHUP, "")
+	}
+	a.prints("text=promoting")
+	hangUp()
+	proceed()
+	a.prints("text=monitoring|stepping down")
+	hangUp()
+	p.touch("sent")
+	if a.prints("(?s)(text=checked.*){2}|stepping down"); strings.Contains(a.stderr.String(), "stepping down") {
+		t.Error("it was deposed")
+	}
+}

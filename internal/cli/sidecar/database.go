@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// A database has to fail several checks in a row, so that one slow answer does not cause a failover.
-	checkEvery, checkTime, checkTries = 500 * time.Millisecond, 2 * time.Second, 3
+	// A database has to fail several checks in a row, so that one bad answer does not cause a failover.
+	checkEvery, checkTries = 500 * time.Millisecond, 3
+	// settleTime is what a database is given to start, and to tell its position before a planned demotion.
+	settleTime = 6 * time.Second
 	// retryEvery is how soon a stop hook that has failed is run again.
 	retryEvery = 200 * time.Millisecond
 )
@@ -32,6 +34,7 @@ type database struct {
 	HasSiblings bool
 	host        Host
 	demotions   *demotions
+	named       *named
 }
 
 func (db database) under(token uint64) database {
@@ -65,7 +68,7 @@ func (db database) log() *slog.Logger {
 // A failover waits for both hooks, so they run side by side.
 func (db database) position(ctx context.Context) (uint64, error) {
 	unkillable := make(chan error, 1)
-	go func() { unkillable <- db.checkPids(ctx) }()
+	go func() { unkillable <- db.findPids(ctx) }()
 	position, err := db.askPosition(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("the position hook failed: %w", err)
@@ -105,18 +108,6 @@ func (db database) ask(ctx context.Context, name, hook string) (string, error) {
 	printed, n := make([]byte, 64<<10), 0
 	err = pipe.Control(func(fd uintptr) { n, _ = syscall.Read(int(fd), printed) }) // It does not block, and fails if there is nothing.
 	return string(printed[:max(n, 0)]), err
-}
-
-func (db database) check(ctx context.Context) error {
-	if db.Check == "" {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, checkTime)
-	defer cancel()
-	if err := db.run(ctx, "check", db.shell(db.Check), killHook); err != nil {
-		return fmt.Errorf("the check hook: %w", err)
-	}
-	return nil
 }
 
 // monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a
@@ -183,24 +174,24 @@ func (db database) keepDown() {
 		}
 	}
 	db.log().Warn("stopping the database: it was not demoted", "error", err)
-	db.stopTelling(demote) // Only a stop is believed, but the demote hook may be the first to work again.
+	db.stopTelling(demote, db.isGone) // Only a stop is believed, but the demote hook may be the first to work again.
 }
 
-// stop runs the stop hook until it succeeds. There is nothing harder to fall back on, so an attempt that is
+// stop runs the stop hook until it succeeds, or the database's processes are gone. There is nothing harder to fall back on, so an attempt that is
 // only slow gets twice as long the next time.
-func (db database) stop() { db.stopTelling(func() {}) }
+func (db database) stop() { db.stopTelling(func() {}, db.isGone) }
 
 // stopOrDemote is stop for a database that nobody has tried to demote. The stop hook is seldom run, so a mistake in it
 // may show only now, while the demote hook is known to work.
-func (db database) stopOrDemote() {
+func (db database) stopOrDemote(needless func() bool) {
 	var demoting sync.WaitGroup
 	defer demoting.Wait()
 	db.stopTelling(sync.OnceFunc(func() {
 		demoting.Go(func() { _ = db.attempt("demote", db.Demote, db.DemoteTime) }) // Only a stop is believed.
-	}))
+	}), needless)
 }
 
-func (db database) stopTelling(failed func()) {
+func (db database) stopTelling(failed func(), needless func() bool) {
 	for patience := db.StopTime; ; time.Sleep(retryEvery) {
 		began := time.Now()
 		err := db.attempt("stop", db.Stop, patience)
@@ -208,6 +199,11 @@ func (db database) stopTelling(failed func()) {
 			return
 		}
 		patience = max(patience, 2*time.Since(began))
+		if needless() {
+			db.log().Warn("the stop hook failed, but the database's processes are gone", "error", err)
+			db.demotions.record("stop", nil) // Nothing would run it again, and so it would bar the database for good.
+			return
+		}
 		failed()
 		db.log().Error("the stop hook failed, and the database may still be leading", "error", err)
 	}
@@ -228,8 +224,9 @@ func (db database) attempt(name, hook string, patience time.Duration) error {
 }
 
 // shell gives the hook a session of its own, where no terminal can signal it, stop it or be asked for a password.
+// The hook ignores SIGHUP, which a service manager may send to every process for a reload.
 func (db database) shell(hook string) *exec.Cmd {
-	cmd := exec.Command("/bin/sh", "-c", hook)
+	cmd := exec.Command("/bin/sh", "-c", "trap '' HUP; "+hook)
 	cmd.Env = append(os.Environ(), "TENURE_SHARD="+db.Shard)
 	if db.Token != 0 {
 		cmd.Env = append(cmd.Env, fmt.Sprint("TENURE_TOKEN=", db.Token))
@@ -253,7 +250,7 @@ func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, kill fun
 		return err
 	case <-ctx.Done():
 		kill(cmd.Process.Pid)
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 }
 
@@ -271,4 +268,19 @@ func pause(ctx context.Context, d time.Duration) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// repeat does something after each interval, on a goroutine of its own. enough returns once that has ended.
+func repeat(ctx context.Context, interval time.Duration, do func(context.Context)) (enough func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var doing sync.WaitGroup
+	doing.Go(func() {
+		for pause(ctx, interval) == nil {
+			do(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		doing.Wait()
+	}
 }

@@ -28,6 +28,7 @@ package sidecar
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -64,6 +65,8 @@ type Hooks struct {
 
 	// The longest that those hooks take.
 	PromoteTime, DemoteTime, StopTime time.Duration
+	// CheckTime is the longest that Check or Pids takes, or Position while the database leads.
+	CheckTime time.Duration
 	// StopIsFinal says that Promote can be killed, and that nothing which it has set going can take effect after a Stop that
 	// began once it had ended.
 	StopIsFinal bool
@@ -118,7 +121,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	keepers := map[string]*keeper{}
 	for _, c := range o.Candidacies {
-		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, HasSiblings: len(o.Candidacies) > 1, host: o.Host, demotions: newDemotions()}, c.MaxLag != nil)
+		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, HasSiblings: len(o.Candidacies) > 1, host: o.Host, demotions: newDemotions(), named: new(named)}, c.MaxLag != nil)
 	}
 	var starting, watching sync.WaitGroup
 	for _, k := range keepers {
@@ -129,8 +132,8 @@ func Run(ctx context.Context, o Options) error {
 	for _, k := range keepers {
 		k.db.awaitPromotions(ctx)
 		watching.Go(func() { // Otherwise a mistake in the hook would show only in a failover.
-			_ = pause(ctx, checkTries*checkTime) // The database may have been started together with us.
-			if err := k.db.checkPids(ctx); err != nil && ctx.Err() == nil {
+			_ = pause(ctx, settleTime) // The database may have been started together with us.
+			if err := k.db.findPids(ctx); err != nil && ctx.Err() == nil {
 				k.db.log().Warn("the database will not be promoted until it can be killed", "because", err)
 			}
 		})
@@ -162,6 +165,11 @@ func Run(ctx context.Context, o Options) error {
 	}
 	closing, cancel := context.WithTimeout(context.Background(), o.Node.TTL)
 	defer cancel()
+	if ended := node.Err(); errors.Is(ended, client.ErrSuperseded) && !errors.Is(ended, client.ErrHistoryLost) {
+		// To run this command again would end the other process in its turn, so the error must not pass for one that can be retried.
+		return fmt.Errorf("%v; its databases have been demoted. If another tenure hold now has the name %s, leave that running: "+
+			"one process serves all of a node's shards", ended, node.Name())
+	}
 	return errors.Join(err, untilAnswered(closing, func() error { return node.Close(closing) }))
 }
 

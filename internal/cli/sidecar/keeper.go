@@ -25,7 +25,7 @@ type keeper struct {
 	bounded bool
 	// ledUnder is the last token under which the database has led.
 	ledUnder atomic.Uint64
-	// unmeasured counts the failures in a row to give a position while serving. Each second that the hook takes is one too.
+	// unmeasured counts the failures in a row to give a position while serving. A hook that is late counts as checkTries.
 	unmeasured atomic.Int32
 
 	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.
@@ -162,21 +162,21 @@ func (k *keeper) position(ctx context.Context) (uint64, error) {
 	return position, err
 }
 
-// measure runs the position hook, and counts the seconds that this takes while the database serves.
+// measure runs the position hook, and notes if that is late while the database serves.
 func (k *keeper) measure(ctx context.Context) (uint64, error) {
 	if !k.serving.Load() {
 		return k.db.position(ctx)
 	}
-	var counting sync.WaitGroup
-	defer counting.Wait()
 	running, done := context.WithCancel(ctx)
 	defer done()
-	counting.Go(func() {
-		for pause(running, time.Second) == nil && k.serving.Load() {
-			k.unmeasured.Add(1)
+	var took time.Duration
+	defer repeat(running, checkEvery, func(context.Context) {
+		if !k.serving.Load() {
+			done() // A hook that has hung would keep the cluster from hearing that the database leads no more.
+		} else if took += checkEvery; took >= k.db.CheckTime {
+			k.unmeasured.Store(checkTries)
 		}
-		done() // A hook that has hung would keep the cluster from hearing that the database leads no more.
-	})
+	})()
 	return k.db.under(k.ledUnder.Load()).position(running)
 }
 
@@ -189,7 +189,7 @@ func (k *keeper) breaksBound(ctx context.Context) bool {
 	if k.bounded {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	answer, err := k.node.Do(ctx, pb.CallOf(&pb.GetLeaseRequest{Shard: k.db.Shard, Explain: true}))
 	if err != nil {
@@ -238,7 +238,11 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	k.busy.Store(false)
 	if release {
 		releasing := context.WithValue(context.Background(), hasLed{}, k.ledUnder.Load() == lease.Token())
-		_ = lease.ReleaseAs(releasing, releaseReason(why)) // It goes on by itself.
+		reason := releaseReason(why)
+		if reason == 0 && errors.Is(db.checkFuse(), errNoProcess) && len(db.named.get()) > 0 {
+			reason = client.ReplicaDown
+		}
+		_ = lease.ReleaseAs(releasing, reason) // It goes on by itself.
 	}
 }
 
@@ -314,15 +318,15 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	}()
 	// Only now that the watchdog could abort it may the hook begin. Otherwise, were we frozen, it could
 	// promote the database after the watchdog had stopped it.
-	if err := cmp.Or(dog.checkFuse(), k.obstacle(), lease.Err(), askedToGo(ctx, lease)); err != nil { // The declaration or the wait may have taken long.
+	if err := cmp.Or(db.checkFuse(), k.obstacle(), lease.Err(), askedToGo(ctx, lease)); err != nil { // The declaration or the wait may have taken long.
 		return err
 	}
 	_, stirred := db.demotions.look()
-	enoughPids := dog.keepFindingPids(lease.Context())
+	enoughPids := db.keepFindingPids(lease.Context())
 	why := promoter.promote(lease.Context())
 	enoughPids()
 	if why == nil {
-		why = dog.findPids(lease.Context())
+		why = db.findPids(lease.Context())
 	}
 	if why == nil {
 		db.log().Info("leading")
@@ -352,16 +356,25 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 // tellPosition comes before a planned demotion, after which the database may give no position for long. The cluster then
 // knows at least which replicas are behind. If this fails, it only knows less.
 func (k *keeper) tellPosition(leading context.Context, db database, lease *client.Lease) {
-	ctx, cancel := context.WithTimeout(leading, checkTries*checkTime)
+	ctx, cancel := context.WithTimeout(leading, settleTime)
 	defer cancel()
 	if position, err := db.askPosition(ctx); err == nil && position > 0 {
-		bids := []*pb.BidRequest_Bid{{Shard: db.Shard, Position: position, CanvassedAt: lease.Token()}}
-		_, _ = k.node.Do(ctx, pb.CallOf(&pb.BidRequest{Node: db.Node, Incarnation: k.node.Incarnation(), Bids: bids}))
+		k.bid(ctx, lease, &pb.BidRequest_Bid{Position: position})
 	}
+}
+
+// bid tells the cluster about a shard that we hold, unasked. If that fails, the cluster only knows less.
+func (k *keeper) bid(ctx context.Context, lease *client.Lease, bid *pb.BidRequest_Bid) {
+	bid.Shard, bid.CanvassedAt = k.db.Shard, lease.Token()
+	_, _ = k.node.Do(ctx, pb.CallOf(&pb.BidRequest{Node: k.db.Node, Incarnation: k.node.Incarnation(), Bids: []*pb.BidRequest_Bid{bid}}))
 }
 
 // stepDown returns once the database does not lead, and either no promotion can change that or the lease has ended.
 func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
+	// The shard would otherwise count as led for as long as this takes. It is said again and again, since a new leader has not heard.
+	defer repeat(lease.Context(), db.DemoteTime, func(ctx context.Context) {
+		k.bid(ctx, lease, &pb.BidRequest_Bid{Following: true, Decline: true})
+	})()
 	timeToSpare := func() time.Duration { return min(db.DemoteTime, lease.Remaining()-db.StopTime) }
 	p.abort(timeToSpare())
 	over := p.over.happened() // Only a demotion that begins after this is the last word.
@@ -408,22 +421,12 @@ func (k *keeper) serve(ctx, monitored context.Context, db database, lease *clien
 		case <-leading.Done():
 		}
 	}()
-	for failures := 0; pause(leading, checkEvery) == nil; {
+	defer repeat(leading, checkEvery, func(ctx context.Context) {
 		if _, latest := db.demotions.look(); latest != stirred {
-			return errStray
+			cancel(errStray)
+		} else if k.breaksBound(ctx) {
+			cancel(errUnbounded)
 		}
-		if k.breaksBound(leading) {
-			return errUnbounded
-		}
-		err := cmp.Or(dog.findPids(leading), db.check(leading))
-		if err == nil {
-			failures = 0
-			continue
-		}
-		failures++
-		if failures == checkTries {
-			return err
-		}
-	}
-	return context.Cause(leading)
+	})()
+	return keepChecking(leading, db.CheckTime, db.check)
 }

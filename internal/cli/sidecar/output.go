@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -80,18 +81,18 @@ func (h Host) scribe(name string) (*os.File, error) {
 	return w, nil
 }
 
-// Log logs what a hook prints, until its output ends.
+// Log logs what a hook prints, a line at a time, until its output ends. A hook may write one line in several pieces.
 func Log(output io.Reader, hook string, log *slog.Logger) error {
-	buffer := make([]byte, maxRecord)
-	for {
-		n, err := output.Read(buffer)
-		if n > 0 {
-			log.Info("output", "hook", hook, "text", strings.TrimSuffix(string(buffer[:n]), "\n"))
+	for lines := bufio.NewReaderSize(output, maxRecord); ; {
+		line, err := lines.ReadSlice('\n')
+		if text := strings.TrimRight(string(line), "\r\n"); text != "" {
+			log.Info("output", "hook", hook, "text", text)
 		}
-		switch {
-		case err == io.EOF:
+		switch err {
+		case nil, bufio.ErrBufferFull:
+		case io.EOF:
 			return nil
-		case err != nil:
+		default:
 			return err
 		}
 	}

@@ -1,12 +1,15 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -15,6 +18,8 @@ const maxPids = 128
 
 var errNoProcess = errors.New("none of the processes that it names is running; start the database, and give their ids as tenure hold sees them")
 
+var errNamesNone = errors.New("it must name a process, and names 0")
+
 var errOnlyBystanders = errors.New("it names only tenure hold itself, or what has started that")
 
 // pids runs the pids hook, if there is one. It then returns at least one process, and only those that a fuse can kill.
@@ -22,7 +27,7 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 	if db.Pids == "" {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	ctx, cancel := withPatience(ctx, db.CheckTime)
 	defer cancel()
 	printed, err := db.ask(ctx, "pids", db.Pids)
 	if err == nil {
@@ -63,15 +68,57 @@ func (db database) running(pids []int) ([]int, error) {
 	return alive, err
 }
 
-// checkPids says why the database could not be promoted now for want of a process to kill, if there is a reason.
-func (db database) checkPids(ctx context.Context) error {
-	_, err := db.pids(ctx)
-	return err
+// named has the processes that the pids hook last named.
+type named struct{ pids atomic.Pointer[[]int] }
+
+func (n *named) set(pids []int) { n.pids.Store(&pids) }
+func (n *named) get() []int     { return *cmp.Or(n.pids.Load(), new([]int)) }
+
+// findPids runs the pids hook, if there is one. If that fails, the database could not be killed, and the last answer stands.
+func (db database) findPids(ctx context.Context) error {
+	pids, err := db.pids(ctx)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	db.named.set(pids)
+	return nil
+}
+
+// checkFuse fails if every process that the fuse would kill has ended. A database that has been started again since is not tied to it.
+func (db database) checkFuse() error {
+	if db.Pids == "" {
+		return nil
+	}
+	if _, err := db.running(db.named.get()); err != nil {
+		return fmt.Errorf("the pids hook: %w", err)
+	}
+	return nil
+}
+
+// keepFindingPids is for the time of a promotion, which may restart the database long before it ends.
+func (db database) keepFindingPids(ctx context.Context) (enough func()) {
+	return repeat(ctx, checkEvery, func(ctx context.Context) { _ = db.findPids(ctx) }) // It may be between two runs.
+}
+
+// isGone reports whether the database has no process left, and so cannot lead. Those that were last named must have ended, and the hook
+// must find no others. It may fail, as when the pid file has gone with its volume. But one that has never worked proves nothing.
+func (db database) isGone() bool {
+	last := db.named.get()
+	if _, err := running(last); len(last) == 0 || !errors.Is(err, errNoProcess) {
+		return false
+	}
+	err := db.findPids(context.Background())
+	var exit *exec.ExitError
+	failed := errors.As(err, &exit) && exit.Exited()
+	return failed || errors.Is(err, errNamesNone) || errors.Is(err, errNoProcess) || errors.Is(err, errOnlyBystanders)
 }
 
 func parsePids(printed string) (pids []int, err error) {
 	words := strings.Fields(printed)
-	if len(words) == 0 || len(words) > maxPids {
+	if len(words) == 0 {
+		return nil, errNamesNone
+	}
+	if len(words) > maxPids {
 		return nil, fmt.Errorf("it must name from 1 to %d processes, and names %d", maxPids, len(words))
 	}
 	for _, word := range words {

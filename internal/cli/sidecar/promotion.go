@@ -247,7 +247,7 @@ func (db database) finalStop(p *promotion) {
 	if p.hasLeftovers() && p.brand != nil {
 		<-p.doom()
 	}
-	db.stop()
+	db.stopTelling(func() {}, func() bool { return false }) // The database's death cancels nothing that was handed on.
 }
 
 // doom begins to kill what the hook has left, unless that has begun.

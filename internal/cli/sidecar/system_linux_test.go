@@ -71,7 +71,7 @@ func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
 		},
 	} {
 		t.Run(want, func(t *testing.T) {
-			db := database{host: quietHost(), Hooks: Hooks{Pids: fmt.Sprint("echo ", pid(t))}}
+			db := database{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: fmt.Sprint("echo ", pid(t))}}
 			if _, err := db.position(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("the error is %v", err)
 			}
@@ -82,7 +82,7 @@ func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
 // The bystander is as sudo, or as a container's first process: it has hold's whole command line, and so the hook's pattern.
 func TestASearchOfCommandLinesNamesOnlyTheDatabase(t *testing.T) {
 	name := fmt.Sprint("database-", os.Getpid())
-	db := database{host: quietHost(), Hooks: Hooks{Pids: "grep -ls " + name + " /proc/[0-9]*/cmdline | cut -d/ -f3"}}
+	db := database{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: "grep -ls " + name + " /proc/[0-9]*/cmdline | cut -d/ -f3"}}
 	start := func(command ...string) int {
 		cmd := exec.Command(command[0], command[1:]...)
 		_, inErr := cmd.StdinPipe()

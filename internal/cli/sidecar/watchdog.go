@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -86,6 +85,8 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 
 	latest, keeperDead := orders.follow(c.order, setFuse)
 	endFuse(latest)
+	db.named = new(named)
+	db.named.set(latest.Pids)
 	if latest.Dismissed {
 		return nil
 	}
@@ -113,7 +114,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		go executor.renewUntil(renewing, func() bool { return stopped.Load() && safe() })
 	}
 	if !latest.Demoted {
-		db.stopOrDemote()
+		db.stopOrDemote(func() bool { return (!db.StopIsFinal || promotion.settled(c.DoubtUntil)) && db.isGone() })
 	}
 	stopped.Store(true)
 	for !last {
@@ -249,7 +250,6 @@ type watchdog struct {
 	db      database
 	input   *os.File
 	process *os.Process
-	pids    atomic.Pointer[[]int] // For the next order.
 	next    func() order
 
 	ready, stopping, exited event
@@ -259,7 +259,7 @@ type watchdog struct {
 // It is given the keeper's part of the charge.
 func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, c charge) (*watchdog, error) {
 	dog := &watchdog{db: db, ready: make(event), stopping: make(event), exited: make(event)}
-	if err := dog.findPids(lease.Context()); err != nil {
+	if err := db.findPids(lease.Context()); err != nil {
 		return nil, err
 	}
 	theirs, ours, err := os.Pipe()
@@ -288,7 +288,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	dog.next = func() order {
 		will := node.Will()
 		will.Margin = 0 // The watchdog releases only when it has done what that is for.
-		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will, Pids: *dog.pids.Load()}
+		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will, Pids: db.named.get()}
 	}
 	c.Database, c.order, c.Promoter, c.Brand = db, dog.next(), p.pid, p.brandValue
 	go func() {
@@ -309,42 +309,6 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	case <-lease.Context().Done():
 		dog.dismiss()
 		return nil, lease.Err()
-	}
-}
-
-// findPids runs the pids hook, if there is one. If that fails, the watchdog is left those that it has.
-func (w *watchdog) findPids(ctx context.Context) error {
-	pids, err := w.db.pids(ctx)
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	w.pids.Store(&pids)
-	return nil
-}
-
-// checkFuse fails if every process that the fuse would kill has ended. A database that has been started again since is not tied to it.
-func (w *watchdog) checkFuse() error {
-	if w.db.Pids == "" {
-		return nil
-	}
-	if _, err := w.db.running(*w.pids.Load()); err != nil {
-		return fmt.Errorf("the pids hook: %w", err)
-	}
-	return nil
-}
-
-// keepFindingPids is for the time of a promotion, which may restart the database long before it ends.
-func (w *watchdog) keepFindingPids(ctx context.Context) (enough func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var finding sync.WaitGroup
-	finding.Go(func() {
-		for pause(ctx, checkEvery) == nil {
-			_ = w.findPids(ctx) // It may be between two runs.
-		}
-	})
-	return func() {
-		cancel()
-		finding.Wait()
 	}
 }
 

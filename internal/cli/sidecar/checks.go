@@ -1,0 +1,77 @@
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+var errLate = errors.New("it has not ended within --check-time")
+
+// withPatience is context.WithTimeout, except that it hardly counts the time for which this process has stood still.
+func withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for left := patience; left > 0 && pause(ctx, min(left, checkEvery)) == nil; {
+			left -= checkEvery
+		}
+		cancel(errLate)
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// check runs the pids and check hooks of a database that leads.
+func (db database) check(ctx context.Context) error {
+	if err := db.findPids(ctx); err != nil || db.Check == "" {
+		return err
+	}
+	ctx, cancel := withPatience(ctx, db.CheckTime)
+	defer cancel()
+	if err := db.run(ctx, "check", db.shell(db.Check), killHook); err != nil {
+		return fmt.Errorf("the check hook: %w", err)
+	}
+	return nil
+}
+
+// keepChecking returns when ctx ends, when checkTries checks have failed in a row, or when one is late and no other has passed since it began.
+// A check that is slow has not failed. Another is begun beside it, so that one which hangs by itself costs no failover.
+func keepChecking(ctx context.Context, checkTime time.Duration, check func(context.Context) error) error {
+	type result struct {
+		began time.Time
+		err   error
+	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	results := make(chan result, checkTries)
+	var passed time.Time
+	for running, failures, next := 0, 0, time.After(checkEvery); ; {
+		select {
+		case <-ctx.Done():
+			for range running {
+				<-results // Its hook would outlive us if we exited before it had been killed.
+			}
+			return context.Cause(ctx)
+		case <-next:
+			if running < checkTries {
+				running++
+				go func() { results <- result{time.Now(), check(ctx)} }()
+			}
+			next = time.After(checkTime / checkTries)
+		case r := <-results:
+			running--
+			next = time.After(checkEvery)
+			switch {
+			case r.err == nil:
+				failures, passed = 0, time.Now()
+			case !errors.Is(r.err, errLate):
+				failures++
+			case r.began.After(passed):
+				failures = checkTries
+			}
+			if failures >= checkTries {
+				giveUp(r.err)
+			}
+		}
+	}
+}

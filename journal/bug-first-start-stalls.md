@@ -5,4 +5,4 @@
 **The status is no sign of a panic.** We had feared one, since Go's is 2. But so is the lab's for any error (`noVerdict`). Loading follows the first grants, and a worker ends with an error if a shard's keys cannot be written in five tries, which is likely on full links.
 The log was not kept, so that is not proved. We read the node's routing, calls and sessions for a way to a panic, and found none.
 
-**The stall is untraced,** and has no test. The lab now narrows links only once the state is loaded.
+**The stall is untraced.** For a while the lab narrowed links only once the state was loaded, which hid it. It narrows them from the start again, and `TestALargeFleetStartsOnNarrowLinks` is expected to fail.

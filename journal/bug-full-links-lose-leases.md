@@ -26,5 +26,5 @@ In the second, renewals had nearly recovered 7 s after the fault, which they had
 | `69ddf734` | The first grants took 106 s. Then a process of the fleet ended with status 2, before the routers had started. Its log was not kept, so the cause is unknown |
 | `b56ff466` | 29,303 of the 2 million shards were held, and no more for 36 s, so the lab gave up. Nodes logged that a server did not answer |
 
-Both verdicts say `lost_leases=0`, because nothing was measured. The test fails outright on such a run. To show this bug, the links should narrow only once the fleet has started.
+Both verdicts say `lost_leases=0`, because nothing was measured. The test fails outright on such a run. So the test gives `--narrow-late`, and the links narrow only once the fleet has started.
 [The stall of the first start](bug-first-start-stalls.md) has a page of its own.

@@ -34,17 +34,34 @@ func TestFullSizeWorkloadsKeepTheirLimits(t *testing.T) {
 	}
 }
 
-func TestLeasesOutliveLinksThatAreTooNarrowForAFailover(t *testing.T) {
-	bug := known.ByHand(t, "full-links-lose-leases")
+// runOnNarrowLinks returns what the lab said of the large fleet on links of 55,000 packets a second.
+func runOnNarrowLinks(t *testing.T, flags ...string) (string, error) {
 	if os.Getuid() != 0 || runtime.NumCPU() < 32 {
 		t.Skip("it needs root, and 32 quiet cores")
 	}
 	lab := exec.Command("bin/tenure-lab", "run", "workloads/bench/narrow-large-fleet.yaml", "--style", "riding", "--sample", "100", "--tls", "--packets", "55000")
+	lab.Args = append(lab.Args, flags...)
 	lab.Dir = "../.."
-	switch out, err := lab.CombinedOutput(); {
-	case !strings.Contains(string(out), " lost_leases="), !strings.Contains(string(out), "dark: kill"):
+	out, err := lab.CombinedOutput()
+	return string(out), err
+}
+
+func TestALargeFleetStartsOnNarrowLinks(t *testing.T) {
+	bug := known.ByHand(t, "first-start-stalls")
+	switch out, err := runOnNarrowLinks(t); {
+	case !strings.Contains(out, "nodes joined"):
 		t.Errorf("%v\n%s", err, out)
-	case !strings.Contains(string(out), " lost_leases=0 "):
+	case !strings.Contains(out, "dark: kill"):
+		bug.Errorf("%s", out)
+	}
+}
+
+func TestLeasesOutliveLinksThatAreTooNarrowForAFailover(t *testing.T) {
+	bug := known.ByHand(t, "full-links-lose-leases")
+	switch out, err := runOnNarrowLinks(t, "--narrow-late"); {
+	case !strings.Contains(out, " lost_leases="), !strings.Contains(out, "dark: kill"):
+		t.Errorf("%v\n%s", err, out)
+	case !strings.Contains(out, " lost_leases=0 "):
 		bug.Errorf("%s", out)
 	}
 }

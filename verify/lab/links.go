@@ -38,6 +38,9 @@ func (r *runCommand) wire(ctx context.Context, w *workload.Workload) (cfg cluste
 	if len(w.Delays) > 0 {
 		err = errors.Join(err, cfg.Firewall.Delay(ctx, distances(w, cfg.Addresses)))
 	}
+	if r.Packets > 0 && !r.NarrowLate {
+		err = errors.Join(err, network.Narrow(cfg.Addresses, r.Packets))
+	}
 	if r.Packets > 0 {
 		cfg.Packets = func(server netip.AddrPort) (history.Packets, error) {
 			packets, err1 := cfg.Firewall.Packets(server)

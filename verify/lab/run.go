@@ -49,7 +49,10 @@ type runCommand struct {
 	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
 	// Packets gains links that queue, as loopback never does: at 45,000 the median renewal went from 6 ms to 150. It is off because no
 	// workload prescribes it, and it needs ip and tc. Turn it on to reproduce a full link. See journal/narrow-links.md.
-	Packets int `placeholder:"N" help:"Once the state is loaded, each server's link passes only N packets a second each way. Needs ip, tc and nftables."`
+	Packets int `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip, tc and nftables."`
+	// NarrowLate gains a timed period on links that are too narrow for the fleet's first start. It is off because it hides that start's
+	// stall. Turn it on to see what a fault does on such links. See journal/bug-first-start-stalls.md.
+	NarrowLate bool `help:"With --packets: narrow the links only once the state is loaded."`
 }
 
 func (r *runCommand) Run(ctx context.Context, p *program) error {
@@ -138,7 +141,11 @@ func isolate(ctx context.Context, args []string) error {
 func (r *runCommand) settle(ctx context.Context, t *trial, addresses []netip.AddrPort) (source *discovery.Source, err error) {
 	w, s := t.Plan.Workload, &t.Settings
 	if r.Packets > 0 {
-		t.Remark("Each server's link passed %d packets a second each way.", r.Packets)
+		since := "from the start"
+		if r.NarrowLate {
+			since = "once the state was loaded"
+		}
+		t.Remark("Each server's link passed %d packets a second each way, %s.", r.Packets, since)
 	}
 	if process.FileLimit() < callers(w)+ownFiles {
 		t.Remark("A process could open %d files, so no one server had room for all %d nodes and routers.", process.FileLimit(), callers(w))
@@ -202,7 +209,7 @@ func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, 
 	if err := nodes.Prepare(ctx); err != nil {
 		return err
 	}
-	if r.Packets > 0 { // Only now, or the timed period would begin amid the backlog of loading the state.
+	if r.Packets > 0 && r.NarrowLate {
 		if err := network.Narrow(cfg.Addresses, r.Packets); err != nil {
 			return err
 		}

@@ -43,15 +43,22 @@ const (
 
 	// The rest are news that came, and no requests. All their times are one; see [Journal.AddNews].
 
-	Canvass  // Node was asked whether it would take Shard.
+	Canvass  // Node was asked whether it would take Shard. With positions, it had the epoch Token and the offset Value.
 	Sighting // The table of the router numbered Node changed: Shard has Holder and Token, or with a zero Token is vacant.
 	Progress // The map of the router numbered Node is whole, and has every grant up to Token.
+
+	// Only replicas with positions have these. Each promotion begins a reign, whose number is higher than that of the shard's last.
+
+	Reading      // As Canvass, but the shard was not vacant.
+	Promotion    // Node stored Token and began the reign numbered Key. Its data had ended at the offset Value, in the reign numbered Holder.
+	Confirmation // The reign numbered Key is over, and had confirmed its writes up to the offset Value. Key is zero if it had confirmed none.
 
 	// Kinds is one more than the highest kind.
 	Kinds
 )
 
-var kindNames = [Kinds]string{"", "heartbeat", "acquire", "renew", "release", "write", "read", "lookup", "probe", "canvass", "sighting", "progress"}
+var kindNames = [Kinds]string{"", "heartbeat", "acquire", "renew", "release", "write", "read", "lookup", "probe", "canvass", "sighting", "progress",
+	"reading", "promotion", "confirmation"}
 
 func (k Kind) String() string { return kindNames[k] }
 
@@ -95,7 +102,7 @@ const (
 	// Shed marks a read or write that fell due under a set_load with shed. It is not timed.
 	Shed Flags = 1 << iota
 	// Final marks the closing Read of each key written and Lookup of each shard, sent after the
-	// timed period. It is not timed, and its Node does not matter.
+	// timed period. It is not timed, and its Node does not matter. A Reading is that of a holder which has stopped.
 	Final
 	// Doubt marks a refusal that came after another copy of the request went unanswered. That copy
 	// may have taken effect, or may yet.
@@ -106,7 +113,7 @@ const (
 	// Merged marks a Renew or a Heartbeat that its node, being behind, sent in one request with others.
 	Merged
 	// Withheld marks a token for which an answer must not be counted, and the outcome is Refused. A Renew has named it.
-	// A Heartbeat stands beside the one that KeepsAll, with the same node and times, and excepts its Token.
+	// A Heartbeat stands beside the one that KeepsAll, with the same node and times, and excepts its Token. A Canvass was declined.
 	Withheld
 )
 
@@ -164,6 +171,12 @@ func (op *Op) Describe(origin Time) string {
 		}
 	case Progress:
 		asked = fmt.Sprint(" up to token ", op.Token)
+	case Canvass, Reading:
+		asked += fmt.Sprintf(" at epoch %d offset %d", op.Token, uint64(op.Value))
+	case Promotion:
+		asked += fmt.Sprintf(" token %d as reign %d, from offset %d of reign %d", op.Token, op.Key, uint64(op.Value), op.Holder)
+	case Confirmation:
+		asked += fmt.Sprintf(" up to offset %d of reign %d", uint64(op.Value), op.Key)
 	case Renew, Release:
 		asked += fmt.Sprintf(" token %d", op.Token)
 	case Write:
@@ -173,6 +186,8 @@ func (op *Op) Describe(origin Time) string {
 	}
 	switch {
 	case op.Outcome != OK:
+	case op.Kind == Canvass && op.Flags&Withheld != 0:
+		answer = "declined"
 	case op.Kind == Acquire:
 		answer = fmt.Sprint("token ", op.Token)
 	case op.Kind.Reads():

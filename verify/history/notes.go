@@ -123,6 +123,10 @@ type Setup struct {
 	Nodes   int
 	Shards  int
 	Routers int `json:",omitempty"`
+	// Positions is what the nodes gave, if they did. Under a quorum, Copies is how many of a shard's replicas had each confirmed write.
+	Positions string `json:",omitempty"`
+	Copies    int    `json:",omitempty"`
+	Spread    bool   `json:",omitempty"`
 	// Keys is how many keys each shard starts with. Key k of shard s holds Preloaded(s, k).
 	Keys          int
 	TTL           time.Duration
@@ -322,17 +326,21 @@ type Usage struct {
 	Tool    bool `json:",omitempty"`
 	// CPU is the user and system time since the process started.
 	CPU time.Duration
+	// Kernel is the system time alone.
+	Kernel time.Duration `json:",omitempty"`
 	// Memory is anonymous resident bytes.
 	Memory int64
 }
 
-// A Gauge is a sample of what a server has. Only a run that is judged for creep takes them.
+// A Gauge is a sample of what a server has, and has done.
 type Gauge struct {
 	At         Time
 	Server     string
 	Goroutines int
-	// Disk is the bytes of the files in its data directory.
+	// Disk is the bytes of the files in its data directory. Only a run that is judged for creep has it.
 	Disk int64
+	// Loop and Sync are for how long, since it started, its loop has been busy, and its log has been being written and synced.
+	Loop, Sync time.Duration
 }
 
 // An Allowance is how many cores the tool has from some time on. Only a run on one machine notes it.

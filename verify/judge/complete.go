@@ -107,6 +107,14 @@ func (r *run) checkComplete() (found []Violation) {
 	return found
 }
 
+// checkPromotions keeps a run from losing no write because its replicas recorded nothing.
+func (r *run) checkPromotions(grants int) []Violation {
+	if r.setup.Positions == "" || grants == 0 || slices.ContainsFunc(r.Ops, func(op history.Op) bool { return op.Kind == history.Promotion }) {
+		return nil
+	}
+	return []Violation{violation(Incomplete, nil, "the record has %d grants, and no promotion", grants)}
+}
+
 func (r *run) absentNodes() (n int) {
 	placed, beat := map[int32]bool{}, map[int32]bool{}
 	for _, replicas := range r.Replicas {

@@ -42,8 +42,8 @@ func (c *condition) change(at history.Time, now history.Condition) {
 
 // A node is when one node was up, healthy and killed, in the schema's terms.
 type node struct {
-	up, healthy spans
-	kills       []history.Time
+	up, healthy     spans
+	kills, restarts []history.Time
 }
 
 // neverStarted stands for a node of which the record has no note.
@@ -64,6 +64,9 @@ func nodesOf(changes []history.NodeChange, ttl time.Duration) map[int32]*node {
 				nodes[id], conditions[id] = new(node), new(condition)
 			}
 			conditions[id].change(c.At, c.Now)
+			if c.Now == history.Started && len(nodes[id].kills) > 0 {
+				nodes[id].restarts = append(nodes[id].restarts, c.At)
+			}
 			if c.Now == history.Killed {
 				nodes[id].kills = append(nodes[id].kills, c.At)
 			}

@@ -25,6 +25,14 @@ type Figures struct {
 	// MemoryMax is in bytes, and covers the whole run.
 	MemoryMax                   int64
 	RouterLagMax, RouterFillMax time.Duration
+	// RoutedMax is like UnledMax, but goes on until every router knows of the next holder.
+	RoutedMax time.Duration
+	// Handovers has the times from a holder's release until the shard was led again.
+	Handovers Waits
+	// LostWrites counts the confirmed writes that a later holder lacked, and WaitingShards the shards that at some time had no
+	// holder and too few members up for one to be chosen.
+	LostWrites    int64
+	WaitingShards int
 
 	// FirstGrants is how long it took, before the timed period, until every shard had been granted.
 	FirstGrants   time.Duration
@@ -112,6 +120,8 @@ type Event struct {
 	// Failover divides UnledMax.
 	Failover   Failover
 	unledShard int32
+	// Recovery is nil unless shards lost their holders between it and the next event.
+	Recovery *Recovery
 	// CalmAfter is how long after its end the last request of its aftermath ended that was slow or refused.
 	CalmAfter time.Duration
 	aftermath span
@@ -181,7 +191,6 @@ func (f *Figures) exceeded(limits history.Limits) (found []Violation) {
 // leaseFigures gathers the figures that come from each shard's holdings.
 type leaseFigures struct {
 	*run
-	replicas [][]int32
 	receipts [][]receipt // Of each shard, if there are routers.
 	// lapsesExcused are the excuses too long for a lease to be expected to outlast.
 	lapsesExcused spans
@@ -192,28 +201,33 @@ type leaseFigures struct {
 	lostShard, unledShard int32
 	lastFirstGrant        history.Time
 	censuses              []census
+	handovers             *histogram
+	failovers             [][][Phases]history.Time // Of each event.
 }
 
 func newLeaseFigures(r *run, events []Event) *leaseFigures {
-	l := &leaseFigures{run: r, replicas: make([][]int32, len(r.shards)), receipts: make([][]receipt, len(r.routers.sampling)), lostShard: math.MaxInt32}
+	l := &leaseFigures{run: r, handovers: newHistogram(3), receipts: make([][]receipt, len(r.routers.sampling)), lostShard: math.MaxInt32}
 	l.lapsesExcused = r.excuses(max(r.setup.TTL-r.setup.RenewInterval, 0))
 	l.f.Events = events
 	l.censuses = r.censuses(events)
 	l.f.Unled = make([]int, r.period.length()/UnledStep+1)
-	for _, replicas := range r.Replicas {
-		for _, shard := range replicas.Shards {
-			if 0 <= shard && int(shard) < len(l.replicas) {
-				l.replicas[shard] = append(l.replicas[shard], replicas.Node)
-			}
-		}
-	}
+	l.failovers = make([][][Phases]history.Time, len(events))
 	return l
 }
 
 func (l *leaseFigures) add(shard int32, holdings []holding) {
-	unled := l.unled(shard, holdings)
+	unled, waited := l.unled(shard, holdings)
 	clocked := l.clocked(unled)
 	longest := clocked.longest()
+	unrouted := l.clocked(l.unrouted(shard, unled, holdings)).longest()
+	lostWrites, _ := l.lostWrites(shard)
+	handovers := l.handoverTimes(shard, clocked, holdings)
+	failovers := map[int][][Phases]history.Time{}
+	for _, s := range clocked {
+		if at, ok := l.phases(shard, s, holdings); ok && l.cause(s.from) >= 0 {
+			failovers[l.cause(s.from)] = append(failovers[l.cause(s.from)], at)
+		}
+	}
 	lost := slices.DeleteFunc(slices.Clone(holdings), func(h holding) bool { return !l.isLost(h) })
 	if len(l.receipts) > 0 {
 		for _, h := range holdings {
@@ -225,6 +239,17 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	defer l.mu.Unlock()
 	l.f.Grants += l.grants(holdings)
 	l.f.LostLeases += len(lost)
+	l.f.LostWrites += lostWrites
+	l.f.RoutedMax = max(l.f.RoutedMax, unrouted.length())
+	if waited {
+		l.f.WaitingShards++
+	}
+	for _, took := range handovers {
+		l.handovers.add(took, 1)
+	}
+	for i, at := range failovers {
+		l.failovers[i] = append(l.failovers[i], at...)
+	}
 	for i := range l.censuses {
 		l.censuses[i].add(holdings)
 	}
@@ -260,16 +285,50 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	}
 }
 
-// unled returns when in the timed period a shard had an up replica but no up holder.
-func (l *leaseFigures) unled(shard int32, holdings []holding) spans {
-	var leadable, led []span
-	for _, id := range l.replicas[shard] {
-		leadable = append(leadable, l.node(id).up...)
-	}
+// unled returns when in the timed period a shard had no up holder, though one could be chosen, and whether it ever had to wait for that.
+func (l *leaseFigures) unled(shard int32, holdings []holding) (unled spans, waited bool) {
+	var led []span
 	for _, h := range holdings {
 		led = append(led, l.node(h.node).up.intersect(spans{h.span})...)
 	}
-	return union(leadable).subtract(union(led)).intersect(spans{l.period})
+	leaderless := spans{l.period}.subtract(union(led))
+	if len(leaderless) == 0 {
+		return nil, false
+	}
+	choosable := l.choosable(shard, holdings)
+	return leaderless.intersect(choosable), len(leaderless.subtract(choosable)) > 0
+}
+
+// cause returns the event that had last fired at a time, or -1. Nodes on other machines may feel one a moment before it is noted.
+func (l *leaseFigures) cause(at history.Time) int {
+	cause, fired := -1, always
+	for i := range l.f.Events {
+		if t := l.f.Events[i].Fired; fired <= t && t <= at+l.slack {
+			cause, fired = i, t
+		}
+	}
+	return cause
+}
+
+// unrouted adds to a shard's unled times those in which some router did not know its holder.
+func (l *leaseFigures) unrouted(shard int32, unled spans, holdings []holding) spans {
+	times := slices.Clone(unled)
+	for _, h := range holdings {
+		if l.period.has(h.from) {
+			times = append(times, span{h.from, min(h.to, l.knownToAll(shard, h.token))})
+		}
+	}
+	return union(times)
+}
+
+// handoverTimes returns for how long a shard was unled after each release.
+func (l *leaseFigures) handoverTimes(shard int32, unled spans, holdings []holding) (times []time.Duration) {
+	for _, h := range holdings {
+		if i := slices.IndexFunc(unled, func(s span) bool { return s.has(h.to) }); i >= 0 && !h.lapsed && l.release(shard, h) != nil {
+			times = append(times, unled[i].to-h.to)
+		}
+	}
+	return times
 }
 
 // grants counts a shard's new tokens. A holder that resumes after a lapse has its old one.
@@ -293,6 +352,11 @@ func (l *leaseFigures) isLost(h holding) bool {
 func (l *leaseFigures) report(f *Figures) {
 	f.Grants, f.LostLeases, f.lost = l.f.Grants, l.f.LostLeases, l.f.lost
 	f.UnledMax, f.unledShard, f.Unled = l.f.UnledMax, l.f.unledShard, l.f.Unled
+	f.LostWrites, f.WaitingShards = l.f.LostWrites, l.f.WaitingShards
+	f.RoutedMax, f.Handovers = l.f.RoutedMax, l.handovers.summary()
+	for i, shards := range l.failovers {
+		f.Events[i].Recovery = l.recovery(f.Events[i].Fired, shards)
+	}
 	if l.censuses != nil {
 		f.SpreadBefore, f.SpreadAfter = l.spread(l.censuses[0]), l.spread(l.censuses[1])
 	}

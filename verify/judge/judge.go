@@ -2,7 +2,8 @@
 // the client, and takes none of their words on trust.
 //
 // [Answers] asks whether any answer was wrong: whether two nodes held a shard at once (holding.go),
-// whether each shard's history is linearizable (shard.go), and whether routers saw it so (routers.go). [Run] adds what workloads/SCHEMA.md
+// whether each shard's history is linearizable (shard.go), and whether routers saw it so (routers.go).
+// Under a quorum it also asks whether a failover lost a confirmed write, or could have (replicas.go). [Run] adds what workloads/SCHEMA.md
 // asks of the servers (servers.go), of the timeline and of the record itself (complete.go), and
 // holds the figures (waits.go, figures.go) against the workload's limits.
 package judge
@@ -42,6 +43,8 @@ const (
 	Linearizability Check = "linearizability"
 	Configurations  Check = "configurations"
 	RouterView      Check = "router-view"
+	LostConfirmed   Check = "lost-confirmed-write"
+	EarlyGrant      Check = "early-grant"
 )
 
 // Other failures.
@@ -119,7 +122,7 @@ func Run(record *history.Record) *Result {
 	r.measureCluster(&res.Figures)
 	res.Trends = r.trends(res.Seconds)
 
-	res.Violations = slices.Concat(wrong, r.checkComplete(), r.checkTimeline(), r.checkHosts(), r.checkFinalVoters(),
+	res.Violations = slices.Concat(wrong, r.checkComplete(), r.checkPromotions(res.Grants), r.checkTimeline(), r.checkHosts(), r.checkFinalVoters(),
 		r.checkNewcomers(), r.checkProbes(), r.checkExits(), unsteady, res.exceeded(r.setup.Limits))
 	switch {
 	case r.setup.Hollow:
@@ -146,8 +149,9 @@ type run struct {
 	slack   time.Duration
 	nodes   map[int32]*node
 	excused spans
-	// shards lists each shard's requests, and news its canvasses and sightings.
+	// shards lists each shard's requests, and news what its replicas and routers recorded of it.
 	shards, news [][]*history.Op
+	replicas     [][]int32 // The nodes of each shard.
 	routers      routers
 	elections    map[uint64]history.Time // By term.
 	// keepings lists each node's in order, under the token zero, and under each token that some of them withheld.
@@ -171,7 +175,15 @@ func newRun(record *history.Record) *run {
 		}
 	}
 	r.shards = byShard(r.Ops, shards, func(k history.Kind) bool { return k != history.Heartbeat && !k.News() })
-	r.news = byShard(r.Ops, shards, func(k history.Kind) bool { return k == history.Canvass || k == history.Sighting })
+	r.news = byShard(r.Ops, shards, func(k history.Kind) bool { return k.News() && k != history.Progress })
+	r.replicas = make([][]int32, shards)
+	for _, replicas := range r.Replicas {
+		for _, shard := range replicas.Shards {
+			if 0 <= shard && int(shard) < shards {
+				r.replicas[shard] = append(r.replicas[shard], replicas.Node)
+			}
+		}
+	}
 	r.indexRouters()
 	return r
 }
@@ -208,7 +220,7 @@ func (r *run) answers(visit func(shard int32, holdings []holding)) []Violation {
 			for shard := next.Add(1) - 1; int(shard) < len(r.shards); shard = next.Add(1) - 1 {
 				holdings := r.holdings(r.shards[shard])
 				visit(shard, holdings)
-				found[shard] = slices.Concat(r.checkHolders(holdings), r.checkShard(shard), r.checkViews(shard, holdings))
+				found[shard] = slices.Concat(r.checkHolders(holdings), r.checkShard(shard), r.checkViews(shard, holdings), r.checkQuorum(shard, holdings))
 			}
 		})
 	}

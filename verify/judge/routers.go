@@ -21,7 +21,17 @@ type router struct {
 type routers struct {
 	all []*router // By number. Nil for one that the record lacks.
 	// sampling lists the routers that keep each shard in their tables.
-	sampling [][]*router
+	sampling  [][]*router
+	ignorance []ignorance
+}
+
+// A district is the shards that some routers follow.
+type district struct{ first, shards int32 }
+
+// An ignorance says, in order of token, until when some router of a district, having filled, knew of no grant above that token.
+type ignorance struct {
+	district
+	steps []receipt
 }
 
 func (r *run) indexRouters() {
@@ -47,6 +57,41 @@ func (r *run) indexRouters() {
 			r.routers.sampling[shard] = append(r.routers.sampling[shard], one)
 		}
 	}
+	r.routers.indexIgnorance()
+}
+
+func (rs *routers) indexIgnorance() {
+	byDistrict := map[district][]receipt{}
+	for one := range rs.each {
+		d := district{one.First, one.Shards}
+		for i, op := range one.progress {
+			until := history.Never
+			if i+1 < len(one.progress) {
+				until = one.progress[i+1].Ended
+			}
+			byDistrict[d] = append(byDistrict[d], receipt{op.Token, until})
+		}
+	}
+	for d, steps := range byDistrict {
+		rs.ignorance = append(rs.ignorance, ignorance{d, steps})
+		slices.SortFunc(steps, func(a, b receipt) int { return cmp.Compare(a.token, b.token) })
+		for i := 1; i < len(steps); i++ {
+			steps[i].at = max(steps[i].at, steps[i-1].at)
+		}
+	}
+}
+
+// knownToAll returns when the last router that follows a shard had heard of a grant. It is zero if none had to wait for it.
+func (r *run) knownToAll(shard int32, token uint64) (at history.Time) {
+	for _, d := range r.routers.ignorance {
+		if shard < d.first || shard >= d.first+d.shards {
+			continue
+		}
+		if i := sort.Search(len(d.steps), func(i int) bool { return d.steps[i].token >= token }); i > 0 {
+			at = max(at, d.steps[i-1].at)
+		}
+	}
+	return at
 }
 
 func byEnd(a, b *history.Op) int { return cmp.Compare(a.Ended, b.Ended) }
@@ -182,7 +227,6 @@ type receipt struct {
 
 // measureRouters fills in how long routers took to fill, and how far behind they were afterwards.
 func (r *run) measureRouters(f *Figures, receipts [][]receipt) {
-	type district struct{ first, shards int32 }
 	backlogs := map[district]backlog{}
 	for one := range r.routers.each {
 		if len(one.progress) == 0 {

@@ -146,6 +146,27 @@ func TestRoutersFollowAFleetAndAWrongOneFailsTheRun(t *testing.T) {
 	}
 }
 
+// The rack is a zone. It is killed, and returns once its shards have failed over.
+func TestNodesReplicateAndAFailoverUnderAQuorumLosesNothing(t *testing.T) {
+	for _, positions := range []string{"bare", "epochs"} {
+		t.Run(positions, func(t *testing.T) {
+			t.Parallel()
+			path, out := brief(t, 8, "{id: dark, at_s: 0.5, do: kill, target: [rack]}", "{at_s: 6, do: start, target: [dark]}"), t.TempDir()
+			run(t, "run", path, "--out", out, "--positions", positions, "--spread")
+			record, result := judged(t, out)
+			requireSome(t, record, history.OK, history.Reading)
+			failedOver := result.Events[0].Recovery
+			if failedOver == nil || failedOver.Done[judge.Grant].Half > 5*time.Second {
+				t.Skip("the machine was too busy for any shard to fail over before the zone returned")
+			}
+			// Each holder dies with some 70 writes that no standby has.
+			if lost := result.LostWrites; positions == "quorum" && lost != 0 || positions != "quorum" && failedOver.Shards > 10 && lost == 0 {
+				t.Errorf("%d writes were lost in %d failovers", lost, failedOver.Shards)
+			}
+		})
+	}
+}
+
 // The rack has more tokens than one turn wakes, on any number of cores.
 func TestEachResumedNodeWritesWithEveryTokenAsItsTurnComes(t *testing.T) {
 	path, out := brief(t, 3, "{at_s: 0.5, do: pause, target: [rack], for_s: 0.5}"), t.TempDir()

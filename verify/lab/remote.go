@@ -40,8 +40,9 @@ func (f *fleetCommand) Run(ctx context.Context, p *program) error {
 	if err != nil {
 		return err
 	}
+	whole.Parts = f.Part.n
 	w, left, err := whole.NodeSide()
-	if err != nil {
+	if err = errors.Join(err, whole.CheckPools()); err != nil {
 		return fmt.Errorf("%s: %w", f.Workload, err)
 	}
 	switch {

@@ -41,6 +41,10 @@ type trialFlags struct {
 	// Sample gains a small record: 10 MB against 109 for main-job.yaml, with one shard in 50. It is off because the other shards' reads then
 	// go unchecked. Turn it on at full size, or on many machines. See journal/record.md.
 	Sample int `placeholder:"N" help:"Thin the record: keep the reads and writes of one shard in N, and histograms of short waits."`
+	// Positions and Spread gain the real cost of a failover, and a count of the writes that it loses. They are off because workloads
+	// do not prescribe them, and other systems have no positions. Turn them on for any figure about failovers. See journal/lab-replicas.md.
+	Positions string `enum:"none,bare,epochs,quorum" default:"none" help:"The nodes replicate, and give positions: bare numbers, epochs, or epochs with a quorum of a majority of each shard's replicas."`
+	Spread    bool   `help:"Cut the nodes, by number, into as many zones as a shard has replicas, and put one replica in each."`
 }
 
 // read reads the workload, unless it hands the whole command over to another system's program.
@@ -49,10 +53,19 @@ func (f *trialFlags) read(p *program) (*workload.Workload, error) {
 		return nil, handOver(f.System, p.args)
 	}
 	w, err := workload.Read(f.Workload)
-	if err == nil && f.Seed != nil {
+	if err != nil {
+		return nil, err
+	}
+	if f.Seed != nil {
 		w.Seed = *f.Seed
 	}
-	return w, err
+	if w.Spread = f.Spread; f.Positions != "none" {
+		w.Positions = workload.Positions(f.Positions)
+	}
+	if w.Positions != workload.NoPositions && !p.driver.Replicates {
+		return nil, fmt.Errorf("the nodes of %s give no positions; leave --positions out", p.driver.Name)
+	}
+	return w, nil
 }
 
 // handOver runs a system's program in place of this one. In a checkout it builds the program first, so
@@ -158,6 +171,7 @@ func (t *trial) setup(driver system.Driver, w *workload.Workload) history.Setup 
 	setup := history.Setup{
 		Name: w.Name, System: driver.Name, Hollow: driver.Hollow, Seed: w.Seed, Nodes: w.Nodes, Shards: w.Shards, Keys: t.Plan.Keys,
 		Routers: w.RouterCount(), TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration,
+		Positions: string(w.Positions), Copies: w.Copies(), Spread: w.Spread,
 		Limits: history.Limits{
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),

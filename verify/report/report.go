@@ -3,6 +3,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -81,6 +82,15 @@ func headline(r *judge.Result) (figures []figure) {
 	if r.Setup.Routers > 0 && r.Setup.Limits.RouterFillMaxS == nil {
 		figures = append(figures, figure{"router_fill_max_s", seconds(r.RouterFillMax)})
 	}
+	if r.Setup.Routers > 0 {
+		figures = append(figures, figure{"routed_max_s", seconds(r.RoutedMax)})
+	}
+	if r.Setup.Positions != "" || r.Handovers.Count > 0 {
+		figures = append(figures, figure{"handover_p99_ms", ms(r.Handovers.P99)})
+	}
+	if r.Setup.Positions != "" {
+		figures = append(figures, figure{"lost_writes", float64(r.LostWrites)}, figure{"waiting_shards", float64(r.WaitingShards)})
+	}
 	return figures
 }
 
@@ -141,11 +151,14 @@ func spreadText(when string, s *judge.Spread) string {
 		when, s.Least, s.Most, 100*s.OffShare, s.LeastShare, s.MostShare, 100*s.OffMean, s.Mean)
 }
 
-// Print writes the remarks, the violations, and last a line of name=value.
+// Print writes the remarks, the phases of failovers, the violations, and last a line of name=value.
 func Print(w io.Writer, r *judge.Result) {
 	var b strings.Builder
 	for _, remark := range remarks(r) {
 		fmt.Fprintln(&b, remark)
+	}
+	for _, e := range r.Events {
+		printRecovery(&b, e)
 	}
 	for _, f := range findings(r) {
 		fmt.Fprintf(&b, "%s: %s\n", f.Check, f.Summary)
@@ -207,6 +220,8 @@ func document(r *judge.Result) object {
 	}
 	doc["load"], doc["servers"], doc["events"], doc["seconds"] = load, servers, events, secondsDocument(r)
 	doc["unled_by_100ms"] = r.Unled
+	doc["positions"], doc["spread"] = cmp.Or(r.Setup.Positions, "none"), r.Setup.Spread
+	doc["handovers"] = object{"count": r.Handovers.Count, "p50_ms": finite(ms(r.Handovers.P50)), "max_ms": finite(ms(r.Handovers.Max))}
 	return doc
 }
 
@@ -258,6 +273,9 @@ func eventDocument(r *judge.Result, e judge.Event) object {
 			"election_s": finite(seconds(f.Election)), "count_s": finite(seconds(f.Count)),
 			"choice_s": finite(seconds(f.Choice)), "grant_s": finite(seconds(f.Grant)),
 		}
+	}
+	if e.Recovery != nil {
+		doc["recovery"] = recoveryDocument(e.Recovery)
 	}
 	if e.Ended != history.Never {
 		doc["ended_s"], doc["calm_after_s"] = finite(seconds(e.Ended-r.Began)), finite(seconds(e.CalmAfter))

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"tenure/verify/history"
 	"tenure/verify/lab/clock"
 	"tenure/verify/lab/system"
 )
@@ -15,15 +14,20 @@ import (
 func (s *Server) gauge(ctx context.Context) {
 	rig := s.cluster.rig
 	gauged, can := rig.System.(system.Gauged)
-	if !can || rig.Plan.Pass.Crept == nil {
+	if !can {
 		return
 	}
 	clock.Every(ctx, time.Second, func() bool {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		if n, err := gauged.Goroutines(ctx, s.Server); err == nil {
-			rig.Note(history.Gauge{At: rig.Now(), Server: s.Name, Goroutines: n, Disk: bytesIn(s.DataDir)})
+		g, err := gauged.Gauge(ctx, s.Server)
+		if err != nil {
+			return true
 		}
+		if g.At, g.Server = rig.Now(), s.Name; rig.Plan.Pass.Crept != nil {
+			g.Disk = bytesIn(s.DataDir)
+		}
+		rig.Note(g)
 		return true
 	})
 }

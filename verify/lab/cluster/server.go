@@ -221,7 +221,7 @@ func (s *Server) listen(output, log *os.File) {
 func (s *Server) measure(ctx context.Context, p *process.Process) {
 	clock.Every(ctx, measureEvery, func() bool {
 		if u, err := p.Usage(); err == nil {
-			s.cluster.rig.Note(history.Usage{At: s.cluster.rig.Now(), Process: s.Name, CPU: u.CPU, Memory: u.Memory})
+			s.cluster.rig.Note(history.Usage{At: s.cluster.rig.Now(), Process: s.Name, CPU: u.CPU, Kernel: u.Kernel, Memory: u.Memory})
 		}
 		return true
 	})

@@ -25,7 +25,7 @@ import (
 )
 
 // Tenure is the driver.
-var Tenure = system.Driver{Name: "tenure", Open: open, Serve: serve}
+var Tenure = system.Driver{Name: "tenure", Open: open, Serve: serve, Replicates: true}
 
 const (
 	foundPatience = 10 * time.Second

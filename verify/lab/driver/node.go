@@ -81,7 +81,7 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	w, self := t.Workload, n.host.Number()
 	cfg = client.Config{
 		Cluster: client.Cluster{Servers: t.Voters, Discovery: t.discovery, Dialer: t.throughGate(t.dialer(n.host.Address()))},
-		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, Margin: client.NoMargin, OnLease: n.onLease, Position: n.position,
+		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, Margin: client.NoMargin, OnLease: n.onLease, Progress: n.progress,
 		Tuning: client.Tuning{
 			HeartbeatInterval: w.HeartbeatInterval, RenewInterval: w.RenewInterval, RenewBatch: w.RenewBatch,
 			CallTimeout: w.LeaseTTL, Observer: n, Inline: true,
@@ -129,15 +129,6 @@ func knownServers(dir string) []string {
 	return operator.Addresses(newest.Servers)
 }
 
-var errUnwanted = errors.New("the node does not want the shard")
-
-func (n *node) position(_ context.Context, shard string) (uint64, error) {
-	if !n.host.Wants(number(shardPrefix, shard)) {
-		return 0, errUnwanted
-	}
-	return 0, client.ErrNoPosition
-}
-
 func (n *node) onLease(l *client.Lease) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -180,12 +171,20 @@ func untilAnswered(ctx context.Context, call func() error) error {
 	}
 }
 
-func (n *node) Release(ctx context.Context, l system.Lease, due history.Time) {
-	for n.grant(l.Token).handle == nil {
+// awaitHandle reports false if ctx ends before OnLease has had the lease.
+func (n *node) awaitHandle(ctx context.Context, token uint64) bool {
+	for n.grant(token).handle == nil {
 		if ctx.Err() != nil {
-			return
+			return false
 		}
 		time.Sleep(time.Millisecond)
+	}
+	return true
+}
+
+func (n *node) Release(ctx context.Context, l system.Lease, due history.Time) {
+	if !n.awaitHandle(ctx, l.Token) {
+		return
 	}
 	g := n.swapReleaseDue(l.Token, due)
 	_ = untilAnswered(ctx, func() error { return g.handle.ReleaseAs(ctx, client.Planned) }) // The observer records how it went.

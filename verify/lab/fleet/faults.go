@@ -81,10 +81,14 @@ func (f *Fleet) Kill(nodes []workload.Range, how string) (wait func(), err error
 		if b.worker != nil && !b.dark {
 			answering[b] = !b.killed && b.pauses == 0
 		}
-		if !b.killed {
-			b.killed = true
+		switch {
+		case b.killed:
+		case how == workload.Term && b.local: // Its replicas carry on until it has exited.
+			f.rig.Note(history.NodeChange{At: f.rig.Now(), Nodes: numbers(b.Range), Now: history.Stopping})
+		default:
 			f.note(b, history.Stopping)
 		}
+		b.killed = true
 		return nil
 	})
 	if how == workload.Power {

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -23,6 +22,7 @@ import (
 	"tenure/verify/lab/network"
 	"tenure/verify/lab/plan"
 	"tenure/verify/lab/process"
+	"tenure/verify/lab/replication"
 	"tenure/verify/lab/system"
 	"tenure/verify/lab/workload"
 )
@@ -52,8 +52,26 @@ type Config struct {
 	OwnAddresses bool
 }
 
-// Share returns this machine's nodes.
-func (c Config) Share() workload.Range { return c.shareOf(c.Settings.Workload.Nodes) }
+// A share is one machine's nodes.
+type share []workload.Range
+
+func (c Config) share() share {
+	if c.Parts == 0 {
+		return nil
+	}
+	return c.Settings.Workload.Share(c.Part, c.Parts)
+}
+
+func (s share) Has(node int) bool {
+	return slices.ContainsFunc(s, func(r workload.Range) bool { return r.Has(node) })
+}
+
+func (s share) Len() (n int) {
+	for _, r := range s {
+		n += r.Len()
+	}
+	return n
+}
 
 // none is a range that is within no other.
 var none = workload.Range{First: -1, Last: -2}
@@ -62,7 +80,7 @@ func (c Config) shareOf(n int) workload.Range {
 	if c.Parts == 0 {
 		return workload.Range{First: 0, Last: -1}
 	}
-	return workload.Range{First: n * c.Part / c.Parts, Last: n*(c.Part+1)/c.Parts - 1}
+	return workload.Range{First: 0, Last: n - 1}.Part(c.Part, c.Parts)
 }
 
 // perWorker is the most nodes, or routers, in one process. A large fleet has about one process for each core: with ten that
@@ -87,7 +105,8 @@ func (c Config) MeasureEvery() time.Duration {
 type Fleet struct {
 	rig      *system.Rig
 	cfg      Config
-	firewall *network.Firewall // Nil if there is none.
+	firewall *network.Firewall  // Nil if there is none.
+	replicas *replication.Table // Nil if the nodes have no positions. It is changed under mu.
 
 	switching sync.Mutex // Held through the steps of a kill or a start, and taken before mu.
 
@@ -123,16 +142,9 @@ func (b *block) within(ranges []workload.Range) bool {
 // New makes a fleet that has not started.
 func New(rig *system.Rig, cfg Config, firewall *network.Firewall) *Fleet {
 	f := &Fleet{rig: rig, cfg: cfg, firewall: firewall, cores: cfg.Cores}
-	share := cfg.Share()
-	borders := []int{0, share.First, share.Last + 1, rig.Plan.Nodes}
-	for g := range maps.Values(rig.Plan.Groups) {
-		borders = append(borders, g.First, g.Last+1)
-	}
-	slices.Sort(borders)
-	borders = slices.Compact(borders)
-	for i, first := range borders[:len(borders)-1] {
-		whole := workload.Range{First: first, Last: borders[i+1] - 1}
-		if !share.Has(first) {
+	share := cfg.share()
+	for _, whole := range rig.Plan.Divide(share...) {
+		if !share.Has(whole.First) {
 			f.blocks = append(f.blocks, &block{Range: whole, routers: none})
 			continue
 		}
@@ -159,17 +171,22 @@ func New(rig *system.Rig, cfg Config, firewall *network.Firewall) *Fleet {
 func divide(r workload.Range, most int) []workload.Range {
 	pieces := make([]workload.Range, (r.Len()+most-1)/most)
 	for i := range pieces {
-		pieces[i] = workload.Range{First: r.First + r.Len()*i/len(pieces), Last: r.First + r.Len()*(i+1)/len(pieces) - 1}
+		pieces[i] = r.Part(i, len(pieces))
 	}
 	return pieces
 }
 
 // Prepare starts the nodes, and returns when they hold their shards and have loaded the state, and the
 // routers that start before the timed period have filled.
-func (f *Fleet) Prepare(ctx context.Context) error {
-	share := f.cfg.Share()
-	for i, shards := range f.rig.Plan.ShardsOf(share) {
-		f.rig.Note(history.Replicas{Node: int32(share.First + i), Shards: shards})
+func (f *Fleet) Prepare(ctx context.Context) (err error) {
+	share := f.cfg.share()
+	for _, r := range share {
+		for i, shards := range f.rig.Plan.ShardsOf(r) {
+			f.rig.Note(history.Replicas{Node: int32(r.First + i), Shards: shards})
+		}
+	}
+	if f.replicas, err = f.cfg.openReplicas(f.rig); err != nil {
+		return err
 	}
 	if err := f.rig.Plan.Save(f.cfg.planPath()); err != nil {
 		return err
@@ -195,7 +212,11 @@ func (f *Fleet) Prepare(ctx context.Context) error {
 	if err := f.await(ctx, "keys loaded", func(p progress) (int, int) { return p.Loaded, shards * f.rig.Plan.Keys }); err != nil {
 		return err
 	}
-	err := f.await(ctx, "nodes ready", func(p progress) (int, int) { return p.Ready, share.Len() })
+	err = f.await(ctx, "nodes ready", func(p progress) (int, int) { return p.Ready, share.Len() })
+	if err == nil && f.rig.Plan.Positions == workload.Quorum { // Only now does every member stand.
+		f.order(func(o *orders) { o.Quorums = true })
+		err = f.await(ctx, "quorums set", func(p progress) (int, int) { return p.Quorate, shards })
+	}
 	routers := f.cfg.shareOf(f.rig.Plan.RouterCount()).Len()
 	if err != nil || routers == 0 {
 		return err
@@ -319,8 +340,15 @@ func (f *Fleet) each(ranges []workload.Range, apply func(*block) error) (err err
 
 func (f *Fleet) note(b *block, now history.Condition) {
 	if b.local && b.Len() > 0 {
-		f.rig.Note(history.NodeChange{At: f.rig.Now(), Nodes: numbers(b.Range), Now: now})
+		f.noteChange(history.NodeChange{At: f.rig.Now(), Nodes: numbers(b.Range), Now: now})
 	}
+}
+
+func (f *Fleet) noteChange(c history.NodeChange) {
+	if f.replicas != nil {
+		f.replicas.Change(c)
+	}
+	f.rig.Note(c)
 }
 
 func numbers(r workload.Range) []int32 {

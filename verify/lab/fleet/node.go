@@ -15,12 +15,16 @@ import (
 	"tenure/verify/lab/clock"
 	"tenure/verify/lab/network"
 	"tenure/verify/lab/plan"
+	"tenure/verify/lab/replication"
 	"tenure/verify/lab/system"
 	"tenure/verify/lab/workload"
 )
 
 // shunFor is how long after a handover a node takes the next vacancy to be the one that it made.
 const shunFor = time.Second
+
+// loadTries is how often a step of loading is tried before the run is given up.
+const loadTries = 5
 
 // A node is the database's side of one node: it knows what it holds, and sends the load.
 type node struct {
@@ -40,10 +44,11 @@ type node struct {
 type holding struct {
 	token uint64
 	until history.Time
+	reign replication.Reign // Zero unless a replica has been promoted.
 }
 
 // shared stands for node.kept, as the until of a holding.
-const shared = history.Never
+const shared = replication.Kept
 
 func (c *crew) connect(number int32, shards []int32) (n *node, err error) {
 	n = &node{crew: c, number: number, shards: shards, held: map[int32]holding{}, handed: map[int32]holding{}}
@@ -87,7 +92,7 @@ func (n *node) Holds(l system.Lease, until history.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if l.Token != n.handed[l.Shard].token { // A renewal may cross with the release.
-		n.held[l.Shard] = holding{l.Token, until}
+		n.held[l.Shard] = holding{l.Token, until, n.lead(l, until)}
 		n.holding.Store(int64(len(n.held)))
 	}
 }
@@ -97,11 +102,13 @@ func (n *node) Shares(l system.Lease) { n.Holds(l, shared) }
 func (n *node) Keeps(until history.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.kept = until
+	if n.kept = until; n.crew.replicas != nil {
+		n.crew.replicas.Keep(n.number, until)
+	}
 }
 
 func (n *node) Lost(l system.Lease) {
-	if n.drop(l, 0) {
+	if n.drop(l, false, 0) {
 		n.crew.remember(former{n, l})
 	}
 }
@@ -110,22 +117,23 @@ func (n *node) Lost(l system.Lease) {
 // A node that is stopping leaves that to its driver's Close.
 func (n *node) Yield(l system.Lease) {
 	if n.crew.leaving.Load() {
-		n.drop(l, 0)
+		n.drop(l, true, 0)
 	} else {
 		n.release(l, n.Now(), 0)
 	}
 }
 
 // drop stops the node from acting on a lease, and reports whether it had it.
-func (n *node) drop(l system.Lease, shunUntil history.Time) bool {
+func (n *node) drop(l system.Lease, planned bool, shunUntil history.Time) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.held[l.Shard].token != l.Token {
 		return false
 	}
+	n.demote(n.held[l.Shard], planned)
 	delete(n.held, l.Shard)
 	n.holding.Store(int64(len(n.held)))
-	n.handed[l.Shard] = holding{l.Token, shunUntil}
+	n.handed[l.Shard] = holding{token: l.Token, until: shunUntil}
 	return true
 }
 
@@ -133,10 +141,23 @@ func (n *node) drop(l system.Lease, shunUntil history.Time) bool {
 func (n *node) token(shard int32, now history.Time) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.held[shard]; now < h.until && (h.until != shared || now < n.kept) {
+	if h := n.held[shard]; n.lasts(h.until, now) {
 		return h.token
 	}
 	return 0
+}
+
+func (n *node) lasts(until, now history.Time) bool {
+	return now < until && (until != shared || now < n.kept)
+}
+
+// awaitLease returns when the node holds the shard, or ctx has ended.
+func (n *node) awaitLease(ctx context.Context, shard int32) system.Lease {
+	l := system.Lease{Shard: shard, Token: n.token(shard, n.Now())}
+	if l.Token == 0 {
+		clock.Every(ctx, pollEvery, func() bool { l.Token = n.token(shard, n.Now()); return l.Token == 0 })
+	}
+	return l
 }
 
 // leases returns all that the node has not given up or been refused, lapsed or not.
@@ -156,10 +177,12 @@ func (n *node) prepare(ctx context.Context) error {
 		return fmt.Errorf("join: %w", err)
 	}
 	n.crew.joined.Add(1)
+	var own []int32
 	rest := n.shards
 	if !restarted {
+		own = slices.DeleteFunc(slices.Clone(n.shards), func(s int32) bool { return !n.first(s) })
 		rest = slices.DeleteFunc(slices.Clone(n.shards), n.first)
-		if err := n.load(ctx, slices.DeleteFunc(slices.Clone(n.shards), func(s int32) bool { return !n.first(s) })); err != nil {
+		if err := n.load(ctx, own); err != nil {
 			return err
 		}
 	}
@@ -167,6 +190,12 @@ func (n *node) prepare(ctx context.Context) error {
 		return fmt.Errorf("stand: %w", err)
 	}
 	n.crew.ready.Add(1)
+	switch positions := n.Plan().Positions; {
+	case positions == workload.Bare:
+		n.sayWhomItFollows(ctx, restarted)
+	case positions == workload.Quorum && len(own) > 0:
+		return n.setQuorums(ctx, own)
+	}
 	return nil
 }
 
@@ -196,12 +225,9 @@ func (n *node) load(ctx context.Context, shards []int32) error {
 
 // preload writes one run of keys. It outlasts a lapse of the lease, which the report will show.
 func (n *node) preload(ctx context.Context, shard, first, count int32) error {
-	const tries = 5
 	var err error
-	for range tries {
-		l := system.Lease{Shard: shard}
-		clock.Every(ctx, pollEvery, func() bool { l.Token = n.token(shard, n.Now()); return l.Token == 0 })
-		if err = n.driver.Preload(ctx, l, first, count); err == nil {
+	for range loadTries {
+		if err = n.driver.Preload(ctx, n.awaitLease(ctx, shard), first, count); err == nil {
 			n.crew.loaded.Add(int64(count))
 			return nil
 		}
@@ -237,7 +263,7 @@ func (n *node) sendThen(ended func(history.Outcome), ops ...history.Op) {
 func (n *node) handOver(l system.Lease, due history.Time) { n.release(l, due, n.Now()+shunFor) }
 
 func (n *node) release(l system.Lease, due, shunUntil history.Time) {
-	if !n.drop(l, shunUntil) {
+	if !n.drop(l, true, shunUntil) {
 		return
 	}
 	n.crew.open.Add(1)

@@ -78,7 +78,7 @@ func (f *Fleet) wakeInTurn(b *block, nodesPerTurn float64) {
 		f.rig.Sleep(context.Background(), began+time.Duration(float64(turn.First-b.First)/nodesPerTurn*float64(wakeEvery)))
 		now := f.rig.Now()
 		b.worker.tell(orders{Wake: &waking{Nodes: turn.Len(), At: now}})
-		f.rig.Note(history.NodeChange{At: now, Nodes: numbers(turn), Now: history.Resumed})
+		f.noteChange(history.NodeChange{At: now, Nodes: numbers(turn), Now: history.Resumed})
 	}
 }
 

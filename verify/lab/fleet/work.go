@@ -20,6 +20,7 @@ import (
 	"tenure/verify/lab/network"
 	"tenure/verify/lab/plan"
 	"tenure/verify/lab/process"
+	"tenure/verify/lab/replication"
 	"tenure/verify/lab/system"
 )
 
@@ -37,23 +38,26 @@ const (
 	// Nodes take turns, so that their messages are full.
 	preloadRun, preloadBytes = 64, 256 << 10
 	preloadRunsOpen          = 8
+	// So many of a worker's nodes set their quorums at once.
+	quorumCallsOpen = 8
 )
 
 // A crew is the nodes, or the routers, of one worker process.
 type crew struct {
 	*system.Rig
 	assignment
-	nodes []*node
+	nodes    []*node
+	replicas *replication.Table // Nil if the nodes have no positions.
 
-	seek, preload, routing chan struct{} // Closed when the orders say so.
-	scheduled              chan struct{} // Closed when began is set.
-	began                  history.Time
-	timed                  atomic.Bool // The timed period has been set to begin.
-	leaving                atomic.Bool
-	preloading             sync.Mutex // Held by the node whose turn it is to start runs.
-	preloadTurns           chan struct{}
+	seek, preload, quorums, routing chan struct{} // Closed when the orders say so.
+	scheduled                       chan struct{} // Closed when began is set.
+	began                           history.Time
+	timed                           atomic.Bool // The timed period has been set to begin.
+	leaving                         atomic.Bool
+	preloading                      sync.Mutex // Held by the node whose turn it is to start runs.
+	preloadTurns, quorumTurns       chan struct{}
 
-	joined, ready, routersReady, loaded, open, givenUp atomic.Int64
+	joined, ready, routersReady, loaded, quorate, open, givenUp atomic.Int64
 
 	// These belong to the goroutine that issues the load.
 	arrivals *plan.Arrivals
@@ -123,7 +127,12 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	}
 	var closing sync.WaitGroup
 	for _, n := range c.nodes {
-		closing.Go(func() { n.driver.Close(ctx) })
+		closing.Go(func() {
+			if graceful {
+				n.stopWriting()
+			}
+			n.driver.Close(ctx)
+		})
 	}
 	closing.Wait()
 	return errors.Join(err, c.Journal.Close())
@@ -140,6 +149,10 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 		Rig:        &system.Rig{System: sys, Plan: p, Clock: a.Clock, Journal: journal},
 		assignment: a,
 		seek:       make(chan struct{}), preload: make(chan struct{}), routing: make(chan struct{}), scheduled: make(chan struct{}),
+		quorums: make(chan struct{}), quorumTurns: make(chan struct{}, quorumCallsOpen),
+	}
+	if c.replicas, err1 = a.openReplicas(c.Rig); err1 != nil {
+		return nil, err1
 	}
 	shortness := min(max(1, preloadRun/max(1, int(c.Plan.Keys))), 8)
 	c.preloadTurns = make(chan struct{}, 1+shortness*preloadRunsOpen*a.Nodes.Len()*density(c.Plan)/nodesPerWorker)
@@ -186,7 +199,7 @@ func (c *crew) report(ctx context.Context) {
 	clock.Every(ctx, 2*pollEvery, func() bool {
 		p := progress{
 			Joined: int(c.joined.Load()), Ready: int(c.ready.Load()), Loaded: int(c.loaded.Load()),
-			Open: int(c.open.Load()), GivenUp: int(c.givenUp.Load()), Routers: int(c.routersReady.Load()),
+			Open: int(c.open.Load()), GivenUp: int(c.givenUp.Load()), Routers: int(c.routersReady.Load()), Quorate: int(c.quorate.Load()),
 		}
 		for _, n := range c.nodes {
 			p.Held += int(n.holding.Load())
@@ -242,6 +255,9 @@ func (c *crew) follow(o orders) {
 	}
 	if o.Preload && !c.Orders.Preload {
 		close(c.preload)
+	}
+	if o.Quorums && !c.Orders.Quorums {
+		close(c.quorums)
 	}
 	if o.Route && !c.Orders.Route {
 		close(c.routing)

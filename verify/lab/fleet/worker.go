@@ -30,10 +30,10 @@ type assignment struct {
 }
 
 type orders struct {
-	Seek, Preload, Route bool
-	Load                 *plan.Load // Nil until the timed period has been set to begin.
-	End                  history.Time
-	Up                   []workload.Range
+	Seek, Preload, Quorums, Route bool
+	Load                          *plan.Load // Nil until the timed period has been set to begin.
+	End                           history.Time
+	Up                            []workload.Range
 
 	// Either of these, if it is set, is all that these orders say.
 	Halt halt
@@ -50,14 +50,14 @@ const (
 
 type progress struct {
 	Joined, Ready int // Nodes.
-	Held          int // Shards.
+	Held, Quorate int // Shards.
 	Loaded        int // Keys.
 	Open, GivenUp int // Requests, apart from those that keep leases.
 	Routers       int // Those for which the timed period need not wait.
 }
 
 func (p *progress) add(q progress) {
-	*p = progress{p.Joined + q.Joined, p.Ready + q.Ready, p.Held + q.Held, p.Loaded + q.Loaded, p.Open + q.Open, p.GivenUp + q.GivenUp, p.Routers + q.Routers}
+	*p = progress{p.Joined + q.Joined, p.Ready + q.Ready, p.Held + q.Held, p.Quorate + q.Quorate, p.Loaded + q.Loaded, p.Open + q.Open, p.GivenUp + q.GivenUp, p.Routers + q.Routers}
 }
 
 // A worker is the Fleet's end of one life of a block.

@@ -24,6 +24,7 @@ const (
 	ranking
 	arriving
 	routing
+	lagging
 )
 
 // A Plan is the same wherever it is made from the same workload.
@@ -47,7 +48,7 @@ type popularity struct{ shards, keys zipf }
 
 // New makes the plan for w.
 func New(w *workload.Workload) *Plan {
-	p := layOut(w, &arena{memory: make([]byte, tableBytes(w))})
+	p := layOut(w, &Arena{Memory: make([]byte, tableBytes(w))})
 	p.place()
 	for shuffle, of := range p.popularity {
 		ranks := p.random(ranking, uint64(shuffle))
@@ -57,21 +58,41 @@ func New(w *workload.Workload) *Plan {
 	return p
 }
 
+// place draws each shard's first replica from all the nodes. The others come from its pool, and from each of the next zones in turn.
 func (p *Plan) place() {
 	rng := p.random(placing, 0)
 	p.nodes.fill(rng)
-	for replicas := range slices.Chunk(p.replicas, p.Replicas) {
-		for i := range replicas {
-			// Under a steep skew, drawing again until a new node comes up could take for ever.
-			rank := p.nodes.draw(rng.Float64())
-			for tries := 0; slices.Contains(replicas[:i], p.nodes.ranked[rank]); tries++ {
-				if rank = (rank + 1) % p.Nodes; tries < 100 {
-					rank = p.nodes.draw(rng.Float64())
-				}
+	peers := make([][]zipf, p.Nodes) // The zones of each node's pool, from its own on.
+	for _, pool := range p.Pools() {
+		var zones []zipf
+		for _, nodes := range pool {
+			zones = append(zones, p.nodes.among(nodes))
+		}
+		for i, nodes := range pool {
+			turned := slices.Concat(zones[i:], zones[:i])
+			for _, node := range nodes {
+				peers[node] = turned
 			}
-			replicas[i] = p.nodes.ranked[rank]
 		}
 	}
+	for replicas := range slices.Chunk(p.replicas, p.Replicas) {
+		replicas[0] = p.nodes.drawOther(rng, nil)
+		for i, zones := 1, peers[replicas[0]]; i < len(replicas); i++ {
+			replicas[i] = zones[i%len(zones)].drawOther(rng, replicas[:i])
+		}
+	}
+}
+
+// drawOther draws one that is not taken.
+func (z zipf) drawOther(rng *rand.Rand, taken []int32) int32 {
+	// Under a steep skew, drawing again until a new one comes up could take for ever.
+	rank := z.draw(rng.Float64())
+	for tries := 0; slices.Contains(taken, z.ranked[rank]); tries++ {
+		if rank = (rank + 1) % len(z.ranked); tries < 100 {
+			rank = z.draw(rng.Float64())
+		}
+	}
+	return z.ranked[rank]
 }
 
 // NodesOf returns the nodes that have a replica of the shard.
@@ -94,6 +115,9 @@ func (p *Plan) ShardsOf(r workload.Range) [][]int32 {
 func (p *Plan) Size(shard, key int32) int {
 	return p.ValueBytes[p.sizes.draw(p.fraction(sizing, shard, key))].Bytes
 }
+
+// LagSeed is a number in [0, 1) that makes one replica's lag its own.
+func (p *Plan) LagSeed(shard, place int32) float64 { return p.fraction(lagging, shard, place) }
 
 // HeartbeatPhase is when, within each heartbeat interval, a node's heartbeat falls due.
 func (p *Plan) HeartbeatPhase(node int32) time.Duration {

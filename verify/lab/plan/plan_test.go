@@ -26,6 +26,36 @@ func near(t *testing.T, what string, got, want float64) {
 	}
 }
 
+func TestSpreadReplicasAreOneInEachZoneAndOnOneMachine(t *testing.T) {
+	w := &workload.Workload{
+		Nodes: 200, Groups: map[string]workload.Range{"rack": {First: 0, Last: 19}}, Shards: 3000, Replicas: 3, PlacementSkew: 0.2,
+		StateMB: 1, ValueBytes: []workload.Size{{Bytes: 100, Weight: 1}}, Positions: workload.Quorum, Spread: true, Parts: 4,
+	}
+	p, firsts := New(w), [3]int{}
+	for shard := range int32(w.Shards) {
+		var zones, parts []int
+		for _, node := range p.NodesOf(shard) {
+			has := func(r workload.Range) bool { return r.Has(int(node)) }
+			zones = append(zones, slices.IndexFunc([]workload.Range{{First: 0, Last: 65}, {First: 66, Last: 132}, {First: 133, Last: 199}}, has))
+			for part := range w.Parts {
+				if slices.ContainsFunc(w.Share(part, w.Parts), has) {
+					parts = append(parts, part)
+				}
+			}
+		}
+		firsts[zones[0]]++
+		if slices.Sort(zones); !slices.Equal(zones, []int{0, 1, 2}) || len(parts) != 3 || len(slices.Compact(parts)) != 1 {
+			t.Fatalf("shard %d is on %v", shard, p.NodesOf(shard))
+		}
+	}
+	if slices.Min(firsts[:]) < 800 {
+		t.Errorf("the zones have %v first replicas", firsts)
+	}
+	if w.Parts = 70; w.CheckPools() == nil {
+		t.Error("a machine may have no node of some zone")
+	}
+}
+
 func TestRatesAndSkewAreOffered(t *testing.T) {
 	const seconds = 30
 	w := mainJob(t)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -29,37 +30,38 @@ func Open(w *workload.Workload, path string) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	return layOut(w, &arena{memory: tables}), nil
+	return layOut(w, &Arena{Memory: tables}), nil
 }
 
-// An arena is one block of memory, from which tables are cut in turn. With no memory it only adds up their sizes.
-type arena struct {
-	memory []byte
-	used   int
+// An Arena is one block of memory, from which tables are cut in turn. With no memory it only adds up their sizes.
+type Arena struct {
+	Memory []byte
+	Used   int
 }
 
-func cut[T int32 | float64](a *arena, n int) []T {
+// Cut takes the next table. T must have no pointers.
+func Cut[T any](a *Arena, n int) []T {
 	const alignment = 8
-	from := a.used
-	a.used += (n*int(unsafe.Sizeof(T(0))) + alignment - 1) / alignment * alignment
-	if a.memory == nil {
+	from := a.Used
+	a.Used += (n*int(unsafe.Sizeof(*new(T))) + alignment - 1) / alignment * alignment
+	if a.Memory == nil {
 		return nil
 	}
-	return unsafe.Slice((*T)(unsafe.Pointer(&a.memory[from])), n)
+	return unsafe.Slice((*T)(unsafe.Pointer(&a.Memory[from])), n)
 }
 
 func tableBytes(w *workload.Workload) int {
-	var sizes arena
+	var sizes Arena
 	layOut(w, &sizes)
-	return sizes.used
+	return sizes.Used
 }
 
 // layOut makes a plan whose tables are whatever the arena holds.
-func layOut(w *workload.Workload, a *arena) *Plan {
-	p := &Plan{Workload: w, Keys: w.KeysPerShard(), tables: a.memory, popularity: map[int]popularity{}}
+func layOut(w *workload.Workload, a *Arena) *Plan {
+	p := &Plan{Workload: w, Keys: w.KeysPerShard(), tables: a.Memory, popularity: map[int]popularity{}}
 	p.sizes = weigh(len(w.ValueBytes), func(i int) float64 { return w.ValueBytes[i].Weight })
 	p.Districts = p.districts()
-	p.replicas = cut[int32](a, w.Shards*w.Replicas)
+	p.replicas = Cut[int32](a, w.Shards*w.Replicas)
 	loads := []Load{LoadUnder(w, nil)}
 	for _, e := range w.Timeline {
 		if e.Override.KeySkew != nil {
@@ -108,8 +110,8 @@ type zipf struct {
 	guide []int32
 }
 
-func cutZipf(a *arena, n int, exponent float64) zipf {
-	return zipf{exponent, cut[float64](a, n), cut[int32](a, n), cut[int32](a, 1<<bits.Len(uint(n))+1)}
+func cutZipf(a *Arena, n int, exponent float64) zipf {
+	return zipf{exponent, Cut[float64](a, n), Cut[int32](a, n), Cut[int32](a, 1<<bits.Len(uint(n))+1)}
 }
 
 func (z zipf) fill(rng *rand.Rand) {
@@ -117,6 +119,25 @@ func (z zipf) fill(rng *rand.Rand) {
 	for rank, i := range rng.Perm(len(z.ranked)) {
 		z.ranked[rank] = int32(i)
 	}
+	z.fillGuide()
+}
+
+// among returns a zipf that draws only the given ones, which are in order, with the weights that they have here.
+func (z zipf) among(some []int32) zipf {
+	var part zipf
+	var ranks []int
+	for rank, one := range z.ranked {
+		if _, found := slices.BinarySearch(some, one); found {
+			part.ranked, ranks = append(part.ranked, one), append(ranks, rank)
+		}
+	}
+	part.weights = weigh(len(ranks), func(i int) float64 { return math.Pow(float64(ranks[i]+1), -z.exponent) })
+	part.guide = make([]int32, 1<<bits.Len(uint(len(ranks)))+1)
+	part.fillGuide()
+	return part
+}
+
+func (z zipf) fillGuide() {
 	for step := range z.guide {
 		z.guide[step] = int32(z.weights.draw(float64(step) / float64(len(z.guide)-1)))
 	}

@@ -157,6 +157,7 @@ func (p *Process) stopped() bool {
 // Usage is what a process has used.
 type Usage struct {
 	CPU    time.Duration // User and system time since it started.
+	Kernel time.Duration // The system time alone.
 	Memory int64         // Anonymous resident bytes, now.
 }
 
@@ -191,7 +192,7 @@ func usage(pid int) (Usage, error) {
 	}
 	user, _ := strconv.Atoi(string(stat[statUser]))
 	system, _ := strconv.Atoi(string(stat[statSystem]))
-	return Usage{CPU: time.Duration(user+system) * tick, Memory: kib << 10}, nil
+	return Usage{CPU: time.Duration(user+system) * tick, Kernel: time.Duration(system) * tick, Memory: kib << 10}, nil
 }
 
 func readStat(path string) ([][]byte, error) {

@@ -51,6 +51,14 @@ type Freezer interface {
 	Freeze() (thaw func())
 }
 
+// A Replicated is a Node of a system that chooses among replicas. If the plan has positions, it asks its host for a Position, and never what it Wants.
+type Replicated interface {
+	// SetQuorums says that a majority of each shard's replicas has every confirmed write.
+	SetQuorums(context.Context, []Lease) error
+	// Follows says that the node's replicas follow the holders of these leases.
+	Follows(context.Context, []Lease) error
+}
+
 // A Host is the lab's side of a node. None of its methods blocks.
 type Host interface {
 	// Number is the node's place in the fleet, or Reader.
@@ -65,6 +73,8 @@ type Host interface {
 	// Wants reports whether the node would take a shard that has fallen vacant. It says no once to
 	// one that it has just handed over, so that another replica gets it.
 	Wants(shard int32) bool
+	// Position returns where the node's replica stands. It reports false if the shard is vacant and the node would not take it.
+	Position(shard int32, vacant bool) (epoch, offset uint64, ok bool)
 	// Holds tells of a grant or a renewal, which lets the node act until the given time.
 	Holds(l Lease, until history.Time)
 	// Shares tells that the node may act on a lease until the time that Keeps last gave, and from now on gives.

@@ -27,6 +27,8 @@ type Driver struct {
 	Serve func(args []string) int
 	// Hollow means that its server only echoes, so that there is nothing to judge.
 	Hollow bool
+	// Replicates means that its nodes are [Replicated].
+	Replicates bool
 }
 
 // Settings are what every process of a run is told.
@@ -178,7 +180,8 @@ type Visited interface {
 	Visit(ctx context.Context, number int32) error
 }
 
-// A Gauged is a System whose servers say how many goroutines they have.
+// A Gauged is a System whose servers say how many goroutines they have, and how busy they have been.
 type Gauged interface {
-	Goroutines(context.Context, Server) (int, error)
+	// Gauge leaves At, Server and Disk to the lab.
+	Gauge(context.Context, Server) (history.Gauge, error)
 }

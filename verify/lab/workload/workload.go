@@ -44,6 +44,11 @@ type Workload struct {
 
 	Timeline []*Event
 	Pass     Limits
+
+	// These come from the command line, and are in no file.
+	Positions Positions
+	Spread    bool // Each shard has one replica in each zone.
+	Parts     int  // The fleet's machines, if it has several.
 }
 
 // Routers are so many watchers, each of which follows that share of the shards.

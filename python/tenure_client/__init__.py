@@ -5,5 +5,7 @@ thread: the program's `position`, the log, name servers and the disk. The progra
 """
 from .errors import Refused, TryAgain
 from .node import Node
+from .positions import Position, for_vacancy
+from .quorums import Quorum
 
-__all__ = ["Node", "Refused", "TryAgain"]
+__all__ = ["Node", "Position", "Quorum", "Refused", "TryAgain", "for_vacancy"]

@@ -13,7 +13,8 @@ from .errors import Refused
 from .leases import Lease, Leases
 from .log import Log
 from .positions import Positions
-from .tasks import within
+from .quorums import Quorums
+from .tasks import disregard, within
 
 MAX_BATCH = 4096  # The most shards in one request.
 PATIENCE = 0.25  # Before a call other than a heartbeat is copied to another server. It costs the cluster more, and no lease hangs on it.
@@ -36,7 +37,10 @@ class Agent:
         self._me = {"node": name}
         self._ttl, self._interval = ttl, interval
         self._cluster, self._leases, self._positions, self._log = cluster, leases, positions, log
+        self.quorums = Quorums(self._call)
         self._invitations: dict[str, None] = {}
+        self._accepting: set[str] = set()  # Those of the accept that is under way, but for any that have restarted since.
+        self._standing = asyncio.Lock()  # A stand that overtook another would have it taken for a repeat.
         self._bid_sent = math.inf  # When the bid that is under way was.
         self._ids = itertools.count(1)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -93,7 +97,31 @@ class Agent:
         for work in self._heartbeats, self._positions.run_readers, self._bid, self._accept:
             self._spawn(work())
         for batch in batches(shards):
-            await self._call("node/stand", candidacies=[{"shard": shard} for shard in batch], request_id=next(self._ids))
+            await self._stand(candidacies=[{"shard": shard} for shard in batch])
+
+    async def _stand(self, **request: Any) -> None:
+        async with self._standing:
+            await self._call("node/stand", request_id=next(self._ids), **request)
+
+    async def restarted(self, shards: list[str]) -> None:
+        """The telling goes on though this is cancelled, since the shards are declined until it ends."""
+        async def tell() -> None:
+            try:
+                for batch in batches(shards):
+                    await self._stand(restarted=batch)
+            finally:
+                self._positions.restart_told(shards)
+
+        self._positions.restarted(shards)
+        self._accepting.difference_update(shards)
+        for shard in shards:
+            self._invitations.pop(shard, None)
+        telling = asyncio.create_task(tell())
+        telling.add_done_callback(disregard)
+        await asyncio.shield(telling)
+
+    async def follows(self, shard: str, token: int) -> None:
+        await self._call("node/follows", shards=[shard], tokens=[token])
 
     async def _register(self, request: dict[str, Any]) -> str:
         revision = 0
@@ -132,11 +160,14 @@ class Agent:
             was_kept = kept
 
     def _heed(self, notice: dict[str, Any]) -> None:
-        for shard in notice.get("canvass", []):
-            self._positions.ask(shard, int(notice["revision"]))
-        if "invite" in notice:
-            self._invitations |= dict.fromkeys(notice["invite"])
-            self._invited.set()
+        for i, shard in enumerate(notice.get("canvass", [])):
+            self._positions.ask(shard, int(notice["revision"]), vacant=i < notice.get("vacant", 0))
+        for shard in notice.get("invite", []):
+            if self._positions.may_lead(shard):
+                self._invitations[shard] = None
+                self._invited.set()
+            else:
+                self._positions.decline(shard, int(notice.get("revision", 0)))
         leases, idle_at = self._leases.stop(map(int, notice.get("yield", [])))
         if leases:
             self._spawn(self._yield(leases, idle_at))
@@ -155,23 +186,29 @@ class Agent:
     async def _accept(self) -> None:
         while await self._invited.wait() and not self.ended.is_set():
             self._invited.clear()
-            for shards in batches(list(self._invitations)):
+            while shards := list(itertools.islice(self._invitations, MAX_BATCH)):
                 for shard in shards:
                     del self._invitations[shard]
                 await self._accept_some(shards)
 
     async def _accept_some(self, shards: list[str]) -> None:
-        first_sent = now()  # Rule 1.
+        first_sent, self._accepting = now(), set(shards)  # Rule 1.
         try:
             answer = await self._call("lease/accept", shards=shards, ttl=f"{self._ttl}s", request_id=next(self._ids))
         except Refused as refusal:
             if refusal.reason in ("INVALID", "FORBIDDEN", "STALE_INCARNATION"):  # So would every other accept be.
                 raise
             return self._log.warning(f"an invitation could not be accepted: {refusal}")
+        unwanted = []
         for shard, token in zip(shards, map(int, answer["tokens"])):
-            if self._leases.grant(shard, token, first_sent):
+            if token and shard not in self._accepting:
+                unwanted.append(Lease(shard, token, first_sent))
+            elif self._leases.grant(shard, token, first_sent):
                 self._log.info(f"leading {shard} under token {token}")
         self._beat_now.set()
+        if unwanted:
+            with contextlib.suppress(Refused):  # Nothing renews them, so they run out.
+                await self._release(unwanted)
 
     async def _yield(self, leases: list[Lease], idle_at: float) -> None:
         for lease in leases:
@@ -211,5 +248,5 @@ class Agent:
 
     async def _hand_over(self) -> None:
         """To deregister alone would count as a death, and leave the cluster not knowing how far a successor must have got."""
-        await within(self._leave_within, self._call("node/stand", withdraw_all=True, request_id=next(self._ids)))
+        await within(self._leave_within, self._stand(withdraw_all=True))
         await self._part_with(self._leases.held(), self._leave_within)

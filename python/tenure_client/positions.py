@@ -1,111 +1,171 @@
 """Turns canvasses into bids. A shard has one reading at a time, and one that is slow or stuck holds up no other."""
 import asyncio
+import bisect
 import collections
 import contextlib
+import dataclasses
 import math
 import operator
 import queue
-from typing import Any, Callable
+import threading
+from typing import Any, Callable, Iterable, NamedTuple, Sequence
 
 from .clock import ThreadClock, now
 from .log import Log
 from .tasks import post, start_thread
 
-HUNG_AFTER = 15  # Seconds. A replica whose reading has stood still for so long counts as down until that returns.
-ROUND = 1  # Readings that are asked for within so many seconds may queue in any order.
-MAX_READERS = 1024  # Threads. While so many readings are stuck, the rest wait.
+HUNG_AFTER = 15  # Seconds. A replica whose reading has had its turn for so long counts as down until that returns.
+QUEUE_TIME = 1  # A reading reaches the program's own queue, if it has one, within so many seconds.
+MAX_READERS = 1024  # Threads, apart from those that have hung.
 ADD_READER_EVERY = 0.001  # While readings wait. So quick ones share a few threads, and slow ones have one each.
 SHARE_OF_A_CORE = 0.2  # None is added while they use more than this between them...
 MAX_DEBT = 0.25  # ...or have within so many seconds.
 
+Position = int | tuple[int, int]  # A bare number, or an epoch and an offset.
 
-class Round:
-    """Readings that were asked for together. They may queue for a thread or a connection, so none is late while those that it may be behind succeed."""
+_this_thread = threading.local()
+
+
+def for_vacancy() -> bool:
+    """Reports whether the call of `position` that this thread is in is for a vacant shard."""
+    return getattr(_this_thread, "vacant", False)
+
+
+class Canvass(NamedTuple):
+    revision: int
+    vacant: bool = False
+
+
+@dataclasses.dataclass(slots=True)
+class Reading:
+    shard: str
+    asked: float
+    began: float = math.inf  # When a thread took it up. That thread also sets the next two.
+    canvass: Canvass = Canvass(0)
+    last: int = 0  # The token whose last position it is.
+    spoiled: bool = False  # The replica has restarted since it was asked for.
+
+
+class Turns:
+    """A pool may serve in any order, so a reading may be waiting for its turn for as long as others follow each other without a gap."""
 
     def __init__(self) -> None:
-        self.began = self.moved = now()
-        self.open = 0
+        self._busy: list[tuple[float, float]] = []  # The times throughout which some reading was open that has since returned.
+
+    def note(self, began: float, ended: float) -> None:
+        while self._busy and self._busy[-1][1] > began:
+            earlier = self._busy.pop()
+            began, ended = min(began, earlier[0]), max(ended, earlier[1])
+        self._busy.append((began, ended))
+
+    def had_since(self, began: float) -> float:
+        before = bisect.bisect(self._busy, (began + QUEUE_TIME, math.inf))
+        return max(began, self._busy[before - 1][1]) if before else began
+
+    def forget(self, before: float) -> None:
+        del self._busy[:bisect.bisect_left(self._busy, before, key=operator.itemgetter(1))]
 
 
 class Positions:
-    def __init__(self, read: Callable[[str], int | None], log: Log) -> None:
-        self._read, self._log = read, log
-        self._open: dict[str, Round] = {}  # The shards that have a bid to come.
-        self._rounds: list[Round] = []  # Theirs, oldest first. Readers range over it, so it is replaced and not changed.
-        self._unread: set[str] = set()  # Those whose reading has yet to return.
-        self._read_at: dict[str, float] = {}  # Each shard's last success.
-        self._asked: dict[str, int] = {}  # The revision of each one's latest canvass, until a reading begins.
+    def __init__(self, read: Callable[[str], Position | None], log: Log, ordered: bool = False) -> None:
+        self._read, self._log, self._ordered = read, log, ordered
+        self._open = collections.OrderedDict[str, Reading]()  # Those that have yet to return, in the order in which they were asked for.
+        self._asked: dict[str, Canvass] = {}  # Each shard's latest, until a reading begins.
         self._owed: dict[str, int] = {}  # The token of each shard whose last position the cluster has yet to hear of.
-        self._hung: dict[str, int] = {}  # The canvasses to decline for those that have hung.
-        self._waiting: collections.deque[str] = collections.deque()  # Readers take from this...
-        self._done: collections.deque[tuple[str, int, int, int | None]] = collections.deque()  # ...and add to this.
-        self._readers: set[ThreadClock] = set()  # Each adds and removes its own.
+        self._bids: dict[str, dict[str, Any]] = {}  # Those that are ready to be sent.
+        self._restarting = collections.Counter[str]()  # How many restarts of each shard the cluster has yet to hear of.
+        self._unread: set[str] = set()  # The shards that have not been read since a restart.
+        self._turns, self._returned_at = Turns(), 0.0
+        self._waiting: collections.deque[Reading] = collections.deque()  # Readers take from this.
+        self._readers: dict[ThreadClock, Reading | None] = {}  # Each keeps its own entry.
         self._paid_at = 0.0  # When they will be back within their share.
         self._wanted, self._ready = asyncio.Event(), asyncio.Event()
 
-    def ask(self, shard: str, revision: int) -> None:
-        self._asked[shard] = max(revision, self._asked.get(shard, 0))
+    def ask(self, shard: str, revision: int, vacant: bool = False) -> None:
+        if self._restarting[shard]:
+            return self.decline(shard, revision)
+        self._asked[shard] = max(Canvass(revision, vacant), self._asked.get(shard, Canvass(0)))
         if shard not in self._open:
-            if not self._rounds or now() - self._rounds[-1].began > ROUND:
-                self._rounds = [each for each in self._rounds if each.open] + [Round()]
-            self._open[shard] = self._rounds[-1]
-            self._open[shard].open += 1
-            self._unread.add(shard)
-            self._waiting.append(shard)
+            self._open[shard] = Reading(shard, now())
+            self._waiting.append(self._open[shard])
             self._wanted.set()
-        elif self._has_hung(shard):
-            self._hung[shard] = revision
-            self._ready.set()
+        elif self._has_hung(self._open[shard]):
+            self.decline(shard, revision)
+
+    def decline(self, shard: str, revision: int) -> None:
+        self._gather(shard, {"canvassed_at": revision, "decline": True})
 
     def ask_last(self, shard: str, token: int) -> None:
         """For a token under which the program has ceased to act."""
-        self._owed[shard] = max(token, self._owed.get(shard, 0))
-        self.ask(shard, token)
+        if not self._restarting[shard]:
+            self._owed[shard] = max(token, self._owed.get(shard, 0))
+            self.ask(shard, token)
 
     def owes(self, shard: str) -> bool:
-        """Reports whether the shard's release has to wait for its last position."""
-        return shard in self._owed and not self._has_hung(shard)
+        """Reports whether the shard's release has to wait. If its last position takes too long, the cluster is told that instead."""
+        if shard in self._owed and (reading := self._open.get(shard)) and "last" not in self._bids.get(shard, {}):
+            if self._has_hung(reading) or now() - max(reading.asked, self._returned_at) >= HUNG_AFTER:
+                self._gather(shard, {"canvassed_at": self._owed[shard], "last": True, "decline": True})
+        return shard in self._owed
 
     def answered(self, bids: list[dict[str, Any]]) -> None:
         for bid in bids:
             if "last" in bid and self._owed.get(bid["shard"]) == bid["canvassed_at"]:
                 del self._owed[bid["shard"]]
 
-    def _has_hung(self, shard: str) -> bool:
-        return shard in self._unread and now() - self._open[shard].moved >= HUNG_AFTER
+    def restarted(self, shards: Iterable[str]) -> None:
+        """Declines the shards until restart_told, and lets nothing that was read of them so far count."""
+        for shard in shards:
+            self._restarting[shard] += 1
+            self._unread.add(shard)
+            self._bids.pop(shard, None)
+            self._owed.pop(shard, None)
+            if shard in self._open:
+                self._open[shard].spoiled = True
 
-    def _succeed(self, shard: str) -> None:
-        """A pool may serve in any order, so earlier rounds may be behind a reading that has had to wait too.
+    def restart_told(self, shards: Iterable[str]) -> None:
+        self._restarting -= collections.Counter(shards)
 
-        Each shard counts once in that way, or one that is asked about every second would keep a hung one from ever being declined.
-        """
-        began, before = self._open[shard].began, self._read_at.get(shard, -math.inf)
-        for other in self._rounds:
-            if began <= other.began or now() - began > ROUND and before < other.began + ROUND:
-                other.moved = now()
-        self._read_at[shard] = now()
+    def may_lead(self, shard: str) -> bool:
+        return shard not in self._unread
+
+    def _has_hung(self, reading: Reading) -> bool:
+        return now() - self._turns.had_since(reading.began) >= HUNG_AFTER
+
+    def _gather(self, shard: str, bid: dict[str, Any]) -> None:
+        if "last" in bid or "last" not in self._bids.get(shard, {}):
+            self._bids[shard] = {"shard": shard} | bid
+            self._ready.set()
+
+    def _finish(self, reading: Reading, position: dict[str, Any] | None, busy_since: float, ended: float) -> None:
+        shard = reading.shard
+        if not self._has_hung(reading):
+            self._turns.note(busy_since, ended)
+        self._returned_at = ended
+        del self._open[shard]
+        self._turns.forget(before=next(iter(self._open.values())).asked if self._open else math.inf)
+        later = self._asked.pop(shard, None)
+        if reading.spoiled:
+            later = later or (Canvass(self._owed[shard]) if shard in self._owed else None)
+        elif reading.last and position:
+            self._gather(shard, position | {"canvassed_at": reading.last, "last": True})
+        elif reading.last:  # The replica is down, so there is nothing to wait for.
+            self.answered([{"shard": shard, "canvassed_at": reading.last, "last": True}])
+            self.decline(shard, reading.canvass.revision)
+        elif not position:
+            self.decline(shard, reading.canvass.revision)
+        elif reading.canvass.vacant or not (later and later.vacant):  # Otherwise the replica may have gone on receiving.
+            self._unread.discard(shard)
+            self._gather(shard, position | {"canvassed_at": reading.canvass.revision})
+        if later:  # That may be for a later vacancy, for which this reading began too soon.
+            self.ask(shard, *later)
 
     async def bids(self, limit: int) -> list[dict[str, Any]]:
         """Waits until there are some."""
-        while not self._done and not self._hung:
+        while not self._bids:
             await self._ready.wait()
             self._ready.clear()
-        bids: list[dict[str, Any]] = []
-        while self._hung and not self._done and len(bids) < limit:
-            shard, revision = self._hung.popitem()
-            bids.append({"shard": shard, "canvassed_at": revision, "decline": True})
-        if bids:
-            return bids
-        while self._done and len(bids) < limit:
-            shard, revision, last, position = self._done.popleft()
-            bids.append({"shard": shard, "canvassed_at": revision, "position": position or 0, "decline": position is None})
-            if last:
-                bids[-1] |= {"canvassed_at": last, "last": True}
-            self._open.pop(shard).open -= 1
-            self._hung.pop(shard, None)
-            if shard in self._asked:  # That may be for a later vacancy, for which this reading began too soon.
-                self.ask(shard, self._asked[shard])
-        return bids
+        return [self._bids.pop(shard) for shard in list(self._bids)[:limit]]
 
     async def run_readers(self) -> None:
         """One thread stays for good, since a process may come to have no more. Python 3.12.1 starts none once the main thread has returned."""
@@ -120,12 +180,17 @@ class Positions:
                 while self._waiting:
                     if calls.empty():
                         calls.put(True)
-                    if await self._blocked() and self._waiting and len(self._readers) < MAX_READERS:
+                    if await self._blocked() and self._waiting and self._may_add_reader():
                         with contextlib.suppress(RuntimeError):
                             start_thread("position", lambda: self._work(loop))
                 self._wanted.clear()
         finally:
             calls.put(False)
+
+    def _may_add_reader(self) -> bool:
+        """A thread that has hung cannot be taken back, so another has its place."""
+        readings = list(self._readers.values())
+        return len(readings) < MAX_READERS or sum(not (reading and self._has_hung(reading)) for reading in readings) < MAX_READERS
 
     async def _blocked(self) -> bool:
         """Watches the readers for a moment. If they compute, more would only take turns with the heartbeats at the interpreter's lock."""
@@ -136,26 +201,33 @@ class Positions:
         return now() >= self._paid_at
 
     def _work(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._readers.add(clock := ThreadClock())
+        self._readers[clock := ThreadClock()] = None
+        busy_since = now()  # A thread that goes straight on to the next reading leaves no gap: it may take a lock again before any waiter wakes.
         with contextlib.suppress(IndexError):
             while True:
-                shard = self._waiting.popleft()
-                revision = self._asked.pop(shard)  # Before the reading, which must not answer a canvass that came after it began.
-                last = self._owed.get(shard, 0)
-                if (position := self._position(shard)) is not None:
-                    self._succeed(shard)
-                self._unread.remove(shard)
-                self._done.append((shard, revision, last, position))
-                post(loop, self._ready.set)
-        self._readers.remove(clock)
+                reading = self._readers[clock] = self._waiting.popleft()
+                reading.canvass = self._asked.pop(reading.shard)  # Before the reading, which must not answer a canvass that came after it began.
+                reading.last = self._owed.get(reading.shard, 0)
+                reading.began = now()
+                _this_thread.vacant = reading.canvass.vacant
+                post(loop, self._finish, reading, self._position(reading.shard), busy_since, now())
+        del self._readers[clock]
 
-    def _position(self, shard: str) -> int | None:
+    def _position(self, shard: str) -> dict[str, Any] | None:
+        """Returns the fields of a bid."""
         try:
             if (position := self._read(shard)) is None:
                 return None
-            if not 0 <= operator.index(position) < 2**64:
-                raise ValueError(f"{position} is not from 0 to 2**64 - 1")
-            return int(position)
+            if isinstance(position, Sequence) and not isinstance(position, (str, bytes, bytearray)):
+                epoch, offset = position
+                return {"epoch": uint64(epoch), "position": uint64(offset)}
+            return {"position": uint64(position)} | ({"ordered": True} if self._ordered else {})
         except BaseException as error:  # Such as asyncio.CancelledError, or SystemExit.
             self._log.error(f"declining {shard}, since its position could not be read", error)
             return None
+
+
+def uint64(number: Any) -> int:
+    if not 0 <= operator.index(number) < 2**64:
+        raise ValueError(f"{number} is not from 0 to 2**64 - 1")
+    return int(number)

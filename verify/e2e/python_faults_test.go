@@ -135,7 +135,7 @@ func (c *cluster) pythonProgram(story string) *process {
 func TestThePythonClientCopesWithItsProgram(t *testing.T) {
 	t.Parallel()
 	for _, story := range []string{"slow_positions", "positions_that_compute", "positions_that_raise", "close_in_a_handler", "no_more_threads", "no_margin", "many_shards",
-		"more_hung_positions_than_threads", "positions_that_queue", "positions_that_overtake", "last_positions_that_queue", "slow_last_position"} {
+		"more_hung_positions_than_threads", "sound_positions_behind_hung_ones", "positions_that_queue", "positions_that_overtake", "last_positions_that_queue", "slow_last_position"} {
 		t.Run(story, func(t *testing.T) { newCluster(t).founded().pythonProgram(story).succeeds() })
 	}
 }

@@ -216,6 +216,13 @@ func TestThePythonClientEndsALeaseWhenTheRulesSay(t *testing.T) {
 	}
 }
 
+func TestThePythonClientBidsOnlyWhatStillHolds(t *testing.T) {
+	t.Parallel()
+	if out, err := python(t, "testdata/python_bids.py").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 // This shows that TestThePythonClientNeverSharesAShard can fail, and why the page does not have a simple client release what it has not heard of.
 func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 	f := newPythonFleet(t, "orphans")

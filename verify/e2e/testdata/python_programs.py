@@ -7,13 +7,13 @@ from types import FrameType
 from typing import Any, Callable
 from unittest import mock
 
-from tenure_client import Node, positions
+from tenure_client import Node, Position, positions
 from tenure_client.cluster import Cluster
 
 servers, story = sys.argv[1:]
 
 
-def join(name: str, shards: list[str], position: Callable[[str], int | None] = lambda shard: 1, margin: float = 0.1) -> Node:
+def join(name: str, shards: list[str], position: Callable[[str], Position | None] = lambda shard: 1, margin: float = 0.1) -> Node:
     return Node(servers, name, shards, position, ttl=60, margin=margin)
 
 
@@ -60,7 +60,21 @@ def canvassed(read: Callable[[str], int], shards: int, passes: Callable[[], floa
 
 
 def more_hung_positions_than_threads() -> None:
-    assert all(bid["decline"] for bid in canvassed(lambda _: threading.Event().wait(), 10, lambda: 100 * time.monotonic()))
+    assert all(bid.get("decline") for bid in canvassed(lambda _: threading.Event().wait(), 10, lambda: 100 * time.monotonic()))
+
+
+def sound_positions_behind_hung_ones() -> None:
+    """Every thread is taken by a reading that never returns. Time passes only as those begin."""
+    hung = list[str]()
+
+    def position(shard: str) -> int:
+        if int(shard) < 6:
+            hung.append(shard)
+            threading.Event().wait()
+        return 1
+
+    declined = {bid["shard"] for bid in canvassed(position, 10, lambda: positions.HUNG_AFTER * len(hung)) if bid.get("decline")}
+    assert declined == set(hung), declined
 
 
 def positions_that_queue() -> None:
@@ -74,36 +88,17 @@ def positions_that_queue() -> None:
         read.append(shard)
         return 1
 
-    assert not any(bid["decline"] for bid in canvassed(position, 10, lambda: 7 * len(set(read))))
+    assert not any(bid.get("decline") for bid in canvassed(position, 10, lambda: 7 * len(set(read))))
 
 
 def positions_that_overtake() -> None:
-    """The first is passed by all that are asked for later, each of which has the connection for 7 s."""
-    clock, read = [0.0], list[str]()
-    mock.patch.multiple(positions, MAX_READERS=2, now=lambda: clock[0]).start()
-    mock.patch("tenure_client.clock.ThreadClock.read", lambda _: 0).start()
-
-    def position(shard: str) -> int:
-        if shard == "first":
-            threading.Event().wait()
-        clock[0] += 7
-        read.append(shard)
-        return 1
-
-    async def canvass() -> None:
-        replica = positions.Positions(position, mock.Mock())
-        readers = asyncio.create_task(replica.run_readers())
-        replica.ask("first", 1)
-        clock[0] += 2
-        for i in range(20):
-            replica.ask("first", 1)
-            replica.ask(str(i % 10), 1)
-            if any(bid["decline"] for bid in await replica.bids(9)):
-                break
-        readers.cancel()
-
-    asyncio.run(canvass())
-    assert 10 <= len(read) < 20, f"{len(read)} were let past, and not each shard once"
+    """The first is passed again and again by two others, each of which has the connection for 7 s. Then they leave it free."""
+    turns = positions.Turns()
+    for began in range(0, 700, 7):
+        turns.note(began + 0.5, began + 14.5)
+        assert turns.had_since(0) == began + 14.5
+    turns.note(708, 800)
+    assert turns.had_since(0) == 707.5 and turns.had_since(708) == 800
 
 
 def slow_last_position() -> None:

@@ -3,7 +3,7 @@ import asyncio, json, random, selectors, socket
 from typing import Any, Callable, Coroutine
 from unittest import mock
 
-from tenure_client import Node
+from tenure_client import Node, Position
 from tenure_client.addresses import Server
 from tenure_client.connections import Reply
 from tenure_client.tasks import cancel_others
@@ -32,11 +32,12 @@ class World:
         self.elected_at = 0.0  # Until then followers keep a node's calls.
         self.notice: dict[str, Any] = {"invite": ["s"]}  # For the next heartbeat.
         self.stamp = "02"
+        self.position: Callable[[str], Position | None] = lambda shard: 5
         self.calls: list[tuple[float, int, str, Any, dict[str, str]]] = []
         self.instead: dict[str, Callable[[Any], Coroutine[Any, Any, Any]]] = {}  # Answers, by path.
 
     def node(self, servers: str = "", ttl: float = 1, margin: float = 0.5, **more: Any) -> Node:
-        return Node(servers or [f"s{n}.test" for n in self.members], "n", ["s"], lambda shard: 5, ttl, margin, **more)
+        return Node(servers or [f"s{n}.test" for n in self.members], "n", ["s"], lambda shard: self.position(shard), ttl, margin, **more)
 
     async def leading(self, servers: str = "", **more: Any) -> Node:
         node = self.node(servers, **more)

@@ -83,6 +83,14 @@ groups:
         annotations:
           summary: Something has needed attention for 15 minutes. `tenure health` says what.
 
+      - alert: TenureShardsAtRisk
+        # A new leader reports none until it has counted them.
+        expr: max by (job) (max_over_time(tenure_at_risk_shards[1m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards are led, and could not fail over. `tenure lease list --at-risk` says why."
+
       - alert: TenureFillingSlowly
         expr: max by (job) (max_over_time(tenure_granting_saturated_seconds[10m])) > 10
         labels: {severity: ticket}

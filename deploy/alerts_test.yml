@@ -15,6 +15,7 @@ tests:
       - {series: 'process_start_time_seconds{job="tenure", instance="s1"}', values: 0x9 600x20}
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x30}
       - {series: 'tenure_unled_shards{job="tenure", instance="s2"}', values: 0x30}
+      - {series: 'tenure_at_risk_shards{job="tenure", instance="s2"}', values: 0x14 9x4 0x10}
       - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s2"}', values: 0x20 2 0x8}
       - {series: 'tenure_failures_tolerated{job="tenure", instance="s2"}', values: 1x16 0x3 1x9}
       - {series: 'tenure_change_phase{job="tenure", instance="s2", phase="catching_up"}', values: 0x14 1x5 0x9}
@@ -41,6 +42,7 @@ tests:
       - {series: 'tenure_leader_changes_total{job="tenure", instance="s1"}', values: 0+1x30}
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x14 1x15}
       - {series: 'tenure_unled_shards{job="tenure", instance="s1"}', values: 3x30}
+      - {series: 'tenure_at_risk_shards{job="tenure", instance="s1"}', values: 3x30}
       - {series: 'tenure_disks_full{job="tenure", instance="s1"}', values: 1x30}
       - {series: 'tenure_problems{job="tenure", instance="s1"}', values: 2x30}
       - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s1"}', values: 0x14 25 0x14}
@@ -65,6 +67,7 @@ tests:
           - {labels: '{alertname="TenureNoLeader"}', value: 2}
           - {labels: '{alertname="TenureCallerAhead"}', value: 1}
           - {labels: '{alertname="TenureShardsUnled"}', value: 1}
+          - {labels: '{alertname="TenureShardsAtRisk"}', value: 1}
           - {labels: '{alertname="TenureNoFailureTolerated"}', value: 1}
           - {labels: '{alertname="TenureDisksFull"}', value: 1}
           - {labels: '{alertname="TenureDegraded"}', value: 1}

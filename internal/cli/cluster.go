@@ -97,6 +97,9 @@ func statusSummary(s *pb.StatusResponse) string {
 	for _, warning := range s.Warnings {
 		summary += "warning: " + warning + "\n"
 	}
+	if s.Risks.GetShards() > 0 {
+		summary += "warning: " + problems.AtRisk(s.Risks) + "\n"
+	}
 	summary += describeFleet(s)
 	for _, unled := range s.SomeUnled {
 		summary += fmt.Sprintf("%s is unled: %s\n", unled.Shard, unled.Why)

@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/wire"
 	"tenure/internal/problems"
 )
 
@@ -48,7 +49,7 @@ func (c *health) Run(ctx context.Context, p *program, o *operator.Operator) erro
 }
 
 // examine asks for the status, which a leader gives only once a majority has confirmed that it leads. A certificate for some prefixes
-// is not told the totals, so its own unled shards are sought.
+// is not told the totals, so its own shards that are unled or at risk are sought.
 func examine(ctx context.Context, p *program, o *operator.Operator) (*pb.StatusResponse, error) {
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
@@ -61,6 +62,7 @@ func examine(ctx context.Context, p *program, o *operator.Operator) (*pb.StatusR
 	if err != nil {
 		return nil, err
 	}
+	status.Risks = &pb.Risks{}
 	for _, prefix := range own.Owner().Prefixes() {
 		unled, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: prefix, Unled: true})
 		if err != nil {
@@ -69,6 +71,14 @@ func examine(ctx context.Context, p *program, o *operator.Operator) (*pb.StatusR
 		for _, l := range unled {
 			status.Unled++
 			status.SomeUnled = append(status.SomeUnled, &pb.StatusResponse_Unled{Shard: l.Shard, Why: l.WhyUnled})
+		}
+		atRisk, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: prefix, AtRisk: true})
+		if err != nil && wire.RulesAt(status.Version) >= wire.RulesOf10 { // Before that, the leader's build may not know the question.
+			return nil, err
+		}
+		for _, l := range atRisk {
+			status.Risks.Shards++
+			status.Risks.Some = append(status.Risks.Some, &pb.Risks_Shard{Shard: l.Shard, Why: l.WhyAtRisk})
 		}
 	}
 	return status, nil

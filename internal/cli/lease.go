@@ -16,6 +16,9 @@ import (
 // pollEvery is how often a command that waits for shards to move looks at them.
 const pollEvery = 50 * time.Millisecond
 
+// callsAtOnce is how many a command has open, where it needs one for each of many shards.
+const callsAtOnce = 32
+
 type leaseCommands struct {
 	Get    leaseGet    `cmd:"" help:"Show who holds a shard."`
 	List   leaseList   `cmd:"" help:"List the shards and their holders."`
@@ -28,6 +31,10 @@ type leaseCommands struct {
 	Resume    leaseResume    `cmd:"" help:"End a pause early."`
 	Retire    leaseRetire    `cmd:"" help:"Have shards granted no more, and delete their metadata."`
 	Rebalance leaseRebalance `cmd:"" help:"Even out the leases, and give shards to the candidates that rank highest."`
+
+	Quorum     leaseQuorum     `cmd:"" help:"Say on how many replicas each confirmed write is, so that a failover loses none."`
+	Policy     leasePolicy     `cmd:"" help:"Say that a prefix's bare numbers never fork, or list what has been said."`
+	AcceptLoss leaseAcceptLoss `cmd:"" help:"Give each shard that waits to its best live replica, and lose the writes that this lacks."`
 }
 
 type leaseGet struct {
@@ -44,9 +51,7 @@ func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) er
 	if len(lease.Candidates) > 0 {
 		lines = append(lines, "", candidateTable(lease.Candidates))
 	}
-	if lease.MaxLag != nil {
-		lines = append(lines, fmt.Sprintf("\nThe last known position is %d, and max_lag is %d.", lease.KnownPosition, *lease.MaxLag))
-	}
+	lines = append(lines, describeSuccession(lease)...)
 	why, err := explainVacancy(ctx, o, lease)
 	if err != nil {
 		return err
@@ -58,18 +63,25 @@ func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) er
 }
 
 func candidateTable(candidates []*pb.Lease_Candidate) *table {
-	t := newTable("CANDIDATE", "STATE", "POSITION", "FAILURES")
+	t := newTable("CANDIDATE", "STATE", "POSITION", "FAILURES", "EPOCH", "PROVEN TO")
 	for _, c := range candidates {
-		state, position := "silent", ""
+		state := "silent"
 		if c.Live {
 			state = "live"
 		}
-		if c.Position != nil {
-			position = fmt.Sprint(*c.Position)
+		if c.Restarted {
+			state += ",restarted"
 		}
-		t.add(c.Node, state, position, c.Failures)
+		t.add(c.Node, state, ifSet(c.Position), c.Failures, ifSet(c.Epoch), ifSet(c.ProvenTo))
 	}
 	return t
+}
+
+func ifSet(number *uint64) string {
+	if number == nil {
+		return ""
+	}
+	return fmt.Sprint(*number)
 }
 
 type prefixFlag struct {
@@ -78,13 +90,14 @@ type prefixFlag struct {
 
 type leaseList struct {
 	prefixFlag
-	Unled bool   `xor:"which" help:"Only those that count as unled, each with the reason."`
-	Node  string `xor:"which" placeholder:"NAME" help:"Only those that this node holds."`
+	Unled  bool   `xor:"which" help:"Only those that count as unled, each with the reason."`
+	AtRisk bool   `xor:"which" help:"Only those that are led and could not fail over, each with the reason."`
+	Node   string `xor:"which" placeholder:"NAME" help:"Only those that this node holds."`
 }
 
 // Run prints each page as it comes, so its memory does not grow with the list.
 func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	if c.Unled || c.Node != "" {
+	if c.Unled || c.AtRisk || c.Node != "" {
 		return c.find(ctx, p, o)
 	}
 	out := &pagedOutput{program: p, field: "leases"}
@@ -241,11 +254,11 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		case arrived:
 			progress.update("waiting for "+c.Node+" to be promoted", "")
 		case lease.Successor != c.Node && (lease.Holder != "" || overdue):
-			return fmt.Errorf("%s is held by %s, and is no longer moving to %s: that is behind or is not live, or the holder has failed; see `tenure lease get %[1]s`",
-				c.Shard, cmp.Or(lease.Holder, "nobody"), c.Node)
+			return fmt.Errorf("%s is held by %s, and is no longer moving to %s: that is behind or is not live, or the holder has failed; see `tenure lease get %[1]s`%[4]s",
+				c.Shard, cmp.Or(lease.Holder, "nobody"), c.Node, atRisk(lease))
 		case overdue:
 			return fmt.Errorf("%s has not reached %s yet. The move stands, but either that cannot lead, or the holder does not yield; "+
-				"see `tenure lease get %[1]s`. `tenure lease revoke %[1]s` takes the shard from its holder", c.Shard, c.Node)
+				"see `tenure lease get %[1]s`. `tenure lease revoke %[1]s` takes the shard from its holder%[3]s", c.Shard, c.Node, atRisk(lease))
 		}
 		if err := operator.Pause(ctx, pollEvery); err != nil {
 			return fmt.Errorf("the move goes on without this command: %w", err)

@@ -13,9 +13,10 @@ import (
 )
 
 type nodeCommands struct {
-	List   nodeList   `cmd:"" help:"List the database nodes."`
-	Drain  nodeDrain  `cmd:"" help:"Move every shard off a node or a zone, and grant it only those that no other takes."`
-	Forget nodeForget `cmd:"" help:"Remove a node that has stopped for good, with its candidacies."`
+	List    nodeList    `cmd:"" help:"List the database nodes."`
+	Drain   nodeDrain   `cmd:"" help:"Move every shard off a node or a zone, and grant it only those that no other takes."`
+	Forget  nodeForget  `cmd:"" help:"Remove a node that has stopped for good, with its candidacies."`
+	Rebuilt nodeRebuilt `cmd:"" help:"Say that a node's replicas, which give bare numbers, follow their present holders and have no other writes."`
 }
 
 type nodeList struct{ prefixFlag }

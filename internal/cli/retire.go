@@ -108,7 +108,7 @@ func (r *retirement) oust(ctx context.Context) error {
 		}
 	}
 	revoking, ctx := errgroup.WithContext(ctx)
-	revoking.SetLimit(32)
+	revoking.SetLimit(callsAtOnce)
 	for i := 0; i < len(r.shards) && ctx.Err() == nil; i++ {
 		if i >= pb.MaxRetired {
 			r.progress.update("revoking", fmt.Sprintf(": %d of %d shards", i, len(r.shards)))

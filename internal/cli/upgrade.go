@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/wire"
 )
 
 type clusterUpgrade struct {
@@ -32,6 +33,9 @@ func (c *clusterUpgrade) Run(ctx context.Context, p *program, o *operator.Operat
 		if spare.Build != nil && !spare.Build.Knows(c.Version) {
 			p.say("warning: the spare %s knows only %s, and is of no use at version %d", spare.Address, spare.Build.Versions(), c.Version)
 		}
+	}
+	if wire.RulesAt(before.Version) < wire.RulesOf10 && wire.RulesAt(c.Version) >= wire.RulesOf10 {
+		p.warnOfBareNumbers(before)
 	}
 	switch {
 	case response.Version < c.Version:

@@ -37,12 +37,18 @@ func findLeases(ctx context.Context, p *program, o *operator.Operator, request *
 }
 
 func (c *leaseList) find(ctx context.Context, p *program, o *operator.Operator) error {
-	leases, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: c.Prefix, Unled: c.Unled, Node: c.Node})
+	leases, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: c.Prefix, Unled: c.Unled, AtRisk: c.AtRisk, Node: c.Node})
 	switch {
 	case err != nil:
 		return err
-	case p.JSON, !c.Unled:
+	case p.JSON, c.Node != "":
 		return p.print(&pb.ListLeasesResponse{Leases: leases}, stringer(func() string { return leaseTable(leases...).String() }))
+	case c.AtRisk:
+		t := newTable("SHARD", "HOLDER", "WHY")
+		for _, l := range leases {
+			t.add(l.Shard, l.Holder, l.WhyAtRisk)
+		}
+		return p.print(nil, t)
 	}
 	t := newTable("SHARD", "LAST HOLDER", "VACANT SINCE", "WHY")
 	for _, l := range leases {

@@ -43,7 +43,19 @@ func In(s *pb.StatusResponse) (problems []string) {
 		}
 		problems = append(problems, problem)
 	}
+	if s.Risks.GetShards() > 0 {
+		problems = append(problems, AtRisk(s.Risks))
+	}
 	return problems
+}
+
+// AtRisk tells of the shards that are led, and would wait if their holders died.
+func AtRisk(r *pb.Risks) string {
+	problem := english.Plural(int(r.Shards), "shard", "") + " could not fail over"
+	if len(r.Some) > 0 {
+		problem += " (" + r.Some[0].Shard + ": " + r.Some[0].Why + ")"
+	}
+	return problem + "; see `tenure lease list --at-risk`"
 }
 
 const DisksFull = "puts are refused, since no majority has room on its disks"

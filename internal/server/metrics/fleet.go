@@ -28,6 +28,7 @@ func (s scrape) failovers(t failovers.Totals) {
 
 func (s scrape) fleet(c *pb.StatusResponse) {
 	s.gauge("paused_prefixes", "Pauses in force. Their shards do not fail over.", float64(len(c.Pauses)))
+	s.gauge("at_risk_shards", "Shards that are led, and could not fail over if their holders died now.", float64(c.Risks.GetShards()))
 	for _, z := range c.Fleet.GetZones() {
 		s.gauge("zone_nodes", "Registered nodes, by the zone that they name.", float64(z.Nodes), "zone", z.Name)
 		s.gauge("zone_silent_nodes", "Nodes that the leader has not heard from lately, or whose answers come too late.", float64(z.Silent), "zone", z.Name)

@@ -78,6 +78,13 @@ function drawUnled({ unled, some_unled: some = [] }) {
     some.length && table(["Shard", "Why"], some.map((u) => [u.shard, u.why])));
 }
 
+function drawRisks({ risks: { shards, some = [] } = {} }) {
+  if (!shards) return show("#risks");
+  show("#risks",
+    el("h2.warn", "Shards that could not fail over", el("small", someOf(some.length, shards, "tenure lease list --at-risk"))),
+    some.length && table(["Shard", "Why"], some.map((r) => [r.shard, r.why])));
+}
+
 function drawZones({ fleet: { zones = [] } = {} }) {
   if (!zones.length) return show("#zones");
   const total = zones.reduce((sum, z) => sum + (z.leases ?? 0), 0);
@@ -192,6 +199,7 @@ async function refresh() {
     drawWarnings(status);
     drawPauses(status);
     drawUnled(status);
+    drawRisks(status);
     drawChange(status);
     drawServers(status);
     drawZones(status);

@@ -1,0 +1,224 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/cli/operator"
+)
+
+// These commands give an operator's word on which replica may lead a shard next. docs/operate/choosing.md has the rule.
+
+type leaseAcceptLoss struct {
+	Prefix *string `env:"-" help:"Required: how the shards' names begin. An empty one is for all shards."`
+	DryRun bool    `help:"Only list the shards that wait."`
+}
+
+type lossAccepted struct {
+	Given   []shardGiven `json:"given,omitempty"`
+	Left    []shardLeft  `json:"left,omitempty"`
+	Waiting []shardLeft  `json:"waiting,omitempty"` // In a dry run.
+}
+
+type shardGiven struct {
+	Shard string `json:"shard"`
+	Node  string `json:"node"`
+}
+
+func (c *leaseAcceptLoss) Validate() error {
+	if c.Prefix == nil {
+		return errors.New(`give --prefix, or --prefix "" for all shards; for one shard, use: tenure lease move SHARD NODE --accept-loss`)
+	}
+	return nil
+}
+
+// Run dates every call from before the listing, so a shard that has been led since then loses nothing.
+func (c *leaseAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	before, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	waiting, err := c.waiting(ctx, p, o)
+	switch {
+	case err != nil:
+		return err
+	case len(waiting) == 0:
+		return p.print(lossAccepted{}, "no shard of that prefix waits for a holder")
+	case c.DryRun:
+		t := newTable("SHARD", "WHY IT WAITS")
+		for _, w := range waiting {
+			t.add(w.Shard, w.Why)
+		}
+		return p.print(lossAccepted{Waiting: waiting}, t, "without --dry-run, each goes to the best replica that has answered, whatever that lacks")
+	}
+	var done lossAccepted
+	for some := range slices.Chunk(waiting, pb.MaxShards) {
+		if err = done.accept(ctx, o, some, before.Revision); err != nil {
+			return errors.Join(done.print(p), err)
+		}
+	}
+	if len(done.Left) > 0 { // Those that have been led meanwhile are no failure.
+		if waiting, err = c.waiting(ctx, p, o); err != nil {
+			return errors.Join(done.print(p), err)
+		}
+	}
+	stillWait := 0
+	for i, left := range done.Left {
+		if j, waits := slices.BinarySearchFunc(waiting, left.Shard, func(w shardLeft, shard string) int { return strings.Compare(w.Shard, shard) }); waits {
+			done.Left[i] = waiting[j]
+			stillWait++
+		} else {
+			done.Left[i].Why = "it has been led since"
+		}
+	}
+	if stillWait > 0 {
+		err = fmt.Errorf("it found no heir for %s; start a replica of each, or end its pause, and run the same command again", count(stillWait, "shard"))
+	}
+	return errors.Join(done.print(p), err)
+}
+
+// waiting lists the vacant shards, in order of name.
+func (c *leaseAcceptLoss) waiting(ctx context.Context, p *program, o *operator.Operator) (waiting []shardLeft, err error) {
+	unled, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: *c.Prefix, Unled: true})
+	for _, l := range unled {
+		if l.Holder == "" {
+			waiting = append(waiting, shardLeft{l.Shard, l.WhyUnled})
+		}
+	}
+	return waiting, err
+}
+
+func (done *lossAccepted) accept(ctx context.Context, o *operator.Operator, waiting []shardLeft, date uint64) error {
+	request := &pb.AcceptShardLossRequest{IfNoneSince: &date}
+	for _, w := range waiting {
+		request.Shards = append(request.Shards, w.Shard)
+	}
+	response, err := o.Leases.AcceptLoss(ctx, request)
+	if err != nil {
+		return err
+	}
+	for i, w := range waiting {
+		if i < len(response.Heirs) && response.Heirs[i] != "" {
+			done.Given = append(done.Given, shardGiven{w.Shard, response.Heirs[i]})
+		} else {
+			done.Left = append(done.Left, w)
+		}
+	}
+	return nil
+}
+
+func (done *lossAccepted) print(p *program) error {
+	var parts []any
+	if len(done.Given) > 0 {
+		t := newTable("SHARD", "GIVEN TO")
+		for _, g := range done.Given {
+			t.add(g.Shard, g.Node)
+		}
+		parts = append(parts, t, "")
+	}
+	if len(done.Left) > 0 {
+		parts = append(parts, leftTable(done.Left), "")
+	}
+	return p.print(done, append(parts, fmt.Sprintf("accepted the loss for %s, and left %d alone", count(len(done.Given), "shard"), len(done.Left)))...)
+}
+
+type leasePolicy struct {
+	Prefix  *string `arg:"" optional:"" help:"How the shards' names begin. An empty one is for all shards."`
+	Ordered *bool   `env:"-" help:"Their bare numbers never fork: a replica with a higher one has every write that is worth keeping. --ordered=false exempts them from a shorter prefix's policy."`
+	Remove  bool    `env:"-" help:"Remove the policy of just this prefix."`
+}
+
+func (c *leasePolicy) Validate() error {
+	switch {
+	case c.Remove && c.Ordered != nil:
+		return errors.New("give --ordered or --remove, and not both")
+	case c.Prefix == nil && (c.Remove || c.Ordered != nil):
+		return errors.New(`name a prefix, or "" for all shards`)
+	}
+	return nil
+}
+
+func (c *leasePolicy) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	if c.Remove || c.Ordered != nil {
+		policy := &pb.Policy{Prefix: *c.Prefix, Ordered: c.Ordered != nil && *c.Ordered}
+		if _, err := o.Leases.Policy(ctx, &pb.PolicyRequest{Policy: policy, Remove: c.Remove}); err != nil {
+			return err
+		}
+	}
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	t, shown := newTable("PREFIX", "ORDERED"), &pb.StatusResponse{}
+	for _, policy := range status.Policies {
+		if c.Prefix == nil || strings.HasPrefix(*c.Prefix, policy.Prefix) || strings.HasPrefix(policy.Prefix, *c.Prefix) {
+			shown.Policies = append(shown.Policies, policy)
+			t.add(cmp.Or(policy.Prefix, `""`), policy.Ordered)
+		}
+	}
+	return p.print(shown, t)
+}
+
+type nodeRebuilt struct {
+	Node string `arg:""`
+	prefixFlag
+}
+
+func (c *nodeRebuilt) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	before, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	response, err := o.Nodes.Rebuilt(ctx, &pb.RebuiltRequest{Node: c.Node, Prefix: c.Prefix, IfNoneSince: &before.Revision})
+	if err != nil {
+		return err
+	}
+	return p.print(response, fmt.Sprintf("ended the marks of %s in %s; `tenure lease list --at-risk` shows any that could still not fail over", c.Node, count(response.Shards, "shard")))
+}
+
+// describeSuccession returns the lines of `lease get` that say what the next holder must have.
+func describeSuccession(l *pb.Lease) (lines []any) {
+	known := fmt.Sprint(l.KnownPosition)
+	if l.KnownEpoch > 0 {
+		known += fmt.Sprintf(" in epoch %d", l.KnownEpoch)
+	}
+	if l.MaxLag != nil {
+		lines = append(lines, fmt.Sprintf("\nThe last known position is %s, and max_lag is %d.", known, *l.MaxLag))
+	} else if known != "0" {
+		lines = append(lines, fmt.Sprintf("\nThe last known position is %s.", known))
+	}
+	if l.Quorum != nil {
+		lines = append(lines, fmt.Sprintf("\nQuorum: each confirmed write is on %s.", describeQuorum(l.Quorum)))
+	}
+	if l.WhyAtRisk != "" {
+		lines = append(lines, atRisk(l))
+	}
+	return lines
+}
+
+// atRisk has a line of its own, or is empty.
+func atRisk(l *pb.Lease) string {
+	if l.WhyAtRisk == "" {
+		return ""
+	}
+	return "\nAt risk: " + l.WhyAtRisk + "."
+}
+
+// warnOfBareNumbers names the prefixes whose shards may come to wait under the rule of version 10.
+func (p *program) warnOfBareNumbers(s *pb.StatusResponse) {
+	if s.Risks == nil && s.Leases > 0 {
+		p.say("warning: the leader has yet to count the shards whose nodes give bare numbers; see `tenure lease list --at-risk` in a minute")
+	}
+	if prefixes := s.Risks.GetBarePrefixes(); len(prefixes) > 0 {
+		p.say(`warning: nodes give bare numbers as their positions under %s
+A replica that was absent or ahead at a failover cannot win on such a number, so a later failover may wait. For each prefix, do one of these:
+  - Have its nodes give an epoch with each position. That is the safest.
+  - If its numbers never fork, run `+"`tenure lease policy PREFIX --ordered`"+`.
+  - Run `+"`tenure node rebuilt NAME`"+` whenever such a replica has been rebuilt, or follows the new holder.`, strings.Join(prefixes, " "))
+	}
+}

@@ -66,8 +66,9 @@ func ExampleNode_Stand() {
 		Name:    "db-1",
 		Address: "db-1.internal:5432",
 		Margin:  2 * time.Second, // As long as demoting can take.
-		Position: func(ctx context.Context, shard string) (uint64, error) {
-			return 0x16B3748, nil // How much of the shard's log this replica has.
+		Progress: func(ctx context.Context, shard string) (client.Position, error) {
+			// The last token that this replica's data holds, and how much of the shard's log it has.
+			return client.Position{Epoch: 0, Offset: 0x16B3748}, nil
 		},
 		OnLease: func(lease *client.Lease) {
 			fmt.Println("promote", lease.Shard())

@@ -57,7 +57,7 @@ func (s *story) play() {
 	case "notice":
 		direct, _ := s.node.routing.Carriers()
 		s.node.Delivered(s.now, direct.Session, &pb.Delivery{Notices: []*pb.Notice{
-			{Canvass: s.list("canvass"), Invite: s.list("invite"), Yield: s.numbers("yield"), Revision: s.number("revision")},
+			{Canvass: s.list("canvass"), Vacant: uint32(s.number("vacant")), Invite: s.list("invite"), Yield: s.numbers("yield"), Revision: s.number("revision")},
 		}})
 	case "heartbeats": // shown or hidden, and with them how leases share the node's deadline.
 		s.showsBeats = s.word(0) == "shown"
@@ -107,7 +107,11 @@ func (s *story) callNode() {
 	case "kept": // As if the answer to its registration had said so.
 		s.node.calls.Kept(int(s.number("count")))
 	case "bid":
-		s.node.Answer(s.word(0), Reading{Position: s.number("position"), Failed: !s.d.HasArg("position")})
+		s.node.Answer(s.word(0), Reading{Position: s.number("position"), Failed: !s.d.HasArg("position"), Epoch: s.number("epoch"), HasEpoch: s.d.HasArg("epoch")})
+	case "hung":
+		s.node.Hung(s.word(0))
+	case "restarted":
+		s.node.Restarted(s.now, s.list("shards"))
 	case "close":
 		s.node.Close(s.now)
 	case "drop":
@@ -197,6 +201,9 @@ func (s *story) answerCall() {
 		answer.Response = &pb.Answer_ReleaseMany{ReleaseMany: &pb.ReleaseManyResponse{Stale: s.numbers("stale")}}
 	} else if s.d.HasArg("refuse") {
 		answer = pb.Refuse(pb.Reason(pb.Reason_value[s.text("refuse")]), "").After(s.duration(s.text("hint"))).Answer()
+	}
+	if s.d.HasArg("revision") {
+		answer.Revision = s.number("revision")
 	}
 	if !s.answer(s.text("at"), s.word(0), answer) {
 		s.d.Fatalf(s.t, "no such call is waiting")

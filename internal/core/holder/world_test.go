@@ -165,6 +165,11 @@ func (w *world) apply(out *Effects) (busy bool) {
 	if len(out.Canvass) > 0 {
 		w.say("position wanted for %v", out.Canvass)
 	}
+	for _, shard := range out.Canvass {
+		if w.node.ForVacancy(shard) {
+			w.say("%s is vacant", shard)
+		}
+	}
 	if out.Save != nil {
 		w.say("save configuration %d", out.Save.Number)
 	}
@@ -265,6 +270,9 @@ func describe(call *pb.Call) string {
 		if digest := r.Stand.AsBefore; digest != nil {
 			return fmt.Sprintf("stand as before for %d, sum %x id=%d", digest.Count, digest.Sum, r.Stand.RequestId)
 		}
+		if len(r.Stand.Restarted) > 0 {
+			return fmt.Sprint("restarted ", r.Stand.Restarted)
+		}
 		var shards []string
 		for _, c := range r.Stand.Candidacies {
 			shards = append(shards, c.Shard)
@@ -276,6 +284,8 @@ func describe(call *pb.Call) string {
 		text += " " + bid.Shard
 		if bid.Decline {
 			text += "=declined"
+		} else if bid.Epoch != nil {
+			text += fmt.Sprintf("=%d/%d", *bid.Epoch, bid.Position)
 		} else {
 			text += fmt.Sprint("=", bid.Position)
 		}

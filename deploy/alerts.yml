@@ -26,6 +26,12 @@ groups:
         annotations:
           summary: Nodes were told of history that the cluster lacks, and are barred. Acknowledged writes may have been lost.
 
+      - alert: TenureStatesDiffer
+        expr: max by (job) (tenure_differing_servers) > 0
+        labels: {severity: page}
+        annotations:
+          summary: One server's state has differed from another's. It may have given wrong answers.
+
       - alert: TenureShardsUnled
         expr: max by (job) (tenure_unled_shards) > 0
         for: 1m

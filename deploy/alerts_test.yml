@@ -157,6 +157,15 @@ tests:
       - {expr: 'count(ALERTS{alertname="TenureBackupOld"})', eval_time: 55m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="TenureBackupOld", alertstate="firing"})', eval_time: 3h5m, exp_samples: [{labels: '{}', value: 1}]}
 
+  - name: one server finds that another's state differs
+    interval: 1m
+    input_series:
+      - {series: 'tenure_differing_servers{job="tenure", instance="s1"}', values: 0x5 1x5}
+      - {series: 'tenure_differing_servers{job="tenure", instance="s2"}', values: 0x11}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureStatesDiffer"})', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TenureStatesDiffer", alertstate="firing"})', eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}
+
   - name: the last spare is used up, and an upgrade is left unfinished through an election
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
@@ -144,12 +145,16 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 				return err
 			}
 			answers = append(answers, a)
+			if updates[len(answers)-1].Digest != nil {
+				break
+			}
 		}
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
+	h.startDigest(updates[len(answers)-1].Digest)
 	for _, u := range updates[:len(answers)] {
 		h.showKeyspace(u)
 		if slices.ContainsFunc(u.Writes, func(w state.Write) bool { return !w.NoRoom }) {
@@ -163,6 +168,29 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 		}
 	})
 	return len(answers), nil
+}
+
+// startDigest hashes a slice of the store as it is now, unless the order is nil. It never waits: a store that is busy skips the round.
+func (h *host) startDigest(order *wire.DigestOrder) {
+	if order == nil || !h.digesting.CompareAndSwap(false, true) {
+		return
+	}
+	open := h.store.PrepareView()
+	if open == nil {
+		h.digesting.Store(false)
+		return
+	}
+	h.workers.Go(func() {
+		defer h.digesting.Store(false)
+		view := open()
+		defer view.Close()
+		digest, next, err := state.Digest(view, string(order.From), comparison.SliceBytes)
+		if err != nil { // The store reports damage itself, and the scrub meets a bad sector again.
+			h.Log.Warn("cannot hash the state", "error", err)
+			return
+		}
+		h.post(func(r *replica.Replica, now mono.Instant) { r.Digested(now, digest, next) })
+	})
 }
 
 func (h *host) startQueries(queries []replica.Query) {

@@ -64,6 +64,7 @@ type host struct {
 	lastRoom atomic.Pointer[int64] // Nil if the disk will not say.
 	patience hosting.Patience      // Only trim uses it.
 
+	digesting   atomic.Bool
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
 	tickDue    atomic.Bool
@@ -251,6 +252,7 @@ func (h *host) carryOut(out replica.Effects) {
 	h.shardsChanged += out.ShardsChanged()
 	h.startQueries(out.Queries)
 	h.startLookups(out.Lookups)
+	h.startDigest(out.Digest)
 	for _, from := range out.Fetches {
 		h.workers.Go(func() { h.fetch(from) })
 	}

@@ -128,6 +128,7 @@ func playIn(w *world.World, seed uint64, v variant) (Tally, error) {
 	r := &run{World: w, tally: Tally{Runs: 1}}
 	r.drawKnobs()
 	r.Replica.Crowded = v == crowded
+	r.Replica.CompareEvery = 400 * ms
 	if v == brief || v == crowded || v == tended && r.Chance(0.7) {
 		r.shortestTTL = world.MinTTL
 	}

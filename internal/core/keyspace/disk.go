@@ -18,7 +18,7 @@ const (
 	Prefix = "e" // Of those that outlive a cluster, in a backup.
 
 	headKey       = Prefix + "h" // wire.KeyspaceHead
-	keyPrefix     = Prefix + "k" // KEY: mvccpb.KeyValue, without its key
+	KeyPrefix     = Prefix + "k" // KEY: mvccpb.KeyValue, without its key
 	leasePrefix   = Prefix + "l" // LEASE: wire.KeyspaceLease
 	sessionPrefix = "vs"         // SESSION: wire.KeyspaceSession
 	receiptPrefix = "vr"         // SESSION SEQUENCE: the pb.KeyspaceResponse to that request
@@ -33,7 +33,7 @@ func Outlives(record []byte) bool {
 }
 
 // IsKey reports whether a record is a caller's key.
-func IsKey(record []byte) bool { return bytes.HasPrefix(record, []byte(keyPrefix)) }
+func IsKey(record []byte) bool { return bytes.HasPrefix(record, []byte(KeyPrefix)) }
 
 // ErrCorrupt marks a record that we cannot have written.
 var ErrCorrupt = errors.New("the keyspace is corrupt")
@@ -56,7 +56,7 @@ func Load(store Reader, head *wire.Head) (*Replica, error) {
 		prefix string
 		load   func(name, value []byte) (fits bool)
 	}{
-		{headKey, s.loadHead}, {leasePrefix, s.loadLease}, {keyPrefix, s.loadKey},
+		{headKey, s.loadHead}, {leasePrefix, s.loadLease}, {KeyPrefix, s.loadKey},
 		{sessionPrefix, s.loadSession}, {receiptPrefix, s.loadReceipt}, {windowPrefix, s.loadEvents}, {importPrefix, s.loadImport},
 		{openedPrefix, s.loadOpened},
 	} {
@@ -138,4 +138,4 @@ func numbered[N int64 | uint64](prefix string, numbers ...N) []byte {
 	return key
 }
 
-func recordOf(key []byte) []byte { return append([]byte(keyPrefix), key...) }
+func recordOf(key []byte) []byte { return append([]byte(KeyPrefix), key...) }

@@ -133,10 +133,10 @@ func TestAWriteThatRunsOutOfEffortChangesNothing(t *testing.T) {
 		r.want(r.txn(light, put(fmt.Sprint(i), 3000, 0)), none)
 	}
 	r.want(r.txn(pb.KeyspaceRequest_MEDIUM, put("new", 0, 0), deleteAll), pb.KeyspaceResponse_NEEDS_EFFORT)
-	r.want(r.store.count(keyPrefix), 100)
+	r.want(r.store.count(KeyPrefix), 100)
 	r.want(r.keeper.Revision(), 101)
 	r.want(r.txn(heavy, put("new", 0, 0), deleteAll), none)
-	r.want(r.store.count(keyPrefix), 0)
+	r.want(r.store.count(KeyPrefix), 0)
 }
 
 func TestTheLargestValueCanBeComparedAndReplaced(t *testing.T) {
@@ -159,7 +159,7 @@ func TestTheFullestLeaseCanStillLapse(t *testing.T) {
 	r.want(r.write(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_REVOKE, Lease: 1}).Failure, pb.KeyspaceResponse_NEEDS_EFFORT)
 	lapses := r.wait(2 * time.Second)
 	r.send(lapses[0])
-	r.want([]int{r.store.count(keyPrefix), r.keeper.attached.Len(), r.store.count(leasePrefix)}, []int{1, 0, 0})
+	r.want([]int{r.store.count(KeyPrefix), r.keeper.attached.Len(), r.store.count(leasePrefix)}, []int{1, 0, 0})
 }
 
 func TestTheWindowIsBoundedAndSaysWhereItBegins(t *testing.T) {

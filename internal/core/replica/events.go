@@ -95,6 +95,7 @@ func (r *Replica) hearGossip(p *peers.Peer, e *wire.Envelope) {
 	} else if r.life.Member() {
 		r.election.Hear(e.Gossip)
 		r.post.Hear(e.Gossip)
+		r.comparer.Hear(e.Gossip.DigestOrder)
 		r.reconsider = true
 	}
 }
@@ -229,6 +230,12 @@ func (r *Replica) Queried(now mono.Instant, ticket uint64, a *pb.Answer) {
 	r.env.Now = now
 	r.state.Queried(ticket)
 	r.requests.Queried(ticket, a)
+}
+
+// Digested takes what state.Digest has returned for an order.
+func (r *Replica) Digested(now mono.Instant, d *wire.Digest, next string) {
+	r.env.Now = now
+	r.comparer.Digested(d, next)
 }
 
 // LookedUp takes the answer to a Lookup.

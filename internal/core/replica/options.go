@@ -38,6 +38,8 @@ type Options struct {
 	Crowded bool
 	// The shortest ttl that is granted, so that a test can have leases end sooner than pb.MinTTL. Zero means that.
 	MinTTL time.Duration
+	// How often servers compare a digest of their state, so that a short test can have them do it. Zero means the default.
+	CompareEvery time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int
 	// When calls are refused for load. Nil means the default.

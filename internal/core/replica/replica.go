@@ -8,6 +8,7 @@
 //	peers       the other servers: what each last said, who is alive, and the envelopes for them
 //	consensus   the Raft library, and the log in memory
 //	applier     the state in memory, and its way to the store
+//	comparison  whether that state is the same as the other servers'
 //	latency     how slow each server's disk is
 //	lifecycle   may this disk take part, and in which run?
 //	election    whom to back, and when to campaign
@@ -30,6 +31,7 @@ import (
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/election"
@@ -57,6 +59,7 @@ type Replica struct {
 	raft     *consensus.Node
 	state    *applier.Applier
 	election *election.Elector
+	comparer *comparison.Comparer
 
 	lead    *leader.Term // Nil unless Raft calls this server leader.
 	leaders leaderCount
@@ -83,9 +86,10 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	r.requests.MinTTL = cmp.Or(opts.MinTTL, pb.MinTTL)
 	if r.raft != nil {
 		r.election = election.New(env, r.peers, r.raft, r.life, r.disks)
+		r.comparer = comparison.New(env, r.peers, r.state, opts.CompareEvery)
 	}
 	r.post = &leader.Post{
-		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests,
+		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests, Comparer: r.comparer,
 		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger, Crowded: opts.Crowded, RestsFrom: now,
 	}
 	return r
@@ -112,6 +116,17 @@ func (r *Replica) Tick(now mono.Instant) {
 		r.election.Tick()
 	}
 	r.life.Tick()
+	if r.life.Member() && !r.life.Ended() {
+		r.compare()
+	}
+}
+
+// compare ends a server whose state has been shown to be wrong, before it gives another answer from it.
+func (r *Replica) compare() {
+	if verdict := r.comparer.Tick(); verdict != "" {
+		r.life.Condemn(verdict)
+		r.standDown()
+	}
 }
 
 func (r *Replica) tickRaft(gap time.Duration) {
@@ -209,7 +224,11 @@ func (r *Replica) takeReady() {
 	r.observeRole()
 	committed, confirmed := r.raft.Ready()
 	if len(committed) > 0 {
-		r.apply(committed)
+		for len(committed) > 0 && r.env.Out.Halt == nil {
+			n := r.comparer.Cut(committed)
+			r.apply(committed[:n])
+			committed = committed[n:]
+		}
 		r.checkVersion()
 		r.resumeApplying()
 	}
@@ -262,6 +281,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 		}
 	}
 	update := r.state.Store()
+	r.comparer.Mark(update)
 	r.requests.Storing(writes)
 	if r.lead.InOffice() {
 		r.lead.Changed(update.Changes)
@@ -312,6 +332,7 @@ func (r *Replica) tell(p *peers.Peer, g *wire.Gossip) {
 	r.post.Door.Tell(r.env.Now, g)
 	if r.election != nil {
 		r.election.Tell(p, g)
+		r.comparer.Tell(g, r.lead.InOffice())
 	}
 	if r.lead != nil {
 		r.lead.Tell(p, g)

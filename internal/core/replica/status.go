@@ -36,6 +36,8 @@ type Status struct {
 	// As far as this server has applied the log.
 	Bans      bans.List
 	Failovers failovers.Totals
+	// How many servers' states have lately differed from this one's.
+	Differed int
 }
 
 // Counts are totals since the replica started.
@@ -82,6 +84,7 @@ func (r *Replica) Status() Status {
 	if r.state != nil {
 		s.Needed, s.Downloading = r.peers.Needed(r.state.StoredIndex())
 		s.Bans = r.state.Bans.Since(r.state.Leases.LossAcceptedAt())
+		s.Differed = len(r.comparer.Differed())
 		s.Failovers = r.state.Leases.History().Totals()
 	}
 	if r.lead.InOffice() {

@@ -86,6 +86,8 @@ type Update struct {
 	Proposals []*wire.Proposal
 	Marks     lineage.Changes
 	Keyspace  *keyspace.Batch // Nil if there is nothing for it.
+	// If this is set, the host calls Digest on the store as this update leaves it, and then the replica's Digested.
+	Digest *wire.DigestOrder
 }
 
 // A Write is a put or a delete that has been through the fence, or a retirement that has been through the table.

@@ -130,7 +130,7 @@ func (x Checkup_ShutOut) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checkup_ShutOut.Descriptor instead.
 func (Checkup_ShutOut) EnumDescriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4, 0}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // An Envelope is everything that one replica has to say to another on one lane at one moment. Any
@@ -616,6 +616,9 @@ type Gossip struct {
 	// How many more bytes its disk has for puts, if it can tell. It may be negative.
 	Room    *int64   `protobuf:"zigzag64,60,opt,name=room,proto3,oneof" json:"room,omitempty"`
 	Checkup *Checkup `protobuf:"bytes,300,opt,name=checkup,proto3" json:"checkup,omitempty"`
+	// Its latest, and from a leader in office the next that is wanted.
+	Digest      *Digest      `protobuf:"bytes,410,opt,name=digest,proto3" json:"digest,omitempty"`
+	DigestOrder *DigestOrder `protobuf:"bytes,411,opt,name=digest_order,json=digestOrder,proto3" json:"digest_order,omitempty"`
 	// What it would give as CensusAnswer.forebears.
 	Forebears []uint64 `protobuf:"fixed64,320,rep,packed,name=forebears,proto3" json:"forebears,omitempty"`
 	// And as CensusAnswer.abandoned, if it has led by a census and has yet to be seated.
@@ -912,6 +915,20 @@ func (x *Gossip) GetCheckup() *Checkup {
 	return nil
 }
 
+func (x *Gossip) GetDigest() *Digest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Gossip) GetDigestOrder() *DigestOrder {
+	if x != nil {
+		return x.DigestOrder
+	}
+	return nil
+}
+
 func (x *Gossip) GetForebears() []uint64 {
 	if x != nil {
 		return x.Forebears
@@ -1059,6 +1076,138 @@ func (x *Gossip) GetUnheard() *Unheard {
 	return nil
 }
 
+// A DigestOrder has every server hash the slice of its state that begins at a key, as it is after an entry.
+type DigestOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestOrder) Reset() {
+	*x = DigestOrder{}
+	mi := &file_wire_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestOrder) ProtoMessage() {}
+
+func (x *DigestOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestOrder.ProtoReflect.Descriptor instead.
+func (*DigestOrder) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DigestOrder) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *DigestOrder) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+// A Digest is the hash of such a slice. Two must have the same sum if they agree in all else.
+type Digest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	From  []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// The mark that package lineage has for that entry.
+	History []byte `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// The newest that the sender's build knows.
+	Version       uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Sum           uint32 `protobuf:"fixed32,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_wire_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Digest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Digest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Digest) GetHistory() []byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Digest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Digest) GetSum() uint32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // A Checkup is what a server has found wrong with its own certificate and flags. Its links would not show that.
 type Checkup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1221,7 @@ type Checkup struct {
 
 func (x *Checkup) Reset() {
 	*x = Checkup{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1233,7 @@ func (x *Checkup) String() string {
 func (*Checkup) ProtoMessage() {}
 
 func (x *Checkup) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1246,7 @@ func (x *Checkup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkup.ProtoReflect.Descriptor instead.
 func (*Checkup) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkup) GetShutOut() Checkup_ShutOut {
@@ -1136,7 +1285,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1297,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1310,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Census) GetAsked() map[uint64]uint64 {
@@ -1206,7 +1355,7 @@ type CensusBasis struct {
 
 func (x *CensusBasis) Reset() {
 	*x = CensusBasis{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1367,7 @@ func (x *CensusBasis) String() string {
 func (*CensusBasis) ProtoMessage() {}
 
 func (x *CensusBasis) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1380,7 @@ func (x *CensusBasis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusBasis.ProtoReflect.Descriptor instead.
 func (*CensusBasis) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CensusBasis) GetApplied() *EntryID {
@@ -1278,7 +1427,7 @@ type CensusAnswer struct {
 
 func (x *CensusAnswer) Reset() {
 	*x = CensusAnswer{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1439,7 @@ func (x *CensusAnswer) String() string {
 func (*CensusAnswer) ProtoMessage() {}
 
 func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1452,7 @@ func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusAnswer.ProtoReflect.Descriptor instead.
 func (*CensusAnswer) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CensusAnswer) GetRun() uint64 {
@@ -1366,7 +1515,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1527,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1540,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Silence) GetIncarnation() uint64 {
@@ -1421,7 +1570,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1582,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1595,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unheard) GetNodes() uint64 {
@@ -1481,7 +1630,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1642,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1655,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Abandoned) GetTerm() uint64 {
@@ -1539,7 +1688,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1700,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1713,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -1618,7 +1767,7 @@ type Renewals struct {
 
 func (x *Renewals) Reset() {
 	*x = Renewals{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1779,7 @@ func (x *Renewals) String() string {
 func (*Renewals) ProtoMessage() {}
 
 func (x *Renewals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1792,7 @@ func (x *Renewals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewals.ProtoReflect.Descriptor instead.
 func (*Renewals) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Renewals) GetTerm() uint64 {
@@ -1703,7 +1852,7 @@ type Renewed struct {
 
 func (x *Renewed) Reset() {
 	*x = Renewed{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1864,7 @@ func (x *Renewed) String() string {
 func (*Renewed) ProtoMessage() {}
 
 func (x *Renewed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1877,7 @@ func (x *Renewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewed.ProtoReflect.Descriptor instead.
 func (*Renewed) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Renewed) GetBoot() uint64 {
@@ -1780,7 +1929,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1941,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1954,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1861,7 +2010,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2022,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2035,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1952,7 +2101,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2113,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2126,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -2051,7 +2200,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xc6\x11\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xb2\x12\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -2091,7 +2240,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"pauseNanos\x12%\n" +
 	"\x0elateness_nanos\x184 \x01(\x03R\rlatenessNanos\x12\x17\n" +
 	"\x04room\x18< \x01(\x12H\x01R\x04room\x88\x01\x01\x12/\n" +
-	"\acheckup\x18\xac\x02 \x01(\v2\x14.tenure.wire.CheckupR\acheckup\x12\x1d\n" +
+	"\acheckup\x18\xac\x02 \x01(\v2\x14.tenure.wire.CheckupR\acheckup\x12,\n" +
+	"\x06digest\x18\x9a\x03 \x01(\v2\x13.tenure.wire.DigestR\x06digest\x12<\n" +
+	"\fdigest_order\x18\x9b\x03 \x01(\v2\x18.tenure.wire.DigestOrderR\vdigestOrder\x12\x1d\n" +
 	"\tforebears\x18\xc0\x02 \x03(\x06R\tforebears\x125\n" +
 	"\tabandoned\x18\xc1\x02 \x03(\v2\x16.tenure.wire.AbandonedR\tabandoned\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
@@ -2131,7 +2282,16 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"_your_seatB\a\n" +
 	"\x05_roomJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"\xb2\x01\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"7\n" +
+	"\vDigestOrder\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"x\n" +
+	"\x06Digest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\fR\ahistory\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x10\n" +
+	"\x03sum\x18\x05 \x01(\aR\x03sum\"\xb2\x01\n" +
 	"\aCheckup\x127\n" +
 	"\bshut_out\x18\x01 \x01(\x0e2\x1c.tenure.wire.Checkup.ShutOutR\ashutOut\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1a\n" +
@@ -2233,7 +2393,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(Checkup_ShutOut)(0),      // 1: tenure.wire.Checkup.ShutOut
@@ -2241,85 +2401,89 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Raft)(nil),              // 3: tenure.wire.Raft
 	(*RaftEntry)(nil),         // 4: tenure.wire.RaftEntry
 	(*Gossip)(nil),            // 5: tenure.wire.Gossip
-	(*Checkup)(nil),           // 6: tenure.wire.Checkup
-	(*Census)(nil),            // 7: tenure.wire.Census
-	(*CensusBasis)(nil),       // 8: tenure.wire.CensusBasis
-	(*CensusAnswer)(nil),      // 9: tenure.wire.CensusAnswer
-	(*Silence)(nil),           // 10: tenure.wire.Silence
-	(*Unheard)(nil),           // 11: tenure.wire.Unheard
-	(*Abandoned)(nil),         // 12: tenure.wire.Abandoned
-	(*RelayedCall)(nil),       // 13: tenure.wire.RelayedCall
-	(*Renewals)(nil),          // 14: tenure.wire.Renewals
-	(*Renewed)(nil),           // 15: tenure.wire.Renewed
-	(*RelayedReply)(nil),      // 16: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 17: tenure.wire.Greeting
-	(*Welcome)(nil),           // 18: tenure.wire.Welcome
-	nil,                       // 19: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 20: tenure.wire.Census.AskedEntry
-	nil,                       // 21: tenure.wire.Census.AnswersEntry
-	nil,                       // 22: tenure.wire.Census.EldestEntry
-	nil,                       // 23: tenure.wire.CensusAnswer.DoubtedEntry
-	(*Bans)(nil),              // 24: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 25: tenure.v1.Configuration
-	(*EntryID)(nil),           // 26: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 27: tenure.v1.Description.Stage
-	(*v1.Build)(nil),          // 28: tenure.v1.Build
-	(*HighWater)(nil),         // 29: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 30: tenure.v1.Download
-	(*v1.Call)(nil),           // 31: tenure.v1.Call
-	(*v1.Answer)(nil),         // 32: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 33: tenure.v1.Notice
-	(*v1.Description)(nil),    // 34: tenure.v1.Description
+	(*DigestOrder)(nil),       // 6: tenure.wire.DigestOrder
+	(*Digest)(nil),            // 7: tenure.wire.Digest
+	(*Checkup)(nil),           // 8: tenure.wire.Checkup
+	(*Census)(nil),            // 9: tenure.wire.Census
+	(*CensusBasis)(nil),       // 10: tenure.wire.CensusBasis
+	(*CensusAnswer)(nil),      // 11: tenure.wire.CensusAnswer
+	(*Silence)(nil),           // 12: tenure.wire.Silence
+	(*Unheard)(nil),           // 13: tenure.wire.Unheard
+	(*Abandoned)(nil),         // 14: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 15: tenure.wire.RelayedCall
+	(*Renewals)(nil),          // 16: tenure.wire.Renewals
+	(*Renewed)(nil),           // 17: tenure.wire.Renewed
+	(*RelayedReply)(nil),      // 18: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 19: tenure.wire.Greeting
+	(*Welcome)(nil),           // 20: tenure.wire.Welcome
+	nil,                       // 21: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 22: tenure.wire.Census.AskedEntry
+	nil,                       // 23: tenure.wire.Census.AnswersEntry
+	nil,                       // 24: tenure.wire.Census.EldestEntry
+	nil,                       // 25: tenure.wire.CensusAnswer.DoubtedEntry
+	(*Bans)(nil),              // 26: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 27: tenure.v1.Configuration
+	(*EntryID)(nil),           // 28: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 29: tenure.v1.Description.Stage
+	(*v1.Build)(nil),          // 30: tenure.v1.Build
+	(*HighWater)(nil),         // 31: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 32: tenure.v1.Download
+	(*v1.Call)(nil),           // 33: tenure.v1.Call
+	(*v1.Answer)(nil),         // 34: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 35: tenure.v1.Notice
+	(*v1.Description)(nil),    // 36: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Envelope.raft:type_name -> tenure.wire.Raft
 	5,  // 1: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	13, // 2: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	16, // 3: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	14, // 4: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
-	15, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
+	15, // 2: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	18, // 3: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	16, // 4: tenure.wire.Envelope.renewals:type_name -> tenure.wire.Renewals
+	17, // 5: tenure.wire.Envelope.renewed:type_name -> tenure.wire.Renewed
 	3,  // 6: tenure.wire.Envelope.tail:type_name -> tenure.wire.Raft
-	24, // 7: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	26, // 7: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
 	4,  // 8: tenure.wire.Raft.entries:type_name -> tenure.wire.RaftEntry
-	25, // 9: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	26, // 10: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	27, // 11: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	28, // 12: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
-	29, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	26, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	30, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	29, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	26, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
-	7,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	6,  // 19: tenure.wire.Gossip.checkup:type_name -> tenure.wire.Checkup
-	12, // 20: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
-	26, // 21: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 22: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	19, // 23: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	26, // 24: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	10, // 25: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	11, // 26: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	1,  // 27: tenure.wire.Checkup.shut_out:type_name -> tenure.wire.Checkup.ShutOut
-	20, // 28: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	8,  // 29: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
-	21, // 30: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	22, // 31: tenure.wire.Census.eldest:type_name -> tenure.wire.Census.EldestEntry
-	26, // 32: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
-	26, // 33: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
-	26, // 34: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	12, // 35: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	23, // 36: tenure.wire.CensusAnswer.doubted:type_name -> tenure.wire.CensusAnswer.DoubtedEntry
-	26, // 37: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	31, // 38: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	32, // 39: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	33, // 40: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	34, // 41: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	9,  // 42: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 9: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	28, // 10: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	29, // 11: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	30, // 12: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
+	31, // 13: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	28, // 14: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	32, // 15: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	31, // 16: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	28, // 17: tenure.wire.Gossip.your_applied:type_name -> tenure.wire.EntryID
+	9,  // 18: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	8,  // 19: tenure.wire.Gossip.checkup:type_name -> tenure.wire.Checkup
+	7,  // 20: tenure.wire.Gossip.digest:type_name -> tenure.wire.Digest
+	6,  // 21: tenure.wire.Gossip.digest_order:type_name -> tenure.wire.DigestOrder
+	14, // 22: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
+	28, // 23: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 24: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	21, // 25: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	28, // 26: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	12, // 27: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	13, // 28: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	1,  // 29: tenure.wire.Checkup.shut_out:type_name -> tenure.wire.Checkup.ShutOut
+	22, // 30: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	10, // 31: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	23, // 32: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	24, // 33: tenure.wire.Census.eldest:type_name -> tenure.wire.Census.EldestEntry
+	28, // 34: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	28, // 35: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	28, // 36: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	14, // 37: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	25, // 38: tenure.wire.CensusAnswer.doubted:type_name -> tenure.wire.CensusAnswer.DoubtedEntry
+	28, // 39: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	33, // 40: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	34, // 41: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	35, // 42: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	36, // 43: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	11, // 44: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2336,7 +2500,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,6 +168,7 @@ func (s scrape) server(r Reading) {
 	}
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused because their nodes were told of history that the cluster lacks.", r.Counts.Ahead)
+	s.gauge("differing_servers", "Servers whose state has differed from this one's within the last hour.", float64(r.Differed))
 	s.gauge("last_backup_timestamp_seconds", "When a backup was last stored and verified. Zero if none has been since this server started.", float64(r.BackedUpAt))
 	if !r.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires, or its authority if that is sooner.", float64(r.Expires.Unix()))

@@ -85,18 +85,40 @@ type View struct {
 
 // View returns a view of the latest update.
 func (s *Store) View() *View {
-	v := &View{reader: reader{store: s}}
-	// If the store is closed or has failed, the view's own reads will say that it is closed.
-	_ = s.use(func() error {
-		if err := s.buffer.drain(); err != nil {
-			return err
-		}
-		v.snapshot = s.db.NewSnapshot()
-		v.from = v.snapshot
-		s.views.Store(v, nil)
+	s.buffer.committing.Lock()
+	return s.prepareView()()
+}
+
+// PrepareView is View for a caller that must not wait for Pebble. It fixes the moment, and returns what does the rest, which must
+// be called soon. It returns nil if Pebble is still taking earlier updates.
+func (s *Store) PrepareView() (open func() *View) {
+	if !s.buffer.committing.TryLock() {
 		return nil
-	})
-	return v
+	}
+	return s.prepareView()
+}
+
+// prepareView is called with buffer.committing held, which keeps later updates from Pebble until the view has been opened.
+func (s *Store) prepareView() (open func() *View) {
+	sealed := s.buffer.sealHeld()
+	return func() *View {
+		defer s.buffer.committing.Unlock()
+		if sealed {
+			s.buffer.commitHeld()
+		}
+		v := &View{reader: reader{store: s}}
+		// If the store is closed or has failed, the view's own reads will say that it is closed.
+		_ = s.use(func() error {
+			if err := s.buffer.failure(); err != nil {
+				return err
+			}
+			v.snapshot = s.db.NewSnapshot()
+			v.from = v.snapshot
+			s.views.Store(v, nil)
+			return nil
+		})
+		return v
+	}
 }
 
 func (v *View) Get(key []byte) (value []byte, found bool, err error) {

@@ -107,6 +107,10 @@ func (b *buffer) drain() error {
 	if b.seal() {
 		b.commit()
 	}
+	return b.failure()
+}
+
+func (b *buffer) failure() error {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	return b.err
@@ -115,10 +119,18 @@ func (b *buffer) drain() error {
 // seal waits for the last commit, and reports whether there is anything for another, which must then follow.
 func (b *buffer) seal() bool {
 	b.committing.Lock()
+	sealed := b.sealHeld()
+	if !sealed {
+		b.committing.Unlock()
+	}
+	return sealed
+}
+
+// sealHeld and commitHeld are for a caller that holds committing, and goes on holding it.
+func (b *buffer) sealHeld() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.open.keys == 0 || b.err != nil {
-		b.committing.Unlock()
 		return false
 	}
 	b.sealed = b.open
@@ -131,6 +143,10 @@ func (b *buffer) seal() bool {
 
 func (b *buffer) commit() {
 	defer b.committing.Unlock()
+	b.commitHeld()
+}
+
+func (b *buffer) commitHeld() {
 	defer b.pace.setCommitting(false)
 	err := commitInOrder(b.db, &b.sealed)
 	b.mu.Lock()

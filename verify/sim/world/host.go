@@ -164,6 +164,7 @@ func (h *host) tick() {
 		h.replica.Measured(h.Room)
 		h.replica.CheckedUp(h.Checkup)
 		h.checkCalls()
+		h.checkNobodyDiffers()
 		h.publish()
 		h.trim()
 	}
@@ -204,6 +205,7 @@ func (h *host) carryOut(fx replica.Effects) {
 			h.post(func() { h.replica.Queried(h.Clock(), q.Ticket, must(state.Query(h.store, q.Call))) })
 		})
 	}
+	h.digest(fx.Digest)
 	for _, l := range fx.Lookups {
 		h.w.After(h.w.Draw(h.w.Store), func() { h.post(func() { h.replica.LookedUp(h.Clock(), l.Ticket, l.Answer()) }) })
 	}
@@ -280,7 +282,26 @@ func (h *host) storeNext() []*pb.Answer {
 	h.updates, h.store.applied = h.updates[1:], u.Head.Applied
 	h.feed.Add(u.Head.FirstRevision, u.Head.Revision, u.Holders)
 	h.w.stored(h.Server, h.store)
+	h.digest(u.Digest)
 	return answers
+}
+
+func (h *host) checkNobodyDiffers() {
+	if h.Status().Differed > 0 && !h.w.tampered {
+		h.w.Violate(oneState, "%s finds that another server's state differs from its own", h)
+	}
+}
+
+// digest hashes slices so small that a simulated state has several.
+func (h *host) digest(order *wire.DigestOrder) {
+	if order == nil {
+		return
+	}
+	digest, next, err := state.Digest(h.store, string(order.From), 512)
+	if err != nil {
+		panic(err)
+	}
+	h.w.After(time.Millisecond, func() { h.post(func() { h.replica.Digested(h.Clock(), digest, next) }) })
 }
 
 func (h *host) saveIdentity() {

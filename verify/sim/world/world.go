@@ -107,7 +107,8 @@ type World struct {
 	// again whenever a server wins an election. It is called in mid-step, so it should act through After.
 	OnPhase func(Phase, *Server)
 	// OnGrant, if set, hears of each grant at the first server to apply it, before any answer has left.
-	OnGrant func(*pb.Lease, *Server)
+	OnGrant  func(*pb.Lease, *Server)
+	tampered bool // A test has changed a server's state behind its back.
 	// OnHalt, if set, hears of each server that has stopped because its build is too old.
 	OnHalt func(*Server)
 

@@ -50,6 +50,8 @@ type Effects struct {
 	Queries []Query
 	// Answer each, in any order and off the loop, then call LookedUp.
 	Lookups []Lookup
+	// Do as for an Update's Digest, on the store as it is.
+	Digest *wire.DigestOrder
 	// Read some entries of the log from each of these indexes, then call Fetched.
 	Fetches []uint64
 	// Ask what is at each of these addresses, then call Sighted.

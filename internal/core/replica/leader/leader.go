@@ -19,6 +19,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/election"
@@ -40,6 +41,7 @@ type Post struct {
 	Disks    *latency.Gauge
 	Election *election.Elector
 	Requests *requests.Table
+	Comparer *comparison.Comparer
 	// The wall clock, which raises a restored cluster's revision, and dates failovers.
 	Wall func() time.Time
 	// How long to stay in each phase of a reshape.
@@ -197,6 +199,7 @@ func (t *Term) Tick() {
 	}
 	t.readIndex.refuseStalled()
 	t.healer.tick()
+	t.Comparer.Lead(t.began, t.proposals.lastIndex())
 	t.readIndex.ticked = true
 	t.reshape.reconsider = true
 }

@@ -81,6 +81,9 @@ func (d *desk) status() *pb.StatusResponse {
 			status.Warnings = append(status.Warnings, d.warnings(s)...)
 		}
 	}
+	for _, name := range d.Comparer.Differed() {
+		status.Warnings = append(status.Warnings, "the state of "+name+" has differed from the leader's within the last hour; see TenureStatesDiffer in the runbook")
+	}
 	return status
 }
 

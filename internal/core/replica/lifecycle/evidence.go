@@ -76,5 +76,8 @@ func (l *Life) AtOwnAddress(found *pb.Description) {
 }
 
 func (l *Life) quarantine(accuser uint64, reason string) {
-	l.end(&effects.End{Quarantined: true, Reason: fmt.Sprintf("server %s has evidence that %s", l.peers.Name(accuser), reason)})
+	l.Condemn(fmt.Sprintf("server %s has evidence that %s", l.peers.Name(accuser), reason))
 }
+
+// Condemn ends the replica, and has its data set aside.
+func (l *Life) Condemn(reason string) { l.end(&effects.End{Quarantined: true, Reason: reason}) }

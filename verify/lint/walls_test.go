@@ -20,7 +20,7 @@ func TestTheHoldersPartsKnowOnlyThoseBelowThem(t *testing.T) {
 }
 
 func TestTheReplicasPartsKnowOnlyThoseBeforeThem(t *testing.T) {
-	order := []string{"effects", "peers", "consensus", "applier", "latency", "lifecycle", "election", "requests", "leader"}
+	order := []string{"effects", "peers", "consensus", "applier", "comparison", "latency", "lifecycle", "election", "requests", "leader"}
 	checkWalls(t, core+"/replica", func(part, other string) bool { return slices.Index(order, other) < slices.Index(order, part) })
 }
 

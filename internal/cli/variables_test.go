@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-const aHold = "hold orders --node=db --fenced --promote=true --demote=true"
+const aHold = "hold orders --node=db --fenced --no-position --promote=true --demote=true"
 
 // parseWith reads a command line with some variables, each as NAME=VALUE.
 func parseWith(t *testing.T, line string, variables ...string) error {

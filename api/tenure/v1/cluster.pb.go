@@ -1130,7 +1130,9 @@ type BarredNode struct {
 	// The revision that it says it was told of.
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
 	// The cluster's revision when it said so.
-	NoticedAt     uint64 `protobuf:"varint,3,opt,name=noticed_at,json=noticedAt,proto3" json:"noticed_at,omitempty"`
+	NoticedAt uint64 `protobuf:"varint,3,opt,name=noticed_at,json=noticedAt,proto3" json:"noticed_at,omitempty"`
+	// The shards of its certificate, none of which is granted to any node while it is barred. None means all shards.
+	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,10 +1188,19 @@ func (x *BarredNode) GetNoticedAt() uint64 {
 	return 0
 }
 
+func (x *BarredNode) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The revision of the status that showed the loss. If another has been accepted since, the request is TOO_OLD.
-	IfNoneSince   uint64 `protobuf:"varint,1,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
+	IfNoneSince uint64 `protobuf:"varint,1,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
+	// The operator's word that no lease or promotion of the lost history can still be running, so that grants need not wait.
+	LeasesEnded   bool `protobuf:"varint,2,opt,name=leases_ended,json=leasesEnded,proto3" json:"leases_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1240,13 @@ func (x *AcceptLossRequest) GetIfNoneSince() uint64 {
 		return x.IfNoneSince
 	}
 	return 0
+}
+
+func (x *AcceptLossRequest) GetLeasesEnded() bool {
+	if x != nil {
+		return x.LeasesEnded
+	}
+	return false
 }
 
 type AcceptLossResponse struct {
@@ -2970,9 +2988,12 @@ type Aside struct {
 	ServerId uint64 `protobuf:"fixed64,6,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	Config   uint64 `protobuf:"varint,7,opt,name=config,proto3" json:"config,omitempty"`
 	// It is a copy of a directory, so the original may be whole and elsewhere.
-	Copied        bool `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Copied bool `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The last entry that it knows to have been committed. Damage may hide later ones.
+	CommittedTerm  uint64 `protobuf:"varint,9,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	CommittedIndex uint64 `protobuf:"varint,10,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Aside) Reset() {
@@ -3059,6 +3080,20 @@ func (x *Aside) GetCopied() bool {
 		return x.Copied
 	}
 	return false
+}
+
+func (x *Aside) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *Aside) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
 }
 
 type AcceptRiskRequest struct {
@@ -3643,15 +3678,17 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x10OpenEtcdResponse\"R\n" +
 	"\vLostHistory\x12\x16\n" +
 	"\x06barred\x18\x01 \x01(\rR\x06barred\x12+\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x15.tenure.v1.BarredNodeR\x05nodes\"d\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x15.tenure.v1.BarredNodeR\x05nodes\"\x80\x01\n" +
 	"\n" +
 	"BarredNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12\x1d\n" +
 	"\n" +
-	"noticed_at\x18\x03 \x01(\x04R\tnoticedAt\"7\n" +
+	"noticed_at\x18\x03 \x01(\x04R\tnoticedAt\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"Z\n" +
 	"\x11AcceptLossRequest\x12\"\n" +
-	"\rif_none_since\x18\x01 \x01(\x04R\vifNoneSince\"F\n" +
+	"\rif_none_since\x18\x01 \x01(\x04R\vifNoneSince\x12!\n" +
+	"\fleases_ended\x18\x02 \x01(\bR\vleasesEnded\"F\n" +
 	"\x12AcceptLossResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"o\n" +
@@ -3787,7 +3824,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\tVERIFYING\x10\x03\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x04\x12\v\n" +
-	"\aRETIRED\x10\x05\"\xd3\x01\n" +
+	"\aRETIRED\x10\x05\"\xa3\x02\n" +
 	"\x05Aside\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
@@ -3797,7 +3834,10 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tserver_id\x18\x06 \x01(\x06R\bserverId\x12\x16\n" +
 	"\x06config\x18\a \x01(\x04R\x06config\x12\x16\n" +
-	"\x06copied\x18\b \x01(\bR\x06copied\"\x13\n" +
+	"\x06copied\x18\b \x01(\bR\x06copied\x12%\n" +
+	"\x0ecommitted_term\x18\t \x01(\x04R\rcommittedTerm\x12'\n" +
+	"\x0fcommitted_index\x18\n" +
+	" \x01(\x04R\x0ecommittedIndex\"\x13\n" +
 	"\x11AcceptRiskRequest\"\x14\n" +
 	"\x12AcceptRiskResponse\"P\n" +
 	"\x0eReserveRequest\x12>\n" +

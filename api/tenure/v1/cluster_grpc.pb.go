@@ -59,8 +59,8 @@ type ClusterServiceClient interface {
 	// SetSpares names the spares with which the leader may replace a dead voter unasked. Status says how each of them is.
 	SetSpares(ctx context.Context, in *SetSparesRequest, opts ...grpc.CallOption) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
-	// leaps past that history's, so that no later token repeats one of its. It does nothing unless the status has
-	// lost_history or other_histories.
+	// leaps past that history's, so that no later token repeats one of its. As after a restore, nothing is then granted
+	// for the longest ttl. It does nothing unless the status has lost_history or other_histories.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 	// OpenEtcd lets etcd's leases and locks be used again under a prefix of keys, after a restore or an accepted loss.
 	OpenEtcd(ctx context.Context, in *OpenEtcdRequest, opts ...grpc.CallOption) (*OpenEtcdResponse, error)
@@ -304,8 +304,8 @@ type ClusterServiceServer interface {
 	// SetSpares names the spares with which the leader may replace a dead voter unasked. Status says how each of them is.
 	SetSpares(context.Context, *SetSparesRequest) (*SetSparesResponse, error)
 	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
-	// leaps past that history's, so that no later token repeats one of its. It does nothing unless the status has
-	// lost_history or other_histories.
+	// leaps past that history's, so that no later token repeats one of its. As after a restore, nothing is then granted
+	// for the longest ttl. It does nothing unless the status has lost_history or other_histories.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	// OpenEtcd lets etcd's leases and locks be used again under a prefix of keys, after a restore or an accepted loss.
 	OpenEtcd(context.Context, *OpenEtcdRequest) (*OpenEtcdResponse, error)

@@ -1035,6 +1035,15 @@ func (m *BarredNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Prefixes) > 0 {
+		for iNdEx := len(m.Prefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Prefixes[iNdEx])
+			copy(dAtA[i:], m.Prefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Prefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.NoticedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticedAt))
 		i--
@@ -1084,6 +1093,16 @@ func (m *AcceptLossRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeasesEnded {
+		i--
+		if m.LeasesEnded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.IfNoneSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfNoneSince))
@@ -2875,6 +2894,16 @@ func (m *Aside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedIndex))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.CommittedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedTerm))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Copied {
 		i--
 		if m.Copied {
@@ -3553,6 +3582,12 @@ func (m *BarredNode) SizeVT() (n int) {
 	if m.NoticedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoticedAt))
 	}
+	if len(m.Prefixes) > 0 {
+		for _, s := range m.Prefixes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3565,6 +3600,9 @@ func (m *AcceptLossRequest) SizeVT() (n int) {
 	_ = l
 	if m.IfNoneSince != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfNoneSince))
+	}
+	if m.LeasesEnded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4264,6 +4302,12 @@ func (m *Aside) SizeVT() (n int) {
 	}
 	if m.Copied {
 		n += 2
+	}
+	if m.CommittedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedTerm))
+	}
+	if m.CommittedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6939,6 +6983,38 @@ func (m *BarredNode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Prefixes = append(m.Prefixes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7009,6 +7085,26 @@ func (m *AcceptLossRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasesEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeasesEnded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11293,6 +11389,44 @@ func (m *Aside) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Copied = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedTerm", wireType)
+			}
+			m.CommittedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedIndex", wireType)
+			}
+			m.CommittedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -114,7 +114,7 @@ type Lease struct {
 	Promoting bool `protobuf:"varint,174,opt,name=promoting,proto3" json:"promoting,omitempty"`
 	// It is paused and unled, and its last holder may be about to take it back. To resume now would be to fail over.
 	HolderExpected bool `protobuf:"varint,175,opt,name=holder_expected,json=holderExpected,proto3" json:"holder_expected,omitempty"`
-	// When asked to explain, in a cluster that was restored: how long ago that was, by the leader's wall clock. What had been written since the backup is lost.
+	// When asked to explain, in a cluster that was restored or has waited out a lost history: how long ago that began, by the leader's wall clock. Writes from before may be lost.
 	RestoredAgo   *durationpb.Duration `protobuf:"bytes,176,opt,name=restored_ago,json=restoredAgo,proto3" json:"restored_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

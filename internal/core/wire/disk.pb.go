@@ -1338,9 +1338,11 @@ func (x *RaiseRevision) GetRevision() uint64 {
 
 // AcceptLoss lifts every bar, and takes the revision past those of the history that was lost.
 type AcceptLoss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	IfNoneSince   uint64                 `protobuf:"varint,2,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revision    uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	IfNoneSince uint64                 `protobuf:"varint,2,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
+	// Leases of that history may still be running.
+	Embargo       bool `protobuf:"varint,3,opt,name=embargo,proto3" json:"embargo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,7 +1391,14 @@ func (x *AcceptLoss) GetIfNoneSince() uint64 {
 	return 0
 }
 
-// LiftEmbargo lets a restored cluster grant again, once the longest ttl has passed.
+func (x *AcceptLoss) GetEmbargo() bool {
+	if x != nil {
+		return x.Embargo
+	}
+	return false
+}
+
+// LiftEmbargo lets a cluster grant again, once the longest ttl has passed since a restore or an accepted loss.
 type LiftEmbargo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1672,7 +1681,7 @@ type Head struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Applied  *EntryID               `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The state came from a backup, and leases that it does not know may still be running.
+	// The state came from a backup, or a loss was accepted, and leases that it does not know may still be running.
 	Embargo bool `protobuf:"varint,3,opt,name=embargo,proto3" json:"embargo,omitempty"`
 	// When that backup was taken.
 	BackupTakenAtUnix int64 `protobuf:"varint,4,opt,name=backup_taken_at_unix,json=backupTakenAtUnix,proto3" json:"backup_taken_at_unix,omitempty"`
@@ -1686,7 +1695,7 @@ type Head struct {
 	UnretiredAt uint64       `protobuf:"varint,170,opt,name=unretired_at,json=unretiredAt,proto3" json:"unretired_at,omitempty"`
 	Rebalancing *Rebalancing `protobuf:"bytes,160,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	Orders      *Orders      `protobuf:"bytes,171,opt,name=orders,proto3" json:"orders,omitempty"`
-	// The first revision after a restore, once an accepted loss has moved first_revision on.
+	// The revision at which the last embargo began. It is zero if that is first_revision, and was a restore's.
 	RestoredAt uint64 `protobuf:"varint,320,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// From first_revision on, etcd's locks are served only under the prefixes that an operator has opened.
 	Shut          bool `protobuf:"varint,330,opt,name=shut,proto3" json:"shut,omitempty"`
@@ -3194,7 +3203,9 @@ type Identity struct {
 	// The last configuration entry that it has applied. The log stores a commit index only with later entries.
 	CommitHint *EntryID `protobuf:"bytes,6,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
 	// The Census whose answer began its run, while that has no seat. It is of use only to a process that goes on with the same run.
-	Census        []byte `protobuf:"bytes,7,opt,name=census,proto3" json:"census,omitempty"`
+	Census []byte `protobuf:"bytes,7,opt,name=census,proto3" json:"census,omitempty"`
+	// The id of the volume on which it last had a seat, or zero if that had none.
+	Volume        uint64 `protobuf:"fixed64,8,opt,name=volume,proto3" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3269,6 +3280,13 @@ func (x *Identity) GetCensus() []byte {
 		return x.Census
 	}
 	return nil
+}
+
+func (x *Identity) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
 }
 
 // HighWater is what a server has been known to hold on disk. A disk with less has forgotten.
@@ -3966,11 +3984,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0eEndUnconfirmed\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"L\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"f\n" +
 	"\n" +
 	"AcceptLoss\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
-	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\"\x13\n" +
+	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\x12\x18\n" +
+	"\aembargo\x18\x03 \x01(\bR\aembargo\"\x13\n" +
 	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\x88\x04\n" +
 	"\x04Step\x12\"\n" +
 	"\fkeeps_voters\x18\xab\x01 \x01(\bR\vkeepsVoters\x12*\n" +
@@ -4159,7 +4178,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0fKeyspaceSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x17\n" +
-	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\x80\x02\n" +
+	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\x98\x02\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -4168,7 +4187,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\x125\n" +
 	"\vcommit_hint\x18\x06 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
 	"commitHint\x12\x16\n" +
-	"\x06census\x18\a \x01(\fR\x06censusJ\x04\b\x05\x10\x06\"\x81\x01\n" +
+	"\x06census\x18\a \x01(\fR\x06census\x12\x16\n" +
+	"\x06volume\x18\b \x01(\x06R\x06volumeJ\x04\b\x05\x10\x06\"\x81\x01\n" +
 	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -1719,6 +1719,16 @@ func (m *AcceptLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Embargo {
+		i--
+		if m.Embargo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IfNoneSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfNoneSince))
 		i--
@@ -3593,6 +3603,12 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Volume != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Volume))
+		i--
+		dAtA[i] = 0x41
+	}
 	if len(m.Census) > 0 {
 		i -= len(m.Census)
 		copy(dAtA[i:], m.Census)
@@ -4524,6 +4540,9 @@ func (m *AcceptLoss) SizeVT() (n int) {
 	if m.IfNoneSince != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfNoneSince))
 	}
+	if m.Embargo {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5272,6 +5291,9 @@ func (m *Identity) SizeVT() (n int) {
 	l = len(m.Census)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Volume != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8791,6 +8813,26 @@ func (m *AcceptLoss) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Embargo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Embargo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13281,6 +13323,16 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				m.Census = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volume", wireType)
+			}
+			m.Volume = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Volume = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

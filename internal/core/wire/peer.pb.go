@@ -597,6 +597,8 @@ type Gossip struct {
 	Old bool `protobuf:"varint,88,opt,name=old,proto3" json:"old,omitempty"`
 	// An operator has said that its disk is not.
 	AcceptsRisk bool `protobuf:"varint,89,opt,name=accepts_risk,json=acceptsRisk,proto3" json:"accepts_risk,omitempty"`
+	// Its disk is on another volume than when it last had a seat, so the original may be elsewhere.
+	Moved bool `protobuf:"varint,360,opt,name=moved,proto3" json:"moved,omitempty"`
 	// The servers that the sender has lately heard from.
 	Hears []uint64 `protobuf:"fixed64,40,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	// Those of them whose probes do not come, and whether it sends the receiver its own.
@@ -834,6 +836,13 @@ func (x *Gossip) GetOld() bool {
 func (x *Gossip) GetAcceptsRisk() bool {
 	if x != nil {
 		return x.AcceptsRisk
+	}
+	return false
+}
+
+func (x *Gossip) GetMoved() bool {
+	if x != nil {
+		return x.Moved
 	}
 	return false
 }
@@ -1420,7 +1429,9 @@ type CensusAnswer struct {
 	// Earlier runs of which this one had forgotten nothing, since only answers came between them. The eldest is first.
 	Forebears []uint64 `protobuf:"fixed64,6,rep,packed,name=forebears,proto3" json:"forebears,omitempty"`
 	// By server, a run that the censuses of those answers asked, and that the one now asked may not descend from. It is 2 if there are several.
-	Doubted       map[uint64]uint64 `protobuf:"bytes,7,rep,name=doubted,proto3" json:"doubted,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Doubted map[uint64]uint64 `protobuf:"bytes,7,rep,name=doubted,proto3" json:"doubted,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// As in Gossip.
+	Moved         bool `protobuf:"varint,8,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1513,13 @@ func (x *CensusAnswer) GetDoubted() map[uint64]uint64 {
 		return x.Doubted
 	}
 	return nil
+}
+
+func (x *CensusAnswer) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 // For how long a node has been silent while the cluster served, under this leader and those just before it.
@@ -2200,7 +2218,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb2\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xc9\x12\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -2225,7 +2243,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06census\x18V \x01(\v2\x13.tenure.wire.CensusR\x06census\x12!\n" +
 	"\fwants_census\x18W \x01(\bR\vwantsCensus\x12\x10\n" +
 	"\x03old\x18X \x01(\bR\x03old\x12!\n" +
-	"\faccepts_risk\x18Y \x01(\bR\vacceptsRisk\x12\x14\n" +
+	"\faccepts_risk\x18Y \x01(\bR\vacceptsRisk\x12\x15\n" +
+	"\x05moved\x18\xe8\x02 \x01(\bR\x05moved\x12\x14\n" +
 	"\x05hears\x18( \x03(\x06R\x05hears\x12\x16\n" +
 	"\x06misses\x185 \x03(\x06R\x06misses\x12\x16\n" +
 	"\x06probes\x186 \x01(\bR\x06probes\x12\x1f\n" +
@@ -2319,7 +2338,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vCensusBasis\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12,\n" +
 	"\x06logged\x18\x02 \x01(\v2\x14.tenure.wire.EntryIDR\x06logged\x12\x18\n" +
-	"\apassing\x18\x03 \x03(\x06R\apassing\"\xc0\x02\n" +
+	"\apassing\x18\x03 \x03(\x06R\apassing\"\xd6\x02\n" +
 	"\fCensusAnswer\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
@@ -2327,7 +2346,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\tabandoned\x18\x04 \x03(\v2\x16.tenure.wire.AbandonedR\tabandoned\x12\x10\n" +
 	"\x03old\x18\x05 \x01(\bR\x03old\x12\x1c\n" +
 	"\tforebears\x18\x06 \x03(\x06R\tforebears\x12@\n" +
-	"\adoubted\x18\a \x03(\v2&.tenure.wire.CensusAnswer.DoubtedEntryR\adoubted\x1a:\n" +
+	"\adoubted\x18\a \x03(\v2&.tenure.wire.CensusAnswer.DoubtedEntryR\adoubted\x12\x14\n" +
+	"\x05moved\x18\b \x01(\bR\x05moved\x1a:\n" +
 	"\fDoubtedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"A\n" +

@@ -30,6 +30,9 @@ const (
 // introduced has the version of each field and enum value that came after Oldest, by a name such as "tenure.wire.Command.warn".
 // That is enough to keep it out of the log until the cluster is at that version.
 var introduced = map[protoreflect.FullName]uint32{
+	"tenure.v1.BarredNode.prefixes":  10,
+	"tenure.wire.AcceptLoss.embargo": 10,
+
 	"tenure.v1.RetireRequest.before_deleting": 10,
 
 	"tenure.v1.Call.accept_shard_loss":     10,

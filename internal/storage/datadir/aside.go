@@ -291,6 +291,7 @@ func (d *Dir) surveyState(a *aside) error {
 	a.Config = max(a.Config, config.Number)
 	a.Term = head.Applied.GetTerm()
 	a.Index = head.Applied.GetIndex()
+	a.CommittedTerm, a.CommittedIndex = a.Term, a.Index
 	return nil
 }
 
@@ -328,6 +329,9 @@ func (d *Dir) surveySalvage(a *aside, applied *wire.EntryID) error {
 	log, err := raftlog.Salvage(d.disk, d.path(a.Directory, logDir), applied)
 	a.Config = max(a.Config, state.SteppedFrom(log.Entries)) // A directory of format 5 has no note of them.
 	for _, e := range log.Entries {
+		if e.GetIndex() == log.Commit {
+			a.CommittedTerm, a.CommittedIndex = e.GetTerm(), e.GetIndex()
+		}
 		if e.GetIndex() > a.Index {
 			a.Term = e.GetTerm()
 			a.Index = e.GetIndex()

@@ -166,6 +166,9 @@ func (d *Dir) openData() error {
 	if err := d.checkSeal(file); err != nil {
 		return err
 	}
+	if err := d.keepNotedWrites(file); err != nil {
+		return err
+	}
 	log, err := raftlog.Open(d.watched(), d.path(dataDir, logDir))
 	if err != nil {
 		return err
@@ -187,7 +190,19 @@ func (d *Dir) openData() error {
 	if err := d.saveIdentity(file.Identity); err != nil {
 		return err
 	}
+	log.Mark(d.watch.start()) // The identity now has that number, which no caller is ever told.
 	return d.Testify()
+}
+
+// keepNotedWrites raises the identity's count of the log's writes to what the log's own notes show. It saves that, because opening the
+// log deletes the notes, and a second start would otherwise take a damaged log for sound.
+func (d *Dir) keepNotedWrites(file *wire.IdentityFile) error {
+	noted, err := raftlog.NotedWrites(d.disk, d.path(dataDir, logDir), file.Start)
+	if err != nil || noted <= file.LogWrites {
+		return err
+	}
+	file.LogWrites = noted
+	return d.writeIdentity(d.path(dataDir), file)
 }
 
 func (d *Dir) openState() error {

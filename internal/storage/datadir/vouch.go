@@ -91,7 +91,8 @@ func (d *Dir) reseal(home string) (*wire.Identity, error) {
 	if err := d.disk.SyncTree(d.root); err != nil {
 		return nil, fmt.Errorf("sync %s, and keep the original until that succeeds: %w", d.root, err)
 	}
-	file.Start = 0 // No witness has seen where the copy has been.
+	file.Start = 0           // No witness has seen where the copy has been.
+	file.Identity.Volume = 0 // The original will never run, so a census need not fear it.
 	return file.Identity, d.writeIdentity(d.path(home), file)
 }
 
@@ -107,11 +108,16 @@ func (d *Dir) checkIsCopy(file *wire.IdentityFile) error {
 }
 
 // verify checks all that a start would, but for the seal, and every block that a start would leave for later.
-// It changes nothing.
+// It changes nothing on the disk.
 func (d *Dir) verify(home string, file *wire.IdentityFile) error {
 	if err := d.checkVerdict(home); err != nil {
 		return err
 	}
+	noted, err := raftlog.NotedWrites(d.disk, d.path(home, logDir), file.Start)
+	if err != nil {
+		return err
+	}
+	file.LogWrites = max(file.LogWrites, noted)
 	log, err := raftlog.OpenReadOnly(d.disk, d.path(home, logDir))
 	if err != nil {
 		return err

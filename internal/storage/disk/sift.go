@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,6 +65,23 @@ func (d Disk) siftFile(path string, starts [][]byte, use func(Sifted)) error {
 		return err
 	}
 	return siftWriteAhead(f, uint32(number), use)
+}
+
+// LastWriteAhead returns the bytes of a database's newest write-ahead file, the only one whose end Pebble lets be damaged.
+func (d Disk) LastWriteAhead(dir string) ([]byte, error) {
+	names, err := d.FS.List(dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != writeAheadExt })
+	if len(names) == 0 {
+		return nil, Judge(err)
+	}
+	byNumber := func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
+	f, err := d.FS.Open(d.FS.PathJoin(dir, slices.MaxFunc(names, byNumber)))
+	if err != nil {
+		return nil, Judge(err)
+	}
+	defer f.Close()
+	content, err := io.ReadAll(f)
+	return content, Judge(err)
 }
 
 func siftTable(f vfs.File, starts [][]byte, use func(Sifted)) error {

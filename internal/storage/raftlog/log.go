@@ -33,6 +33,7 @@ type Log struct {
 	db   *pebble.DB
 	disk disk.Disk
 	dir  string
+	mark uint64 // See notes.go.
 
 	// cutting is held while the base moves, and shared by whatever needs it to stay.
 	cutting sync.RWMutex
@@ -135,10 +136,10 @@ func (l *Log) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool)
 	return l.commit(b, t, sync)
 }
 
-// batchSize is room for the entries and a tail, so that a batch is not copied as it grows.
+// batchSize is room for the entries, a tail and a note, so that a batch is not copied as it grows.
 func batchSize(entries []*raftpb.Entry) int {
 	const recordOverhead = 80
-	size := 2 * recordOverhead
+	size := 2*recordOverhead + noteSize
 	for _, e := range entries {
 		size += recordOverhead + len(e.Data)
 	}
@@ -157,6 +158,11 @@ func (l *Log) commit(b *pebble.Batch, t tail, sync bool) error {
 	t.write++
 	if err := b.Set(key(t.last.index, t.write), t.encode(), nil); err != nil {
 		return err
+	}
+	if l.mark != 0 {
+		if err := b.LogData(note(l.mark, l.SyncedWrites()), nil); err != nil {
+			return err
+		}
 	}
 	if err := b.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
 		return fmt.Errorf("write the log up to entry %d: %w", t.last.index, err)

@@ -12,7 +12,8 @@ import (
 
 const waitingAdvice = `A server that is waiting has restarted, and nothing vouches that its disk is not an older one. Those that it waits for may have
 the only copy of what it has forgotten. Start them, and the cluster carries on by itself. If they will not return, and you are sure
-that no disk here has been rolled back or put back from a snapshot, run ` + "`tenure cluster accept-risk`" + `.
+that no disk here has been rolled back or put back from a snapshot, run ` + "`tenure cluster accept-risk`" + `. Servers that have moved
+at once wait for their earlier volumes: run it when you are sure that those have no later writes, and will never start again.
 `
 
 func awaitsOthers(f operator.Finding) bool { return len(f.GetAwaits()) > 0 }

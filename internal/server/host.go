@@ -104,6 +104,7 @@ func (s *server) nextHost() (*host, error) {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
 	image.Run, image.Witnessed = s.dir.Run()
+	image.Volume = s.volume
 	if last := s.host.Load(); last != nil {
 		image.Trust = last.replica.Trust()
 	}
@@ -225,6 +226,12 @@ func (h *host) fail(doing string, err error) {
 }
 
 func (h *host) carryOut(out replica.Effects) {
+	// This is asked after the replica has taken its input. If the image is taken later still, these effects are what the machine
+	// went on to carry out the first time, and can only be repeated.
+	if h.resumed() {
+		h.ending = &ending{fault: errResumed}
+		return // As in a crash, callers lose their connections.
+	}
 	if out.NewRun != 0 {
 		if err := h.dir.BeginRun(out.NewRun); err != nil {
 			h.finish(&ending{fault: fmt.Errorf("tell the witness: %w", err)})

@@ -6,6 +6,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +17,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/timing"
+	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -56,5 +61,70 @@ func TestAnImageOfARunningServerBecomesASpare(t *testing.T) {
 	}
 	if now := original.awaitMember(t, running, o); now != id {
 		t.Errorf("the original had the id %x, and has %x", id, now)
+	}
+}
+
+// vmClock fakes the page that a hypervisor shares with its guest, and returns what resumes the machine.
+func vmClock(t *testing.T) (path string, resume func()) {
+	page := make([]byte, os.Getpagesize())
+	copy(page, "VCLK")
+	page[25] = 1 // It has a generation.
+	path = filepath.Join(t.TempDir(), "vmclock0")
+	disktest.Must(t, os.WriteFile(path, page, 0o600))
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	disktest.Must(t, err)
+	t.Cleanup(func() { f.Close() })
+	return path, func() {
+		_, err := f.WriteAt([]byte{1}, 104)
+		disktest.Must(t, err)
+	}
+}
+
+// The resumed server may have forgotten a write that only the absent one has, and its witness was in the image too.
+func TestAServerThatIsResumedFromAnImageMakesNoBareMajority(t *testing.T) {
+	memory, err := os.MkdirTemp("/dev/shm", "witness")
+	disktest.Must(t, err)
+	t.Cleanup(func() { os.RemoveAll(memory) })
+	host := fmt.Sprintf("127.250.%d.%d", rand.N(256), 1+rand.N(254))
+	var machines []*machine
+	var addresses []string
+	for i := range 3 {
+		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
+		m := newMachine(fmt.Sprint("s", i+1), addresses[i])
+		m.Disk, m.DataDir, m.WitnessDir = disk.Disk{}, t.TempDir(), memory
+		machines = append(machines, m)
+	}
+	absent, resumed := machines[0], machines[2]
+	var resume func()
+	resumed.VMClock, resume = vmClock(t)
+	absent.start(t)
+	machines[1].start(t)
+	running := resumed.start(t)
+	o, err := operator.Dial(client.Cluster{Servers: addresses}, patience)
+	disktest.Must(t, err)
+	defer o.Close()
+	_, err = o.Init(t.Context())
+	disktest.Must(t, err)
+	id := resumed.awaitMember(t, running, o)
+
+	absent.stop()
+	resume()
+	ctx, cancel := context.WithTimeout(running, patience)
+	defer cancel()
+	conn, err := o.Conn.Server(resumed.Listen)
+	disktest.Must(t, err)
+	// A server that its witness vouches for also waits, but only for a moment.
+	for waiting := time.Now(); time.Since(waiting) < 4*timing.RestartGrace; {
+		d, _ := pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})
+		if !slices.Contains(d.GetAwaits(), absent.Name) {
+			waiting = time.Now()
+		}
+		if operator.Pause(ctx, 20*time.Millisecond) != nil {
+			t.Fatalf("the resumed server is {%v}: %v", d, context.Cause(ctx))
+		}
+	}
+	absent.start(t)
+	if now := resumed.awaitMember(t, running, o); now != id {
+		t.Errorf("it had the id %x, and has %x", id, now)
 	}
 }

@@ -39,6 +39,7 @@ import (
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/snapshot"
+	"tenure/internal/storage/volume"
 	"tenure/internal/storage/witness"
 )
 
@@ -90,6 +91,7 @@ type Options struct {
 	Disk    disk.Disk
 	Witness datadir.Witness
 	Network Network
+	VMClock string // The path of the device that has the machine's witness.Generation.
 }
 
 // A Network has the ports that a server listens on, and those that it dials.
@@ -125,6 +127,9 @@ type server struct {
 	inbox    inbox
 	sessions sessionTable
 	poller   *sessions.Poller
+
+	volume  uint64      // The id of the data directory's.
+	resumed func() bool // Whether the machine has been resumed from an image of its memory since the witness was read.
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early only if the server cannot
@@ -133,8 +138,24 @@ func Run(ctx context.Context, opts Options) error {
 	log, closeLog := logqueue.New(cmp.Or(opts.Log, slog.Default()))
 	defer closeLog()
 	opts.Log = log
+	generation := witness.OpenGeneration(cmp.Or(opts.VMClock, "/dev/vmclock0"))
+	defer generation.Close()
+	for {
+		if err := runInGeneration(ctx, opts, generation); !errors.Is(err, errResumed) {
+			return err
+		}
+		log.Warn("this machine has been resumed from an image of its memory, so the server starts again as it would after a reboot")
+	}
+}
+
+// errResumed means that all which the server remembers may be old, its witness included.
+var errResumed = errors.New("the machine has been resumed from an image")
+
+// runInGeneration returns errResumed once the machine's generation has changed.
+func runInGeneration(ctx context.Context, opts Options, generation *witness.Generation) error {
+	began := generation.Read()
 	if opts.Disk.FS == nil {
-		folder, err := openWitness(opts)
+		folder, err := openWitness(opts, began)
 		if err != nil {
 			return err
 		} else if folder != nil {
@@ -150,6 +171,7 @@ func Run(ctx context.Context, opts Options) error {
 			return err
 		}
 		s.standIn = between
+		s.resumed = func() bool { return generation.Read() != began }
 		if err := s.serveOrMend(ctx, mended < maxMends); !errors.Is(err, errStateDamaged) {
 			return errors.Join(err, s.dir.Close())
 		}
@@ -171,11 +193,11 @@ func (s *server) rememberAddresses() (stop func()) {
 }
 
 // openWitness returns nil if none was asked for and the system has no place for one.
-func openWitness(opts Options) (*witness.Folder, error) {
+func openWitness(opts Options, generation uint64) (*witness.Folder, error) {
 	if err := disk.Real(opts.Log).MakeDir(opts.DataDir); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
-	folder, err := witness.Open(opts.WitnessDir, opts.DataDir, opts.Log)
+	folder, err := witness.Open(opts.WitnessDir, opts.DataDir, generation, opts.Log)
 	switch {
 	case err == nil:
 		return folder, nil
@@ -194,9 +216,10 @@ func open(opts Options) (s *server, err error) {
 	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
 		return nil, fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
 	}
-	s = &server{Options: opts, started: time.Now(), disk: opts.Disk, standIn: new(standIn)}
+	s = &server{Options: opts, started: time.Now(), disk: opts.Disk, standIn: new(standIn), resumed: func() bool { return false }}
 	if s.disk.FS == nil {
 		s.disk = disk.Real(s.Log)
+		s.volume = volume.ID(opts.DataDir)
 	}
 	s.disk.Log = s.Log
 	size, _ := s.disk.Space(opts.DataDir)

@@ -67,7 +67,7 @@ func (c Census) voters(o Outlook) []*pb.Server {
 
 // Hearsay is what a server knows of another, beside its answer.
 type Hearsay struct {
-	// Its data has been found damaged or old, and set aside. It is one of the minority of bad disks, and has nothing to tell.
+	// Its data has been found damaged or old, and set aside. It is one of the minority of bad disks, and knows of no commit that our log lacks.
 	Lost bool
 	// An operator has said that its disk is not an old one. Its answer is then as good as a seated run's.
 	Vouched bool
@@ -93,7 +93,13 @@ func (c Census) Closes(o Outlook, end *wire.EntryID, of func(id uint64) Hearsay)
 	}
 	// If more than a minority are plainly bad, the only copy of a write may be on a disk that nobody has asked.
 	sound := func(id uint64) bool { return c.Answers[id].GetEnd() != nil && !c.Answers[id].Old }
-	return !slices.ContainsFunc(c.voters(o), missing) && IsQuorum(o.Applied.Config(), sound)
+	return !slices.ContainsFunc(c.voters(o), missing) && IsQuorum(o.Applied.Config(), sound) && !c.MostMoved(o)
+}
+
+// MostMoved reports whether a majority has answered from snapshots on other volumes. Their originals may still have their seated runs,
+// and could not tell that the cluster had gone on without them. So only an operator can say that it may.
+func (c Census) MostMoved(o Outlook) bool {
+	return IsQuorum(o.Applied.Config(), func(id uint64) bool { return c.GetAnswers()[id].GetMoved() })
 }
 
 // strayed reports whether a newcomer has answered with entries of a later term than a log that ends so. It can neither stand nor

@@ -60,6 +60,8 @@ type Disk struct {
 	// The server's run, and whether that began before this process did (package hosting).
 	Run       uint64
 	Witnessed bool
+	// The id of the volume that it is on, which a snapshot of that does not share, or zero if there is none.
+	Volume uint64
 	// From the replica before in this same process.
 	Trust lifecycle.Trust
 }

@@ -81,7 +81,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		r.state = applier.New(env, disk.State)
 	}
 	r.disks = latency.New(env, r.peers, r.raft, r.state, disk.SyncTime)
-	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, BareMajority: opts.BareMajority, Witnessed: disk.Witnessed, Trust: disk.Trust})
+	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, BareMajority: opts.BareMajority, Witnessed: disk.Witnessed, Trust: disk.Trust, Volume: disk.Volume})
 	r.requests = requests.New(env, r.peers, r.life, r.disks, r.state, opts.Self.Name, cmp.Or(opts.Bounds, backpressure.DefaultBounds))
 	r.requests.MinTTL = cmp.Or(opts.MinTTL, pb.MinTTL)
 	if r.raft != nil {

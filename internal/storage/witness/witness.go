@@ -2,7 +2,7 @@
 //
 //	FOLDER/tenure-UID/ID:  start | next start | writes | run | SHA-256 of those, of the id, and of the setting
 //
-// The setting is the kernel's boot and the mount of the data directory's volume. So a file is worth nothing after a reboot, wherever
+// The setting is the kernel's boot, the machine's Generation and the mount of the data directory's volume. So a file is worth nothing after a reboot, wherever
 // it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. Nothing is ever synced.
 package witness
 
@@ -34,13 +34,16 @@ type Folder struct {
 }
 
 // Open takes a folder, or "" for the system's usual one. The data directory must exist.
-func Open(folder, dataDir string, log *slog.Logger) (*Folder, error) {
+func Open(folder, dataDir string, generation uint64, log *slog.Logger) (*Folder, error) {
 	if folder == "" {
 		folder = usualFolder()
 	}
 	setting, err := settingOf(dataDir)
 	if err != nil {
 		return nil, err
+	}
+	if generation != 0 {
+		setting += fmt.Sprint(" generation ", generation)
 	}
 	if err := outsideTheVolume(folder, dataDir); err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ var (
 
 func open(t *testing.T, folder string) *Folder {
 	t.Helper()
-	f, err := Open(folder, t.TempDir(), slog.New(slog.DiscardHandler))
+	f, err := Open(folder, t.TempDir(), 0, slog.New(slog.DiscardHandler))
 	if err != nil && outsideTheVolume(folder, t.TempDir()) != nil {
 		t.Skip("temporary files are on a volume whose mount cannot be seen")
 	}

@@ -24,6 +24,7 @@ type Disk struct {
 
 	start, writes uint64 // For the witness.
 	asides        []*pb.Aside
+	volume        uint64 // Its id, or zero if it has none.
 
 	state *store // As last flushed; nil until one is installed.
 	// It came from a backup. The directory's seal gives away a copy of the files, but not of the blocks.
@@ -82,7 +83,7 @@ func (d *Disk) install(s *store) {
 
 // load reads what a replica starts from.
 func (d *Disk) load() replica.Disk {
-	loaded := replica.Disk{Identity: d.Identity}
+	loaded := replica.Disk{Identity: d.Identity, Volume: d.volume}
 	if d.state == nil {
 		return loaded
 	}

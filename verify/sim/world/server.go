@@ -250,7 +250,10 @@ func (s *Server) setAside() {
 	s.disk.asides = old.asides
 	if c := old.Identity.Configuration; old.state != nil {
 		config := max(c.GetNumber(), state.SteppedFrom(old.Entries))
-		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: config, Copied: old.copied})
+		committed := max(old.Hard.GetCommit(), old.state.applied.Index)
+		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{
+			ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: config, Copied: old.copied, CommittedTerm: old.term(committed), CommittedIndex: committed,
+		})
 	}
 }
 

@@ -100,9 +100,15 @@ func (s *Server) Move() Image {
 	first := s.Freeze()
 	s.logf("moves to another machine")
 	s.witness = witness{}
+	if s.disk.volume != 0 {
+		s.NameVolume()
+	}
 	s.Start()
 	return first
 }
+
+// NameVolume gives the server's volume a new id from its next start. Each snapshot that it moves to then has another.
+func (s *Server) NameVolume() { s.disk.volume++ }
 
 // MoveBack stops the server, and leaves it on the machine that it had moved from, whose witness still vouches for the disk there.
 func (s *Server) MoveBack(first Image) {

@@ -101,7 +101,7 @@ func (l *Life) addAnswers(census *wire.Census, more map[uint64]*wire.CensusAnswe
 
 // answer ends the run. Whoever opened the census has ended its own, so to hold back could only leave both kinds short of a majority.
 func (l *Life) answer() {
-	question, answer := l.standing.question, &wire.CensusAnswer{Old: l.standing.old}
+	question, answer := l.standing.question, &wire.CensusAnswer{Old: l.standing.old, Moved: l.moved()}
 	l.speakForForebears(question, answer)
 	if l.raft != nil {
 		answer.Term = l.raft.Status().GetTerm()
@@ -161,7 +161,7 @@ func (l *Life) closeCensus() {
 func (l *Life) closes(c membership.Census) bool {
 	vouched := l.vouched(c)
 	hearsay := func(id uint64) membership.Hearsay {
-		return membership.Hearsay{Lost: l.peers.SetAside(id), Vouched: vouched[id], Ahead: l.lacks(l.peers.Get(id).Gossip.GetApplied())}
+		return membership.Hearsay{Lost: l.peers.SetAside(id) && !l.lacksAside(id), Vouched: vouched[id], Ahead: l.lacks(l.peers.Get(id).Gossip.GetApplied())}
 	}
 	return !l.raft.Reconfiguring() && c.Closes(l.raft.Outlook(), l.raft.End(), hearsay)
 }
@@ -305,11 +305,11 @@ func (l *Life) awaitedForOurLog() bool {
 // expectedCensus is the one that we would open, with the answers that gossip leads us to expect.
 func (l *Life) expectedCensus() membership.Census {
 	c := &wire.Census{Asked: map[uint64]uint64{l.env.ID: l.env.Run}, Eldest: map[uint64]uint64{}, Basis: l.raft.Outlook().Basis()}
-	c.Answers = map[uint64]*wire.CensusAnswer{l.env.ID: {Run: l.env.Run, End: l.raft.End(), Old: l.standing.old, Forebears: l.forebears()}}
+	c.Answers = map[uint64]*wire.CensusAnswer{l.env.ID: {Run: l.env.Run, End: l.raft.End(), Old: l.standing.old, Moved: l.moved(), Forebears: l.forebears()}}
 	for _, s := range l.peers.Applied().Servers {
 		if g := l.peers.Get(s.Id).Gossip; s.Id != l.env.ID && l.couldAnswer(s.Id) {
 			c.Asked[s.Id] = g.Run
-			c.Answers[s.Id] = &wire.CensusAnswer{Run: g.Run, End: g.LogEnd, Old: g.Old, Forebears: g.Forebears}
+			c.Answers[s.Id] = &wire.CensusAnswer{Run: g.Run, End: g.LogEnd, Old: g.Old, Moved: g.Moved, Forebears: g.Forebears}
 		} else if s.Id != l.env.ID { // It may return, and make up for one that dies before it has answered.
 			c.Asked[s.Id] = l.raft.Outlook().Seat(s.Id)
 		}
@@ -353,6 +353,9 @@ func (l *Life) hasAsked(another membership.Census) bool {
 	}
 	return true
 }
+
+// lacksAside reports whether a server has set aside a committed entry that our log lacks. If no answer has it, another disk is old.
+func (l *Life) lacksAside(id uint64) bool { return l.raft.End().Before(l.peers.CommittedAside(id)) }
 
 // excused reports whether a server is known to have no data that it could speak for.
 func (l *Life) excused(id uint64) bool {

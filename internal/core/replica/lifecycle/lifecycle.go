@@ -48,6 +48,8 @@ type Life struct {
 
 	// Its run began before this process did.
 	witnessed bool
+	// The ids of the volume that it is on, and of the one on which it last had a seat. They differ only if both are known.
+	volume, seatedOn uint64
 
 	stage    pb.Description_Stage
 	ended    bool
@@ -87,6 +89,7 @@ type Options struct {
 	Self                    *pb.Server
 	BareMajority, Witnessed bool
 	Trust                   Trust
+	Volume                  uint64
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, disks *latency.Gauge, identity *wire.Identity, opts Options) *Life {
@@ -97,6 +100,13 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, witnessed: opts.Witnessed, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{adriftSince: mono.Never, dueSince: mono.Never},
 		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration, savedHint: identity.CommitHint,
+	}
+	if l.volume = opts.Volume; l.volume != 0 {
+		l.seatedOn = cmp.Or(identity.Volume, l.volume)
+	}
+	if l.moved() && raft != nil {
+		env.Note(slog.LevelWarn, "this server's data is on another volume than before; if most servers have moved at once they wait, "+
+			"so see that their earlier volumes can never start, and then run `tenure cluster accept-risk`")
 	}
 	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
@@ -339,7 +349,7 @@ func (l *Life) Tick() {
 }
 
 func (l *Life) save() {
-	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED, CommitHint: l.savedHint}
+	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED, CommitHint: l.savedHint, Volume: l.seatedOn}
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
 		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Seated: mark.Seated})

@@ -63,7 +63,22 @@ func (l *Life) Awaited() []string {
 	if expected := l.expectedCensus(); !l.hasAsked(expected) {
 		census = expected
 	}
-	return l.voters(func(id uint64) bool { return census.Exceeds(id, l.raft.End()) || census.Answers[id].GetOld() })
+	if census.MostMoved(l.raft.Outlook()) {
+		return l.originals(census)
+	}
+	return l.voters(func(id uint64) bool {
+		return census.Exceeds(id, l.raft.End()) || census.Answers[id].GetOld() || l.lacksAside(id)
+	})
+}
+
+// originals names the disks that voters have moved from, perhaps this one's too.
+func (l *Life) originals(c membership.Census) (names []string) {
+	for _, s := range l.peers.Applied().Servers {
+		if c.Answers[s.Id].GetMoved() {
+			names = append(names, s.Name+"'s earlier volume")
+		}
+	}
+	return names
 }
 
 // deniesSeat reports whether a server that may know better than we do gives this run no seat.

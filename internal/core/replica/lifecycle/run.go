@@ -29,6 +29,9 @@ type standing struct {
 // seated reports whether our own log gives this run the seat.
 func (l *Life) seated() bool { return l.raft != nil && l.raft.Outlook().Seat(l.env.ID) == l.env.Run }
 
+// moved reports whether the disk is on another volume than when it last had a seat. It is then a snapshot, whose original may still be there.
+func (l *Life) moved() bool { return l.seatedOn != l.volume }
+
 // hearOfRun takes what gossip says of our run.
 func (l *Life) hearOfRun(g *wire.Gossip) {
 	l.hearCensus(g)
@@ -98,6 +101,7 @@ func (l *Life) noteSeat() {
 		}
 		s.waiting = false
 		s.old = false
+		l.seatedOn = l.volume
 		l.risk.once = false
 		l.opening.attempts = 0
 		l.opening.closed = 0
@@ -142,6 +146,7 @@ func (l *Life) tellRun(p *peers.Peer, g *wire.Gossip) {
 		g.Abandoned = l.raft.Abandoned()
 	}
 	g.Old = l.standing.old
+	g.Moved = l.moved()
 	g.WantsCensus = l.opening.wanted
 	g.AcceptsRisk = l.risk.accepted()
 	if l.raft != nil && l.peers.Applied().Server(p.ID) != nil {

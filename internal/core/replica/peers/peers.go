@@ -60,9 +60,10 @@ type Peer struct {
 	newestAt mono.Instant // When the last of them was.
 
 	// The last of those that was found to have another history, and when an envelope last went unheeded.
-	PartedBoot  uint64
-	partedClock int64 // What its clock read then.
-	shunnedAt   mono.Instant
+	PartedBoot     uint64
+	partedClock    int64  // What its clock read then...
+	partedRevision uint64 // ...and how far its history had got.
+	shunnedAt      mono.Instant
 
 	Heard bool
 	// When its last envelope came, and its last gossip.
@@ -273,7 +274,15 @@ func (t *Table) SpareBuild(id uint64) *pb.Build { return t.Get(id).stranger.GetB
 // SetAside reports whether that spare has set aside the server's data, and knew of no voters that we do not. Data that has lost
 // its id is taken for the server's if it is of this very configuration, in which that address had no other.
 // A copy of the directory shows nothing: its original may be whole, and seated. The spare may since have joined in a repair.
-func (t *Table) SetAside(id uint64) bool {
+func (t *Table) SetAside(id uint64) bool { return t.asideOf(id) != nil }
+
+// CommittedAside returns the last entry that such data knows to have been committed, which is none if there is no such data.
+func (t *Table) CommittedAside(id uint64) *wire.EntryID {
+	a := t.asideOf(id)
+	return &wire.EntryID{Term: a.GetCommittedTerm(), Index: a.GetCommittedIndex()}
+}
+
+func (t *Table) asideOf(id uint64) *pb.Aside {
 	last := t.known.Number
 	if !slices.ContainsFunc(t.known.Servers, func(s *pb.Server) bool { return s.Joining || s.Leaving }) {
 		last++ // The next only adds learners.
@@ -283,7 +292,12 @@ func (t *Table) SetAside(id uint64) bool {
 		return !a.Copied && (nameless || a.ServerId == id && a.Config <= last)
 	}
 	p := t.Get(id)
-	return slices.ContainsFunc(t.inPlaceOf(id, p.keeper, p.keeperAt).GetAsides(), theirs)
+	for _, a := range slices.Backward(t.inPlaceOf(id, p.keeper, p.keeperAt).GetAsides()) {
+		if theirs(a) {
+			return a
+		}
+	}
+	return nil
 }
 
 // Needed returns the last entry that no server is waiting for, given our own. Every server keeps the log after

@@ -1,0 +1,4 @@
+package volume
+
+// ID is zero, since only Linux shows the ids of volumes.
+func ID(string) uint64 { return 0 }

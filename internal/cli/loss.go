@@ -9,9 +9,10 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/mono"
 )
 
-const lossAdvice = `Acknowledged writes may be missing, and tokens may be issued twice. If servers were put back to an earlier disk or image, stop them
+const lossAdvice = `Acknowledged writes may be missing, so no shard of those nodes' certificates is granted. If servers were put back to an earlier disk or image, stop them
 and bring back those that have the rest. If that history is gone for good, run ` + "`tenure cluster accept-loss`" + `.
 `
 
@@ -39,14 +40,18 @@ func describeOtherHistories(status *pb.StatusResponse) string {
 	if len(addresses) == 0 {
 		return ""
 	}
-	return "\nHISTORY IS LOST: the cluster lacks what was committed at " + strings.Join(addresses, ", ") + ".\n" +
+	return "\nHISTORY IS LOST: the cluster lacks what was committed at " + strings.Join(addresses, ", ") + ", so it grants no shard.\n" +
 		"To keep that, and give up what was written since, stop every server and run `tenure recover` there.\n" +
 		"To give it up, run `tenure cluster accept-loss`. If you only empty such a server, its tokens are issued again.\n"
 }
 
-type clusterAcceptLoss struct{}
+type clusterAcceptLoss struct {
+	// LeasesEnded gains the minute for which nothing is granted after an acceptance. It is off because a lease of the lost history
+	// may still run. Turn it on when that history has been stopped for long enough, or a node has only lied. See journal/bug-acceptance-has-gaps.md.
+	LeasesEnded bool `env:"-" help:"Grant at once, and not after a minute. This is your word that the lost history has been stopped for your longest ttl and --promote-time, or never existed."`
+}
 
-func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
+func (c clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	began := time.Now()
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
@@ -55,7 +60,7 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	if status.LostHistory == nil && len(status.OtherHistories) == 0 {
 		return errors.New("no node is barred, and no running server has another history, so there is no loss to accept; `tenure cluster status` says how the cluster is")
 	}
-	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision})
+	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision, LeasesEnded: c.LeasesEnded})
 	if err != nil {
 		return err
 	}
@@ -68,6 +73,9 @@ func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operat
 	text := fmt.Sprintf("every new token is above %d", accepted.Revision)
 	if status.LostHistory != nil {
 		text = count(status.LostHistory.Barred, "node") + " may register again, and " + text
+	}
+	if !c.LeasesEnded {
+		text += fmt.Sprintf("\nnothing is granted for %.0f s, until every lease of the lost history has run out", mono.AtLeast(pb.MaxTTL).Seconds())
 	}
 	return p.print(accepted, text)
 }

@@ -21,6 +21,8 @@ const (
 	sleeper  = "sleeper"
 
 	drainedIntruder = intruder + "drained"
+	// It claims that history is lost, which stops every grant of its certificate's shards. So those are its own.
+	aheadIntruder, aheadPrefix = intruder + "ahead", "ahead/"
 )
 
 var (
@@ -28,6 +30,7 @@ var (
 	offeredShards  = numbered("offered/", 16) // Their candidates stand once, at the start.
 	wideShards     = numbered("wide/", 4096)  // The most that one Accept may name.
 	dormantShards  = numbered("dormant/", 300)
+	aheadShards    = numbered(aheadPrefix, 4)
 
 	bidderNames = numbered("bidder", bidders)
 )
@@ -231,7 +234,7 @@ func intruders(operator caller) []func(context.Context) {
 	drained.standFor(offeredShards, false)
 	ahead.seenRevision = 1 << 60
 	return []func(context.Context){unfit.beat, declining.beat, drained.beat, stranger.intrude(offeredShards), unfit.intrude(offeredShards),
-		declining.intrude(declinedShards), drained.intrude(slices.Concat(offeredShards, openShards)), ahead.intrude(openShards)}
+		declining.intrude(declinedShards), drained.intrude(slices.Concat(offeredShards, openShards)), ahead.intrude(aheadShards)}
 }
 
 func (a *acceptor) intrude(shards []string) func(context.Context) {

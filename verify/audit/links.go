@@ -20,7 +20,11 @@ func (c *cluster) authority() string { return filepath.Join(c.dir, "data", "cert
 
 // issue makes a certificate, and returns the configuration that presents it.
 func issue(authority, role, name string) *tls.Config {
-	run("", *program, "certs", "issue", role, name, "--dir", authority, "--all-shards")
+	shards := "--all-shards"
+	if name == aheadIntruder {
+		shards = "--prefix=" + aheadPrefix
+	}
+	run("", *program, "certs", "issue", role, name, "--dir", authority, shards)
 	config, err := client.LoadTLS(filepath.Join(authority, role+"-"+name))
 	must(err)
 	return config

@@ -54,8 +54,9 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 	var lostToken uint64
 	var stamp string
 	var router *client.Router
+	var held *process
 	c.losing(func() {
-		c.holding("held", 1)
+		held = c.holding("held", 1)
 		eventually(t, "a promotion", func() bool { return hooks("held promote") > 0 })
 		node := must(client.Join(within(t, patience), restarting))
 		lostToken = must(node.Acquire(within(t, patience), "x")).Token()
@@ -65,12 +66,14 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 		router = must(conn.Router(within(t, patience), ""))
 		t.Cleanup(router.Close)
 		stamp = curl{t: t}.ask(c, "node/register", object{"node": "plain", "request_id": 1}).header.Get(pb.StampHeader)
+		held.freeze() // Once it has called, nothing is granted.
 	})
 	bystander, lease := c.holder("bystander", time.Minute)
 	for range lostToken + 10 {
 		must(lease.Put(t.Context(), "k", nil))
 	}
 
+	held.thaw()
 	joined := make(chan *client.Node, 1)
 	go func() {
 		node, _ := client.Join(t.Context(), restarting)
@@ -78,6 +81,9 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 	}()
 	eventually(t, "the plain caller to be refused", func() bool { return c.registerWithStamp(stamp).body["history_lost"] == true })
 	c.bars(3)
+	if _, err := bystander.Acquire(within(t, patience), "x"); err == nil || !strings.Contains(err.Error(), "lost history") {
+		t.Errorf("a node that knows of no loss asks for a shard, and is told %v", err)
+	}
 	promotions := hooks("held promote")
 	c.tenure("cluster", "status").succeeds(`HISTORY IS LOST.*3 nodes`, "held was told of revision", "accept-loss")
 	leader, _ := c.roles()
@@ -87,7 +93,7 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 		return strings.Contains(string(must(io.ReadAll(metrics.Body))), "\ntenure_barred_nodes 3\n")
 	})
 
-	c.tenure("cluster", "accept-loss").succeeds("3 nodes may register again")
+	c.tenure("cluster", "accept-loss", "--leases-ended").succeeds("3 nodes may register again")
 	c.tenure("cluster", "accept-loss").fails("no node is barred")
 	c.registerWithStamp(stamp).ok()
 	node := await(t, "the restarted node to join", joined)
@@ -103,6 +109,28 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 	stillHeld(t, lease)
 	check(t, bystander.Err())
 	c.bars(0)
+}
+
+func TestALossStopsGrantsWhereItShowsAndThenEverywhere(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	c.settles(c.servers...)
+	told := client.Config{Name: "told", Margin: client.NoMargin, Cluster: c.reach(certs.Node, "told")}
+	told.Cluster.TLS = must(client.LoadTLS(c.issue(certs.Request{Role: certs.Node, Name: "told", Prefixes: []string{"theirs/"}})))
+	c.losing(func() {
+		node := must(client.Join(within(t, patience), told))
+		t.Cleanup(node.Drop)
+		must(node.Acquire(within(t, patience), "theirs/1"))
+	})
+	c.bars(1)
+	other, _ := c.holder("ours/1", time.Minute)
+	refused := func(shard, why string) {
+		if _, err := other.Acquire(within(t, patience), shard); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("a node asks for %s, and is told %v", shard, err)
+		}
+	}
+	refused("theirs/1", "waits for an operator")
+	c.tenure("cluster", "accept-loss").succeeds("nothing is granted for 61 s")
+	refused("ours/2", "until every earlier lease has run out")
 }
 
 func TestAStampThatIsNotTheClustersRaisesNoAlarm(t *testing.T) {

@@ -37,8 +37,9 @@ type intents struct {
 	// theirs is one that is being waited out. A lease that lapses and resumes does not begin the wait again.
 	theirs      uint64
 	theirsUntil client.Instant
-	// lostUntil is when any that a restore has lost will be over. It is zero until the cluster has been asked.
-	lostUntil client.Instant
+	// lostUntil is when any that a restore or a lost history has hidden will be over. The cluster's word on that holds until
+	// askAgainAt, since it grants nothing for the longest ttl after it has accepted a loss.
+	lostUntil, askAgainAt client.Instant
 }
 
 // declare returns once no other database can come to lead, and later holders have been warned that this one may.
@@ -106,9 +107,9 @@ func (db database) undoTime() time.Duration {
 	return checkEvery + checkTries*db.DemoteTime + db.StopTime
 }
 
-// heedRestore waits out an intent that a backup may be too old to have. Its times are lost with it, so they are taken to be ours.
+// heedRestore waits out an intent that a backup may be too old to have, or that was in a lost history. Its times are lost with it, so they are taken to be ours.
 func (k *keeper) heedRestore(ctx context.Context, db database, lease *client.Lease) error {
-	if k.intents.lostUntil == 0 && !db.StopIsFinal {
+	if now := client.Now(); now >= k.intents.askAgainAt && !db.StopIsFinal {
 		var answer *pb.Answer
 		err := insist(ctx, lease, "ask whether the cluster was restored", func() (err error) {
 			answer, err = k.node.Do(lease.Context(), pb.CallOf(&pb.GetLeaseRequest{Shard: db.Shard, Explain: true}))
@@ -119,8 +120,9 @@ func (k *keeper) heedRestore(ctx context.Context, db database, lease *client.Lea
 		}
 		left := db.lostIntentLasts(answer.GetLease())
 		k.intents.lostUntil = client.Now().Add(left)
+		k.intents.askAgainAt = now.Add(mono.AtMost(pb.MaxTTL))
 		if left > 0 {
-			db.log().Warn("waiting: a promotion from before the cluster was restored may yet take effect", "for", left)
+			db.log().Warn("waiting: a promotion from before the cluster was restored, or lost history, may yet take effect", "for", left)
 		}
 	}
 	return k.waitOut(ctx, lease, k.intents.lostUntil)

@@ -7,7 +7,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
@@ -26,10 +25,12 @@ func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
 }
 
 func TestAPromotionOfALostHistoryIsWaitedOut(t *testing.T) {
-	bug, now := known.Bug(t, "acceptance-has-gaps"), time.Unix(1_800_000_000, 0)
+	now := time.Unix(1_800_000_000, 0)
 	db := database{Hooks: Hooks{PromoteTime: 90 * time.Second}}
-	accepted := &wire.Head{LossAcceptedAt: uint64(now.UnixMicro()), FirstRevision: uint64(now.UnixMicro())}
-	if left := db.lostIntentLasts(&pb.Lease{RestoredAgo: lease.NewTable(accepted).RestoredAgo(now)}); left < db.PromoteTime {
-		bug.Errorf("just after a loss has been accepted it waits for %v", left)
+	table := lease.NewTable(&wire.Head{})
+	acceptance, _ := table.AcceptanceOfLoss(&pb.AcceptLossRequest{}, now)
+	table.Apply(0, acceptance)
+	if left := db.lostIntentLasts(&pb.Lease{RestoredAgo: lease.NewTable(table.Head(nil)).RestoredAgo(now)}); left < db.PromoteTime {
+		t.Errorf("just after a loss has been accepted it waits for %v", left)
 	}
 }

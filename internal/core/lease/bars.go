@@ -16,9 +16,11 @@ const barredInStatus = 16
 // bars has the nodes that were told of history which the cluster lacks (package lineage). Their databases may have seen
 // tokens that the cluster is about to issue again, so they get nothing until an operator has accepted the loss.
 //
-// A bar goes by name, so that it outlasts the node's own memory. It touches no other node, since the claim may be a lie.
+// A bar goes by name, so that it outlasts the node's own memory. It also stops every grant of the shards that the node's certificate
+// is for, since the lost history may have granted those. It stops no others, because the claim may be a lie.
 type bars struct {
 	nodes      []*pb.BarredNode // By name. At most as many as the table may have nodes, though they need not be in it.
+	stopped    []pb.Prefixes    // The shards of those nodes. None includes a later one, so a fleet needs few.
 	acceptedAt uint64           // Where the last AcceptLoss put the revision.
 	liftedAt   *mono.Instant    // When this replica applied that, if it did.
 }
@@ -38,8 +40,30 @@ func (t *Table) LoadBar(record *pb.BarredNode) bool {
 	i, found := t.bars.find(record.Name)
 	if !found {
 		t.bars.nodes = slices.Insert(t.bars.nodes, i, record)
+		t.bars.stop(record.Prefixes)
 	}
 	return !found
+}
+
+func (b *bars) stop(shards pb.Prefixes) {
+	if !slices.ContainsFunc(b.stopped, func(p pb.Prefixes) bool { return p.Include(shards) }) {
+		b.stopped = append(b.stopped, shards)
+	}
+}
+
+// SetParted takes whether a server is running that has committed another history, whose loss has not been accepted. That one may have granted any shard.
+func (o *Office) SetParted(parted bool) { o.parted = parted }
+
+// Halted returns why nobody may be granted a shard, though it is vacant here: it may have a holder in another history.
+// It returns "" if there is no sign of that.
+func (o *Office) Halted(shard string) string {
+	switch {
+	case o.Embargoed():
+		return embargoed
+	case o.parted, slices.ContainsFunc(o.bars.stopped, func(p pb.Prefixes) bool { return p.Cover(shard) }):
+		return "the cluster has lost history in which the shard may have been granted, and waits for an operator; see `tenure cluster status`"
+	}
+	return ""
 }
 
 // bar also ends the node's incarnation, which has leases and candidacies in mind that this history may not have.
@@ -65,6 +89,9 @@ func (t *Table) acceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 		t.beginHistory(m.Revision)
 	} else {
 		t.revision = max(t.revision, Revision(m.Revision))
+	}
+	if m.Embargo {
+		t.restored.beginEmbargo(now)
 	}
 	answer := t.LossAnswer()
 	t.bars = bars{acceptedAt: t.Revision(), liftedAt: &now}
@@ -118,17 +145,25 @@ func (o *Office) Bar(c *pb.Call, seen uint64) bool {
 		return false
 	}
 	node, _ := c.Actor()
-	o.Propose(&wire.Command{Kind: &wire.Command_Bar{Bar: &pb.BarredNode{Name: node, SeenRevision: seen, NoticedAt: o.Revision()}}})
+	record := &pb.BarredNode{Name: node, SeenRevision: seen, NoticedAt: o.Revision()}
+	if o.rules >= wire.RulesOf10 { // Before that the log has no room for prefixes, and a bar stops every shard.
+		record.Prefixes = c.Within()
+	}
+	o.Propose(&wire.Command{Kind: &wire.Command_Bar{Bar: record}})
 	return true
 }
 
 // AcceptanceOfLoss returns the command for an operator's request. It goes by the wall clock, as a restore does, and not by what the
 // barred nodes tell of. They may lie, and the lost history may have had an acceptance of its own that none of them has seen.
 func (t *Table) AcceptanceOfLoss(r *pb.AcceptLossRequest, wall time.Time) (*wire.Command, *pb.Refusal) {
+	if !r.LeasesEnded && t.rules < wire.RulesOf10 {
+		return nil, pb.Refuse(pb.Reason_INVALID, "at its present version the cluster cannot wait out the leases of the lost history; run `tenure cluster upgrade` first, "+
+			"or wait until that history has been stopped for your longest ttl and --promote-time, and add --leases-ended")
+	}
 	revision, err := RevisionAfter(t.Revision()+1, 0, wall)
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_RESERVED, "the leader's wall clock reads %v, which is too early for revision %d; set it right, and restart that server", wall.UTC().Truncate(time.Second), t.Revision())
 	}
-	accept := &wire.AcceptLoss{Revision: revision, IfNoneSince: r.IfNoneSince}
+	accept := &wire.AcceptLoss{Revision: revision, IfNoneSince: r.IfNoneSince, Embargo: !r.LeasesEnded}
 	return &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: accept}}, nil
 }

@@ -116,3 +116,50 @@ func TestAReminderBehindABarCutsNoLeaseShort(t *testing.T) {
 		t.Errorf("a lease of a minute ends after %v", left)
 	}
 }
+
+func TestABarHaltsOnlyTheShardsOfItsCertificate(t *testing.T) {
+	for rules, haltsOthers := range map[uint32]bool{wire.RulesOf9: true, wire.RulesOf10: false} {
+		o := NewTable(&wire.Head{}).TakeOffice(0)
+		o.GoBy(rules)
+		call := pb.CallOf(&pb.HeartbeatRequest{Node: "n"})
+		call.Certificate = &pb.Certificate{Prefixes: []string{"a/", "b/"}}
+		o.Bar(call, 500)
+		bar := o.TakeProposals()[0]
+		o.Apply(0, bar)
+		loaded := NewTable(o.Head(nil))
+		loaded.LoadBar(bar.GetBar())
+		for _, o := range []*Office{o, loaded.TakeOffice(0)} {
+			if o.Halted("a/1") == "" || o.Halted("b/1") == "" || (o.Halted("c/1") != "") != haltsOthers {
+				t.Errorf("under rules %d, it has stopped %v", rules, o.bars.stopped)
+			}
+		}
+	}
+}
+
+func TestAnAcceptanceThatCannotWaitIsRefused(t *testing.T) {
+	o := barred(NewTable(&wire.Head{}), 500)
+	o.GoBy(wire.RulesOf9)
+	for _, ended := range []bool{false, true} {
+		if cmd, refusal := o.AcceptanceOfLoss(&pb.AcceptLossRequest{LeasesEnded: ended}, time.Unix(2e9, 0)); (refusal == nil) != ended || cmd.GetAcceptLoss().GetEmbargo() {
+			t.Errorf("if it is %v that the leases have ended, it proposes {%v}", ended, cmd)
+		}
+	}
+}
+
+// The embargo of a restore is due to end just as an acceptance is on its way through the log.
+func TestAnEarlierEmbargoEndsNoLaterOne(t *testing.T) {
+	o := NewTable(&wire.Head{Embargo: true, BackupTakenAtUnix: 1, FirstRevision: 1}).TakeOffice(0)
+	cmd, _ := o.AcceptanceOfLoss(&pb.AcceptLossRequest{}, time.Unix(2e9, 0))
+	o.Propose(cmd)
+	const acceptedAt = 2 * pb.MaxTTL
+	for _, since := range []time.Duration{0, pb.MaxTTL, pb.MaxTTL + 2*time.Second} {
+		now := mono.Instant(acceptedAt + since)
+		o.LiftEmbargo(now)
+		for _, cmd := range o.TakeProposals() {
+			o.Apply(now, cmd)
+		}
+		if o.Embargoed() != (since <= pb.MaxTTL) {
+			t.Errorf("%v after the acceptance, it is %v that there is an embargo", since, o.Embargoed())
+		}
+	}
+}

@@ -30,7 +30,7 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 	case r.RequestId != 0 && r.RequestId <= n.SpentAcquire:
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
 	case t.Embargoed():
-		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
+		return pb.Refuse(pb.Reason_RESERVED, embargoed).After(time.Second)
 	case n.Drained && (!s.FallsBackOn(n.ID) || t.former() && t.hasUndrained(s)): // Whether it is the last resort, only the leader can tell.
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 	}

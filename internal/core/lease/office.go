@@ -39,10 +39,12 @@ type Office struct {
 	flooring  map[Token]int   // The leases whose floors are on their way.
 	reaching  int             // Positions.
 	barring   map[string]int
-	lifting   bool
 	backlog   backlog
 	lateness  lateness
 	evictions evictions
+
+	embargoing int  // How many proposals that are not yet applied may begin or end an embargo.
+	parted     bool // See SetParted.
 
 	overdueFrom   int // Where EndOverdue goes on...
 	endingOverdue int // ...and how many of its proposals are not yet applied.
@@ -145,6 +147,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	case cmd.GetBar() != nil:
 		add(o.barring, cmd.GetBar().Name, by)
 		add(o.changing, cmd.GetBar().Name, by) // It ends the incarnation, so a reminder behind it would cut live leases short.
+	case cmd.GetAcceptLoss() != nil, cmd.GetLiftEmbargo() != nil:
+		o.embargoing += by
 	case cmd.GetRevoke() != nil:
 		o.countRevocation(cmd.GetRevoke(), by)
 	case cmd.GetEvict() != nil:
@@ -338,7 +342,7 @@ func (s *Shard) renew(now mono.Instant, n *Node, token Token) bool {
 func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
 	s := o.Shard(o.ShardNamed(r.Shard))
 	n, _ := o.hear(now, r.Node, r.Incarnation)
-	return n != nil && s.Token == 0 && o.refuseAcquire(n, s, r) == nil
+	return n != nil && s.Token == 0 && o.refuseAcquire(n, s, r) == nil && o.Halted(r.Shard) == ""
 }
 
 // Acquire answers an acquire that is not Grantable: a renewal if the node holds the shard, and
@@ -351,6 +355,9 @@ func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	}
 	if refusal := o.refuseAcquire(n, s, r); refusal != nil {
 		return refusal.Answer()
+	}
+	if why := o.Halted(r.Shard); why != "" && s.Token == 0 {
+		return pb.Refuse(pb.Reason_RESERVED, "%s", why).After(time.Second).Answer()
 	}
 	renewed := s.renew(now, n, s.Token)
 	if !renewed {
@@ -372,7 +379,7 @@ func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func([]
 	vacant := slices.DeleteFunc(slices.Clone(ids), func(id ShardID) bool { return o.Shard(id).Token != 0 })
 	verdicts := permitted(vacant, n.ID)
 	for i, id := range ids {
-		if s := o.Shard(id); s.wonBy(n, r) || s.Token == 0 && queue.Shift(&verdicts) {
+		if s := o.Shard(id); s.wonBy(n, r) || s.Token == 0 && queue.Shift(&verdicts) && o.Halted(s.Name) == "" {
 			narrowed.Shards[i] = r.Shards[i]
 		}
 	}

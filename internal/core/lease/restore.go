@@ -19,16 +19,21 @@ import (
 //     until the revision has been raised. It is enough to refuse registrations: whatever else issues one
 //     needs an incarnation;
 //   - leases. Nothing is granted until the longest ttl has passed.
+//
+// A history whose loss is accepted has left the same two things, and is outlived in the same way.
 type restoration struct {
 	embargo       bool
+	embargoAt     mono.Instant // When this replica applied its beginning. It is zero if the table was loaded with it.
 	takenAtUnix   int64
 	firstRevision uint64 // Zero until the revision is raised.
-	restoredAt    uint64 // What that was, once an accepted loss has moved it on.
+	restoredAt    uint64 // What that was when the last embargo began. It is zero until a loss is accepted.
 	shut          bool   // See keyspace/shut.go.
 }
 
+const embargoed = "the cluster was restored, or has given up lost history, and grants nothing until every earlier lease has run out"
+
 func restorationOf(head *wire.Head) restoration {
-	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision(), head.GetRestoredAt(), head.GetShut()}
+	return restoration{head.GetEmbargo(), 0, head.GetBackupTakenAtUnix(), head.GetFirstRevision(), head.GetRestoredAt(), head.GetShut()}
 }
 
 // reissuing reports whether the next revision may be one that an earlier cluster has issued.
@@ -48,9 +53,9 @@ func (t *Table) Reissuing() bool { return t.restored.reissuing() }
 // Embargoed reports whether leases of an earlier cluster may still be running.
 func (t *Table) Embargoed() bool { return t.restored.embargo }
 
-// RestoredAgo returns how long ago the cluster was restored, or nil if it never was. Its first revision is a reading of the wall clock.
+// RestoredAgo returns how long ago the last embargo began, or nil if there has been none. Its first revision is a reading of the wall clock.
 func (t *Table) RestoredAgo(wall time.Time) *durationpb.Duration {
-	if t.restored.takenAtUnix == 0 {
+	if t.restored.takenAtUnix == 0 && t.restored.restoredAt == 0 {
 		return nil
 	}
 	at := cmp.Or(t.restored.restoredAt, t.restored.firstRevision)
@@ -89,7 +94,14 @@ func (r *restoration) beginAt(revision uint64) {
 // Shut reports whether etcd's locks have needed an operator's word since the history last began.
 func (t *Table) Shut() bool { return t.restored.shut }
 
-// FirstRevision is where the history last began, or zero.
+// beginEmbargo is for a history that has just begun with an accepted loss.
+func (r *restoration) beginEmbargo(now mono.Instant) {
+	r.embargo = true
+	r.embargoAt = now
+	r.restoredAt = r.firstRevision
+}
+
+// FirstRevision is where the history last began, at a restore or an accepted loss. It is zero if there has been neither.
 func (t *Table) FirstRevision() uint64 { return t.restored.firstRevision }
 
 // RaiseRevision proposes to raise a restored cluster's revision, unless that has been done. It is for the
@@ -106,11 +118,10 @@ func (o *Office) RaiseRevision(wall time.Time) error {
 	return err
 }
 
-// LiftEmbargo proposes to end a restored cluster's embargo, once its revision has been raised and this
-// server's Clock has run for the longest ttl.
+// LiftEmbargo proposes to end the embargo, once the revision has been raised and this server's Clock has run for the longest ttl
+// since it knew of the embargo. It does not do so behind an acceptance, whose new embargo would then end at once.
 func (o *Office) LiftEmbargo(now mono.Instant) {
-	if o.restored.embargo && !o.restored.reissuing() && !o.lifting && now.Sub(0) > mono.AtLeast(pb.MaxTTL) {
-		o.lifting = true
+	if o.restored.embargo && !o.restored.reissuing() && o.embargoing == 0 && now.Sub(o.restored.embargoAt) > mono.AtLeast(pb.MaxTTL) {
 		o.Propose(&wire.Command{Kind: &wire.Command_LiftEmbargo{LiftEmbargo: &wire.LiftEmbargo{}}})
 	}
 }

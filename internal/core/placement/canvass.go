@@ -118,11 +118,13 @@ func (c *Chooser) endWaits(now mono.Instant, q *queue[wait], next func(mono.Inst
 	}
 }
 
+func (c *Chooser) halted(v *vacancy) bool { return c.office.Halted(c.office.Shard(v.shard).Name) != "" }
+
 // gather starts the wait for a vacancy's other candidates, once it has one.
 func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 	switch {
 	case v.in == &c.gathering:
-	case !c.office.Embargoed() && c.hasOther(now, c.office.Shard(v.shard)):
+	case !c.halted(v) && c.hasOther(now, c.office.Shard(v.shard)):
 		v.waitIn(&c.gathering, now.Add(gatherTime))
 	case c.asleep(v):
 		c.sleep(now, v)
@@ -268,9 +270,9 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	}
 }
 
-// bidOf returns a node's bid, or nil for no node and under an embargo. One that has had no say so far begins at the first stage.
+// bidOf returns a node's bid, or nil for no node and for a shard that is halted. One that has had no say so far begins at the first stage.
 func (c *Chooser) bidOf(now mono.Instant, v *vacancy, node lease.NodeID, first stage) *bid {
-	if node == 0 || c.office.Embargoed() {
+	if node == 0 || c.halted(v) {
 		return nil
 	}
 	b := v.bid(node)

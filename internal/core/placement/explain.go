@@ -132,8 +132,8 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return "no node stands for it"
 	case v == nil:
 		return "the leader is new, and has yet to look at it"
-	case c.office.Embargoed():
-		return "the cluster was restored, and grants nothing until every earlier lease has run out"
+	case c.halted(v):
+		return c.office.Halted(s.Name)
 	case !c.hasOther(now, s):
 		return "every candidate is silent, late or unfit"
 	case v.obstacle == lagging:

@@ -139,7 +139,7 @@ func (s *script) call(node string, c command) *pb.Call {
 	case "pause":
 		return pb.CallOf(&pb.PauseRequest{Duration: durationpb.New(time.Hour), IfNoneSince: s.date(c)})
 	case "accept-loss":
-		return pb.CallOf(&pb.AcceptLossRequest{})
+		return pb.CallOf(&pb.AcceptLossRequest{LeasesEnded: true})
 	case "cancel":
 		return &pb.Call{Request: &pb.Call_Cancel{Cancel: &pb.CancelRequest{}}}
 	case "transfer": // SERVER [term=N]

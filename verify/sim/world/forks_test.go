@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
@@ -20,8 +22,9 @@ var forkSeeds = flag.Uint64("forks", 6, "how many seeds of each kind of fork to 
 // A forkStory has a node, "told", that is granted a shard in history which is then lost.
 type forkStory struct {
 	story
-	told      *Node
-	lostToken uint64
+	told       *Node
+	lostToken  uint64
+	earlyToken uint64 // See lose.
 }
 
 func newForkStory(t *testing.T, seed uint64) *forkStory {
@@ -61,6 +64,29 @@ func (s *forkStory) acquire(n *Node, shard string) (token uint64) {
 		return i >= 0
 	})
 	return n.acting[i].Token
+}
+
+// tryOnce registers a node that has no stamp, and has it ask for a shard with the longest ttl.
+func (s *forkStory) tryOnce(node, shard string) *pb.Answer {
+	incarnation := s.insist(pb.CallOf(&pb.RegisterRequest{Node: node})).GetRegister().GetIncarnation()
+	return s.insist(pb.CallOf(&pb.AcquireRequest{Shard: shard, Node: node, Incarnation: incarnation, Ttl: durationpb.New(pb.MaxTTL)}))
+}
+
+func (s *forkStory) isRefused(node, shard string) {
+	s.t.Helper()
+	if a := s.tryOnce(node, shard); !strings.Contains(a.GetRefusal().GetMessage(), "lost history") {
+		s.t.Errorf("at %v, %s asks for %s and is told {%v}", s.Now(), node, shard, a)
+	}
+}
+
+// acceptLoss is an operator's who knows that no lease of the lost history still runs.
+func (s *forkStory) acceptLoss(since uint64) *pb.Answer {
+	return s.insist(pb.CallOf(&pb.AcceptLossRequest{IfNoneSince: since, LeasesEnded: true}))
+}
+
+func (s *forkStory) awaitBar() {
+	s.t.Helper()
+	s.await("a bar", 10*time.Second, func() bool { return s.Leader() != nil && s.Leader().Status().Cluster.LostHistory != nil })
 }
 
 // insist asks whoever leads until the answer is final.
@@ -192,13 +218,14 @@ func (s *forkStory) staysBarred(overtaken bool) {
 	s.Run(5 * time.Second)
 	s.reported("at first")
 
-	s.acquire(s.join("bystander", nil), "lost")
+	s.isRefused("bystander", "lost")
 	for _, server := range slices.DeleteFunc(slices.Clone(s.Servers), func(s *Server) bool { return !s.Up() }) {
 		server.Kill()
 		server.Start()
 	}
 	s.told.Pause() // So that only the state can remember.
 	s.reported("after a restart")
+	s.isRefused("latecomer", "lost")
 	forgetful := s.start("told", nil)
 	s.Run(5 * time.Second)
 	if forgetful.Incarnation() != 0 {
@@ -217,7 +244,7 @@ func (s *forkStory) reported(when string) {
 
 func (s *forkStory) returnsOnceAccepted() {
 	process, stamp, registered := s.told.holder, s.told.holder.Stamp(), s.told.Incarnation() != 0
-	if a := s.insist(pb.CallOf(&pb.AcceptLossRequest{})); a.GetAcceptLoss().GetNodes() != 1 {
+	if a := s.acceptLoss(0); a.GetAcceptLoss().GetNodes() != 1 {
 		s.t.Fatalf("the operator is told {%v}", a)
 	}
 	if registered {

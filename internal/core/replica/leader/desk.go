@@ -72,6 +72,7 @@ func (d *desk) tick(slowLog bool) {
 	d.remind()
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
+	d.office.SetParted(d.Peers.PartedSince(d.office.LossAcceptedAt()))
 	d.office.EndOverdue(d.now())
 	d.chooser.Tick(d.now())
 	d.pauser.Tick(d.now(), slowLog)

@@ -2,7 +2,9 @@ package peers
 
 import (
 	"cmp"
+	"slices"
 
+	"tenure/internal/core/lineage"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
@@ -12,6 +14,9 @@ func (t *Table) Part(e *wire.Envelope) {
 	p := t.Get(e.From)
 	p.PartedBoot = e.Boot
 	p.partedClock = e.Clock
+	if stamp := lineage.Stamp(e.Stamp); stamp.IsOf(e.ClusterId) {
+		p.partedRevision = stamp.Revision()
+	}
 	p.Heard = false
 	t.GossipNow()
 }
@@ -35,6 +40,11 @@ func (t *Table) Shun(e *wire.Envelope) {
 func (t *Table) Parted(id uint64) bool {
 	p := t.Get(id)
 	return p.PartedBoot != 0 && !t.Live(id) && t.env.Since(p.shunnedAt) < strangerMemory
+}
+
+// PartedSince reports whether one of those had reached a revision.
+func (t *Table) PartedSince(revision uint64) bool {
+	return slices.ContainsFunc(t.others, func(p *Peer) bool { return t.Parted(p.ID) && p.partedRevision >= revision })
 }
 
 // PartedAddresses says where those are.

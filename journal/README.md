@@ -17,6 +17,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [interim](interim.md) | a new leader renews before its first commit, unless its log has a warning | stands | a small window and memtable, `1bc2f20` |
 | [stamps](stamps.md) | nodes carry a digest of the history that they were told, and a cluster that lacks it bars them | stands | a revision alone, `6f57596e` |
 | [epochs](epochs.md) | servers compare digests, and an accepted loss raises every counter | stands |  |
+| [assumptions](assumptions.md) | what no server can detect is assumed, each with a proof and a test | stands |  |
+| [tokens-from-clocks](tokens-from-clocks.md) | tokens are not counted from wall clocks, since two wrong ones would spoil every restore | stands |  |
 | [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by runs-in-the-log |  |
 | [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | replaced by runs-in-the-log | giving up on a stuck server, `cdf1e9e` |
 | [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | replaced by runs-in-the-log |  |
@@ -185,22 +187,22 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
 | [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | open |
-| [repeats](bug-repeats.md) | a call with no request id can take effect twice | open |
+| [repeats](bug-repeats.md) | a call with no request id can take effect twice | [an assumption](assumptions.md) |
 | [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
 | [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | open |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | fixed |
-| [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | a limit; nodes detect it |
-| [census-excuses-a-voter](bug-census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | open |
-| [rot-in-the-tail](bug-rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | open |
-| [majority-moved-at-once](bug-majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | open |
-| [lost-history-goes-unseen](bug-lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | open |
+| [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | fixed where the hypervisor counts resumes; otherwise an assumption |
+| [census-excuses-a-voter](bug-census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | fixed where the data can be read; otherwise an assumption |
+| [rot-in-the-tail](bug-rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | fixed but for the last write, which is an assumption |
+| [majority-moved-at-once](bug-majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | fixed where volumes have ids; otherwise an assumption |
+| [lost-history-goes-unseen](bug-lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | grants stop once it shows; until then an assumption |
 | [cancel-gives-up-on-slow-disks](bug-cancel-gives-up-on-slow-disks.md) | `cluster cancel` with nothing in flight gave up when syncs took 2 s | open |
-| [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | open |
+| [acceptance-has-gaps](bug-acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | fixed |
 | [census-waits](bug-census-waits.md) | a sound majority can wait for an operator | open |
-| [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | a limit; nodes detect it |
+| [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | fixed where volumes have new ids; otherwise an assumption |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | fixed, as far as it can be |
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |

@@ -1,6 +1,6 @@
 # acceptance-has-gaps: `accept-loss` lets nodes in beside the leases of the lost history
 
-**Open.** A cure was built, and taken out again. Found by a model, by reading, while it built [epochs](epochs.md).
+**Fixed** at version 10, as the last section says. An earlier cure was built, and taken out again. Found by a model, by reading, while it built [epochs](epochs.md).
 
 **How it shows.** A node that is cut off holds a lease of 60 s from the lost history. Just after `accept-loss`, another node wins the same shard, under a higher token. A promotion whose intent was lost can likewise land beside the next.
 It needs an acceptance within a ttl of the lost history's last renewal.
@@ -23,3 +23,19 @@ The same holds just *before* the acceptance, when nodes that are not barred must
 No server can know which shards the lost history granted, or for how long. So either every grant waits a minute, or the gap stays. The runbook has the operator wait.
 
 **Test.** `TestNoLeaseOfALostHistoryOutlastsTheAcceptance` in `verify/sim/world`, which is expected to fail.
+
+## The cure
+
+The argument above shows that every grant must wait, so it does. `AcceptLoss` carries a restore's embargo, and the command still returns at once. Each server counts the minute from when it applied that entry, or from its start.
+`hold` waits out a lost promotion as it does after a restore. It keeps the cluster's answer for under a minute, since no grant can follow an acceptance sooner; to ask once in each process would have missed a node that was never barred.
+
+`--leases-ended` skips the wait, for a node that only lied and for an operator who has waited already. It is a flag that no file or variable can set.
+
+| weighed | why not |
+|---|---|
+| An embargo in the leader's memory, which needs no version | A restarted leader could tell that it was over only by its wall clock, or else would wait a minute at every start |
+| A duration in place of the flag | It saves under a minute, once in a cluster's life |
+| Refuse every acceptance at version 9 | A cluster cannot be upgraded while a member has the lost history, so it would have no way on |
+
+One race was found by reading. An earlier embargo's `LiftEmbargo` could be proposed just behind the acceptance, and end the new embargo at once. `TestAnEarlierEmbargoEndsNoLaterOne` has that.
+The test named above now passes, also across a transfer and a power cut.

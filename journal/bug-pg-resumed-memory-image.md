@@ -1,6 +1,6 @@
 # pg-resumed-memory-image: a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL
 
-**Open in part: a resumed primary answers stale reads.** One node that is resumed from an image, however fresh, no longer costs a row, even if it is the primary. What is left is under [What remains](#what-remains).
+**A resumed primary answers stale reads, which is [an assumption](assumptions.md#pg-resumed-memory-image).** One node that is resumed from an image, however fresh, no longer costs a row, even if it is the primary. What is left is under [What remains](#what-remains).
 
 **How it showed.** One standby is down. The other's machine is imaged while it runs, and then acknowledges a commit. The primary is lost, that machine is resumed from the image, and the first standby starts. One of the two is promoted without the row.
 

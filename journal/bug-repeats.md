@@ -1,6 +1,6 @@
 # repeats: a call with no request id can take effect twice
 
-**Open.** Listed by a model that read what was known of `e5991674`.
+**[An assumption](assumptions.md#repeats).** Listed by a model that read what was known of `e5991674`.
 
 **How it shows.** A write's answer is lost, its caller is told that the outcome is unknown, and the retry is written again at a later revision.
 

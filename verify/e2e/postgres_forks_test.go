@@ -149,7 +149,7 @@ func TestAcceptancePostgresPromotesTheBranchThatHasTheMark(t *testing.T) {
 
 // Neither a standby nor the mark has told on it yet.
 func TestAcceptancePostgresAnswersNoStaleReadWhenItIsResumed(t *testing.T) {
-	bug := known.Sometimes(t, "pg-resumed-memory-image")
+	bug := known.SometimesAssumption(t, "pg-resumed-memory-image")
 	d, primary := idle(t, "TENURE_TTL=60s")
 	session := must(primary.connectApplication(t.Context()))
 	defer session.PgConn().Conn().Close()

@@ -55,7 +55,7 @@ func TestALeaderTakesNoAcknowledgementOfAnotherEntry(t *testing.T) {
 
 // To the machine itself, and to s3, this is a pause of s2 while s1 died.
 func TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing(t *testing.T) {
-	bug := known.Bug(t, "resumed-memory-image")
+	bug := known.Assumption(t, "resumed-memory-image")
 	s := played(t, "run 1s", "kill s3")
 	image := s.Server("s2").Image()
 	for _, line := range []string{"ask s1 put k acknowledged", "off s1", "start s3"} {
@@ -72,7 +72,7 @@ func TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing(t *testing.T
 
 // s3 is down while three grow to five, and two of the five are then taken back to before that. To the three it is a power cut.
 func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.T) {
-	bug := known.Bug(t, "old-majority-of-an-earlier-configuration")
+	bug := known.Assumption(t, "old-majority-of-an-earlier-configuration")
 	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s",
 		"ask s1 put k acknowledged", "off s4 s5", "restore-blocks s1 s2")
 	if s.Err() != nil {
@@ -84,22 +84,91 @@ func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.
 	}
 }
 
-// To the originals, their processes have restarted while s1 died.
+// To the originals, their processes have restarted while s1 died. To the snapshots it is a reboot, since these volumes have no ids.
 func TestOriginalsOfAMajorityThatWasMovedAtOnceLoseNothing(t *testing.T) {
 	s := played(t, "run 1s", "move s2 s3", "run 2s", "ask s1 put k acknowledged via=session", "off s1", "move-back s2 s3", "run 100ms")
-	s.losesNothing(known.Bug(t, "majority-moved-at-once"), func() { s.playAll("start s2 s3") })
+	s.losesNothing(known.Assumption(t, "majority-moved-at-once"), func() { s.playAll("start s2 s3") })
 }
 
 // Damage to a log's last write, after a crash, is read as a write that never finished. Here both holders of the write have it.
 func TestRotInTheTailsOfAMajorityIsNoticed(t *testing.T) {
 	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 put k acknowledged", "restore-blocks s1 s2", "run 100ms")
-	s.losesNothing(known.Bug(t, "rot-in-the-tail"), func() { s.playAll("start s1 s2 s3") })
+	s.losesNothing(known.Assumption(t, "rot-in-the-tail"), func() { s.playAll("start s1 s2 s3") })
 }
 
-// Of the two holders of a write, s1 is put back, and s3 sets its data aside. That is two bad disks of three.
+// Of the two holders of a write, s1 is put back, and s3 sets its data aside. That is two bad disks of three, and nothing can be read of the second.
 func TestAnOldDiskBesideDataThatWasSetAsideLosesNothing(t *testing.T) {
 	s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged", "off s3", "restore-blocks s1", "run 100ms", "start s1 s2", "run 1s")
-	s.losesNothing(known.Bug(t, "census-excuses-a-voter"), func() { s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1}) })
+	s.losesNothing(known.Assumption(t, "census-excuses-a-voter"), func() { s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1}) })
+}
+
+func TestACensusRequiresWhatDataThatWasSetAsideKnowsToBeCommitted(t *testing.T) {
+	for _, putBack := range []bool{false, true} {
+		s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged")
+		aside := &pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1, CommittedTerm: s.Leader().Term(), CommittedIndex: s.Committed()}
+		if s.playAll("off s1 s3"); putBack {
+			s.playAll("restore-blocks s1")
+		}
+		s.playAll("run 100ms", "start s1 s2", "run 1s")
+		if s.servesBeside(aside) == putBack || s.Err() != nil {
+			t.Errorf("if it is %v that s1 was put back, the leader is %v (%v)", putBack, s.Leader(), s.Err())
+		}
+		if awaited := s.Server("s1").Status().Description.Awaits; putBack && !slices.Contains(awaited, "s3") {
+			t.Errorf("s1 awaits %v", awaited)
+		}
+	}
+}
+
+// onNamedVolumes restarts the servers of a new cluster on volumes that have ids.
+func onNamedVolumes(t *testing.T, founders string) *script {
+	s := &script{t: t}
+	s.playAll("found "+founders+" strict", "kill "+founders)
+	for _, server := range s.Servers {
+		server.NameVolume()
+	}
+	s.playAll("start "+founders, "run 2s")
+	return s
+}
+
+func TestAMajorityThatIsMovedAtOnceWaitsForAnOperator(t *testing.T) {
+	for founders, movers := range map[string]string{"s1 s2 s3": "s2 s3", "s1 s2 s3 s4 s5": "s1 s2 s3 s4 s5"} {
+		s := onNamedVolumes(t, founders)
+		committed := s.Committed()
+		for _, event := range []string{"move ", "off "} { // A reboot must not pass a snapshot off as its original.
+			s.playAll(event+movers, "start "+movers, "run 3s")
+			if awaited := s.Server("s2").Status().Description.Awaits; s.Committed() != committed || !slices.Contains(awaited, "s2's earlier volume") {
+				t.Errorf("after %s%s, %d entries are committed and s2 awaits %v", event, movers, s.Committed()-committed, awaited)
+			}
+		}
+		s.playAll("accept-risk "+founders, "run 3s", "off "+founders, "start "+founders, "run 3s")
+		if s.Leader() == nil || s.Err() != nil {
+			t.Errorf("once the move of %s has been accepted, a power cut leaves no leader (%v)", movers, s.Err())
+		}
+	}
+}
+
+// As in TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing, but the snapshots come back as new volumes.
+func TestOldDisksOnNewVolumesMakeNoMajority(t *testing.T) {
+	s := onNamedVolumes(t, "s1 s2 s3")
+	s.playAll("holds n1", "off s3", "back-up s1 s2", "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s", "ask s1 put k acknowledged", "off s4 s5", "restore-blocks s1 s2")
+	s.Server("s1").NameVolume()
+	s.Server("s2").NameVolume()
+	if s.playAll("start s1 s2 s3", "run 3s"); !strings.Contains(s.out.String(), "acknowledged: ok") || s.Leader() != nil || s.Err() != nil {
+		t.Errorf("%s%v leads (%v)", &s.out, s.Leader(), s.Err())
+	}
+}
+
+func TestServersThatMoveInTurnOrAsNoMajorityNeedNoOperator(t *testing.T) {
+	for founders, events := range map[string][]string{
+		"s1 s2 s3":    {"move s1", "run 2s", "move s2", "run 2s", "off s1 s2", "move s3", "start s1 s2"},
+		"s1 s2 s3 s4": {"move s3 s4"},
+	} {
+		s := onNamedVolumes(t, founders)
+		s.playAll(append(events, "run 3s")...)
+		if slices.ContainsFunc(s.Servers, func(server *world.Server) bool { return !server.Seated() }) || s.Err() != nil {
+			t.Errorf("after %q, one of %s has no seat (%v)", events, founders, s.Err())
+		}
+	}
 }
 
 // losesNothing expects a bug to break a promise, and only after the last step.

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
 	"tenure/verify/known"
 )
 
@@ -42,7 +44,7 @@ func (s *forkStory) settle(voters ...string) {
 	s.await("the reshape", 20*time.Second, func() bool { return s.Change() == nil })
 }
 
-// lose leaves the keepers of the lost history switched off or frozen, and the others serving.
+// lose leaves the keepers of the lost history switched off or frozen, and the others serving. Those have granted the shard "early" before the loss shows.
 func (s *forkStory) lose(loss func(*forkStory) []string) (keepers []*Server) {
 	s.Server("s3").PowerOff()
 	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk()}
@@ -76,8 +78,9 @@ func (s *forkStory) lose(loss func(*forkStory) []string) (keepers []*Server) {
 	for range s.Rand.IntN(3) {
 		s.insist(pb.CallOf(&pb.TransferRequest{}))
 	}
+	s.earlyToken = s.acquire(s.join("early", nil), "early")
 	s.told.Resume()
-	s.await("a bar", 10*time.Second, func() bool { return s.Leader() != nil && s.Leader().Status().Cluster.LostHistory != nil })
+	s.awaitBar()
 	return keepers
 }
 
@@ -112,7 +115,7 @@ func TestALostHistoryThatReturnsAfterItsLossWasAcceptedChangesNothing(t *testing
 				s := newForkStory(t, seed)
 				keepers := s.lose(loss)
 				lostTerm, lostConfig, stamp := s.lastLedTerm, s.Config().Number, s.told.holder.Stamp()
-				s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+				s.acceptLoss(0)
 				s.await("the epoch", Promptly, func() bool { return s.Server("s1").Term() > 1e6 && s.Server("s3").Term() > 1e6 })
 				s.bringBack(keepers, []time.Duration{0, 100 * time.Millisecond, 3 * time.Second}[seed%3])
 				if !s.FollowAgain() {
@@ -145,9 +148,8 @@ func TestAServerWithALostHistoryTakesNoPartAndKeepsItsData(t *testing.T) {
 			s := newForkStory(t, seed)
 			keeper := s.lose(losses["elections"])[0]
 			id, end := keeper.ID(), keeper.disk.promises().end
-			token := s.acquire(s.join("new", nil), "new")
 			s.bringBack([]*Server{keeper}, time.Second)
-			s.keeps("new", token)
+			s.keeps("early", s.earlyToken)
 			if own := keeper.Status(); own.Ready || keeper.ID() != id || own.Description.AppliedIndex > end.index || len(own.Description.PartedFrom) != 2 {
 				t.Errorf("its log ended at %v, and it is now {%v}", end, own.Description)
 			}
@@ -166,9 +168,8 @@ func TestALostLeaderThatWakesSetsNobodyAside(t *testing.T) {
 			s.insist(pb.CallOf(&pb.TransferRequest{Name: "s2"}))
 			return []string{"s2"}
 		})
-		token := s.acquire(s.join("new", nil), "new")
 		s.bringBack(keepers, time.Second)
-		s.keeps("new", token)
+		s.keeps("early", s.earlyToken)
 	}
 }
 
@@ -177,7 +178,7 @@ func TestAServerThatMissedAnEpochHearsOfItFromRetiredOnes(t *testing.T) {
 	s.lose(losses["a growth"])
 	absent := s.Server("s3")
 	absent.PowerOff()
-	s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+	s.acceptLoss(0)
 	if !s.FollowAgain() {
 		t.Fatal("no epoch has begun")
 	}
@@ -210,7 +211,7 @@ func TestAnAcceptanceThatIsItselfLostRepeatsNoToken(t *testing.T) {
 	barred, last := disks(), s.lostToken
 	for _, name := range []string{"first", "second"} {
 		s.putBack(barred)
-		s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+		s.acceptLoss(0)
 		n := s.join(name, nil)
 		token := s.acquire(n, "lost")
 		if token <= last+1000 {
@@ -257,7 +258,8 @@ func TestALossThatOnlyAServerShowsCanBeAccepted(t *testing.T) {
 	if status.LostHistory != nil || len(status.OtherHistories) != 1 {
 		t.Fatalf("the status is {%v}", status)
 	}
-	s.insist(pb.CallOf(&pb.AcceptLossRequest{IfNoneSince: status.Revision}))
+	s.isRefused("early", "lost")
+	s.acceptLoss(status.Revision)
 	if token := s.acquire(s.join("bystander", nil), "lost"); token <= s.lostToken+1000 {
 		t.Errorf("token %d follows %d", token, s.lostToken)
 	}
@@ -265,7 +267,7 @@ func TestALossThatOnlyAServerShowsCanBeAccepted(t *testing.T) {
 }
 
 func TestANodeThatKnewNothingOfALostHistoryGetsNoTokenOfIt(t *testing.T) {
-	bug, s := known.Bug(t, "lost-history-goes-unseen"), newForkStory(t, 1)
+	bug, s := known.Assumption(t, "lost-history-goes-unseen"), newForkStory(t, 1)
 	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}
 	s.fill(50)
 	s.makeHistory()
@@ -276,22 +278,46 @@ func TestANodeThatKnewNothingOfALostHistoryGetsNoTokenOfIt(t *testing.T) {
 	}
 }
 
+// The node that has the lost lease is cut off, so no server hears of it.
 func TestNoLeaseOfALostHistoryOutlastsTheAcceptance(t *testing.T) {
-	bug, s := known.Bug(t, "acceptance-has-gaps"), newForkStory(t, 1)
-	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}
-	acquire := func(node string) *pb.Answer {
-		incarnation := s.insist(pb.CallOf(&pb.RegisterRequest{Node: node})).GetRegister().GetIncarnation()
-		return s.ask(s.Leader(), pb.CallOf(&pb.AcquireRequest{Shard: "long", Node: node, Incarnation: incarnation, Ttl: durationpb.New(pb.MaxTTL)}))
+	for name, meanwhile := range map[string]func(*forkStory){
+		"under one leader":  func(*forkStory) {},
+		"after a transfer":  func(s *forkStory) { s.insist(pb.CallOf(&pb.TransferRequest{})) },
+		"after a power cut": func(s *forkStory) { s.putBack(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newForkStory(t, 1)
+			disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}
+			if refusal := s.tryOnce("cut-off", "long").GetRefusal(); refusal != nil {
+				t.Fatal(refusal)
+			}
+			s.makeHistory()
+			s.putBack(disks)
+			s.awaitBar()
+			s.told.Kill()
+			s.Run(pb.MaxTTL + 2*time.Second) // The wait counts from the acceptance, since a lost majority may have served until then.
+			s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
+			runsUntil := s.Now() + pb.MaxTTL
+			s.Run(Promptly)
+			meanwhile(s)
+			s.Run(runsUntil - s.Now() - time.Second)
+			s.isRefused("early", "long")
+			s.Run(2 * Promptly)
+			s.acquire(s.join("next", nil), "long")
+		})
 	}
-	runsUntil := s.Now() + pb.MaxTTL
-	if refusal := acquire("cut-off").GetRefusal(); refusal != nil {
-		t.Fatal(refusal)
+}
+
+func TestAShardWithACandidateStaysVacantUntilItsLossIsAccepted(t *testing.T) {
+	s := newForkStory(t, 1)
+	s.lose(losses["elections"])
+	n := s.join("standby", nil)
+	n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, []*pb.Candidacy{{Shard: "lost"}}, nil) })
+	s.Run(5 * time.Second)
+	if l := s.insist(pb.CallOf(&pb.GetLeaseRequest{Shard: "lost", Explain: true})).GetLease(); l.Token != 0 || !strings.Contains(l.WhyUnled, "lost history") {
+		t.Fatalf("the shard is {%v}", l)
 	}
-	s.makeHistory()
-	s.putBack(disks)
-	s.await("a bar", 10*time.Second, func() bool { return s.Leader() != nil && s.Leader().Status().Cluster.LostHistory != nil })
-	s.insist(pb.CallOf(&pb.AcceptLossRequest{}))
-	if s.Run(Promptly); acquire("next").GetAcquire() != nil && s.Now() < runsUntil {
-		bug.Errorf("the shard is granted again with %v of the lost lease left", runsUntil-s.Now())
-	}
+	s.acceptLoss(0)
+	s.await("a grant", 15*time.Second, func() bool { return len(n.acting) > 0 })
 }

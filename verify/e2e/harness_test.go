@@ -271,7 +271,9 @@ func (m *member) launch() {
 	if m.build == "" {
 		m.process = launch(m.cluster.t, env, args...)
 	} else {
-		m.process = start(m.cluster.t, exec.Command(m.build, args...))
+		cmd := exec.Command(m.build, args...)
+		cmd.Env = append(os.Environ(), env...)
+		m.process = start(m.cluster.t, cmd)
 	}
 }
 

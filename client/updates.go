@@ -237,6 +237,9 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse, sent time.Time)
 	}
 	listing := u.Anew || f.reached == 0
 	f.reached = u.Revision
+	if f.highest != 0 && f.within != from.within {
+		f.conn.cluster.log().Warn("the certificate has changed which shards are followed", "prefix", from.within, "was", f.within)
+	}
 	f.within = from.within
 	f.highest = max(f.highest, u.Revision)
 	f.relist = false

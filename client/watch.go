@@ -30,8 +30,8 @@ var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silen
 // of holders; otherwise the changes begin after that revision. Every message has a revision, and
 // some have nothing else.
 //
-// If the caller's certificate is for only a part of the prefix, and that part changes, the error is [ErrRevisionGone].
-// Each message has that part as its Within. A caller that resumes from a revision which it has saved should compare that itself.
+// A prefix that is wider than the caller's certificate is refused. An empty one is for the certificate's own, which each message then has
+// as its Within; if that changes, the error is [ErrRevisionGone]. To resume such a watch from a saved revision, name that prefix.
 //
 // It asks the leader, and takes over ten times the bytes of a [Router] or of [Conn.Follow]. Use those if only the present holders matter.
 //

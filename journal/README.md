@@ -186,10 +186,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
-| [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | open |
+| [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | fixed |
 | [repeats](bug-repeats.md) | a call with no request id can take effect twice | [an assumption](assumptions.md) |
 | [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
-| [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | open |
+| [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | fixed |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |

@@ -1,14 +1,17 @@
 # certificate-for-all-shards: a certificate reached every shard though nobody had asked for that
 
-**Fixed for `certs issue`, and open for `certs init`.** Found by a model that read the pages of e5991674.
+**Fixed.** Found by a model that read the pages of e5991674.
 
-**The cause.** `certs issue` with no `--prefix` only warned, until the authority had once been given `--prefix` or `--all-shards`. A file beside the authority recorded that.
+**The cause.** A certificate with no prefix was for all shards, so to leave something out gave the widest right. `certs init` left it out of its reader and its `--nodes`, and so does any outside authority that has not been told of prefixes.
 
-**The fix.** A new node or reader always needs one of the two flags, and the file is gone. A renewal keeps its prefixes, as before.
+**The fix.** All shards is a URI of its own, `urn:tenure:all-shards`. `certs init` makes a reader or a node only if it is told their reach. From version 10 a server refuses an outside authority's certificate that has neither a prefix nor that URI.
 
-**What is open.** `certs init` with neither flag still makes its reader, and any `--nodes`, for all shards. It warns if there are nodes. The reader is for monitoring, which needs all shards.
-To refuse `--nodes` is one line, but it would break scripts that found a cluster in that way, at the one moment when no other team can exist.
+| choice | what else was weighed |
+|---|---|
+| A URN | `tenure://all-shards` was the first thought. But older servers and nodes refuse any URI of that scheme which they do not know, so nobody could reissue before upgrading |
+| Refuse from version 10, and not from the first restart | A restart cannot be refused, and `cluster upgrade` can. It asks each server who is connected with such a certificate, and names them |
+| Keep the certificates that `tenure certs` made earlier | Those from `--all-shards` and those from a bare `certs init` are the same bytes. To refuse both would stop fleets that had asked. Their next renewal needs a flag, so they end with their lifetime |
 
-**The tests.** `TestIssuingCertificatesForTeams`, and the marked `TestInitGivesNoNodeAllShardsUnasked`, in `verify/e2e`.
+**What is left.** A caller that is not connected during `cluster upgrade` is not named, and is refused when it next calls, with the URI to add. An upgrade over JSON does not ask the servers.
 
-**The cost.** A script that issues with neither flag must add one.
+**The tests.** `TestNoCertificateIsIssuedForAllShardsUnasked` and `TestAnotherAuthoritysCertificateMustSayWhichShardsItIsFor` in `verify/e2e`.

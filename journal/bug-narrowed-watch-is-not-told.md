@@ -1,6 +1,6 @@
 # narrowed-watch-is-not-told: a plain watch went on, and lacked changes, after its certificate was narrowed
 
-**Fixed for every watcher that sends `within`, as the Go client does.** Found by models that tested the fix of [fenced-router-keeps-old-holders](bug-fenced-router-keeps-old-holders.md).
+**Fixed.** Found by models that tested the fix of [fenced-router-keeps-old-holders](bug-fenced-router-keeps-old-holders.md).
 
 **How it showed.** `tenure lease watch --prefix kv/` went on when its certificate was renewed for `kv/a/`, and never heard of `kv/b/1` again.
 
@@ -8,8 +8,9 @@
 
 **The fix.** The field has presence. The Go client sends it once it has read a stream, and hands it to its caller with each message.
 
-`lease watch --after` cannot know what an earlier run was given. So it fails unless its certificate gives all of its `--prefix` (`TestATeamWorksWithinItsPrefix` in `verify/e2e`). With no `--prefix` it is resumed as before, since teams' scripts rely on that.
+That left out every watcher that resumes without a `within`, and every list, watch and router that opened with a prefix wider than its certificate. Those took the shards that they could not see for vacant.
+So a prefix that is named is now served whole, or refused. An empty prefix asks for the certificate's own, as the manual always said, and the commands say which that is. It resumes only with a `within`.
 
-**What is open.** A plain watch that does not say is resumed for whatever its certificate now gives. To refuse it was tried, and kept every team's older program from resuming at all. Its first message does name the prefix. `TestAWatchThatSendsNoWithinIsToldThatItIsNarrowed` in `internal/server/watch` shows it, and is expected to fail.
+**What else was weighed.** To refuse an empty prefix too would stop every team's routers and `lease watch` of the last release, which get a whole list and are told its prefix. etcd's ranges and watches were refused already, and never narrowed.
 
-**The tests.** `TestAPlainWatchResumesUnderATeamsCertificate` in `internal/server/watch`, and `TestAWatchEndsWhenItsReachIsNarrowed` in `client`. The fix costs two bytes in a request.
+**The tests.** `TestANarrowedWatchResumesOnlyIfItSaysThatItHadThatPrefix` in `internal/server/watch`, `TestATeamWorksWithinItsPrefix` in `verify/e2e`, and `TestAWatchEndsWhenItsReachIsNarrowed` in `client`.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,7 @@ import (
 
 const (
 	authorityKeyFile = "ca.key"
+	authorityName    = "Tenure authority " // And then some random letters.
 
 	authorityLifetime = 10 * 365 * 24 * time.Hour
 	defaultLifetime   = 365 * 24 * time.Hour
@@ -43,7 +45,7 @@ func NewAuthority(dir string) (*Authority, error) {
 		return nil, fmt.Errorf("make an authority in %s: %w", dir, cmp.Or(err, fs.ErrExist))
 	}
 	cert, key, err := sign(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Tenure authority " + rand.Text()[:8]},
+		Subject:               pkix.Name{CommonName: authorityName + rand.Text()[:8]},
 		NotBefore:             time.Now().Add(-backdating),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -134,6 +136,10 @@ func (r Request) template(now time.Time) *x509.Certificate {
 	for _, prefix := range r.Prefixes {
 		t.URIs = append(t.URIs, uriOf(prefix))
 	}
+	if r.Role.TakesPrefixes() && len(r.Prefixes) == 0 {
+		all, _ := url.Parse(AllShardsURI)
+		t.URIs = append(t.URIs, all)
+	}
 	if r.Role != Server {
 		return t
 	}
@@ -154,6 +160,8 @@ var loopback = []string{"localhost", "127.0.0.1", "::1"}
 type Issued struct {
 	Caller
 	Hosts []string // As in a Request.
+	// ImpliesAll is true if it names neither prefixes nor all shards, and its role could have either.
+	ImpliesAll bool
 }
 
 // Inspect reads the certificate in dir, and does not check its signature or its dates.
@@ -175,7 +183,7 @@ func Inspect(dir string) (Issued, error) {
 		hosts = append(hosts, ip.String())
 	}
 	owner, err := ownerOf(cert)
-	return Issued{owner, slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(loopback, host) })}, err
+	return Issued{owner, slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(loopback, host) }), impliesAll(cert, owner)}, err
 }
 
 // sign makes a key and a certificate for it, both as PEM. With no signer, the key signs for itself.

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -48,6 +49,9 @@ type Caller struct {
 	Expires time.Time
 	// What bans and the leader go by. It is never changed.
 	Certificate *pb.Certificate
+	// Unscoped is true if another authority than Tenure's has issued the certificate, and has not said which shards it is for.
+	// Tenure's own leaves that out only of certificates from before version 10, for which it asked or warned.
+	Unscoped bool
 }
 
 // Prefixes are those of the shards that the caller may reach.
@@ -85,10 +89,12 @@ func ownerOf(cert *x509.Certificate) (Caller, error) {
 	if err != nil {
 		return Caller{}, fmt.Errorf("the certificate of %q: %w", cert.Subject, err)
 	}
-	return Caller{
+	owner := Caller{
 		Role: Role(units[0]), Name: name, Expires: cert.NotAfter,
 		Certificate: &pb.Certificate{Role: units[0], Name: name, NotBeforeUnix: cert.NotBefore.Unix(), Prefixes: prefixes},
-	}, nil
+	}
+	owner.Unscoped = impliesAll(cert, owner) && !strings.HasPrefix(cert.Issuer.CommonName, authorityName)
+	return owner, nil
 }
 
 // May is the part of Authorize that goes by the caller's role and name.

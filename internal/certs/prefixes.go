@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/url"
@@ -12,6 +13,15 @@ import (
 
 // A certificate has each prefix as a URI among its alternative names: tenure://prefix/kv/ is the prefix kv/.
 const uriScheme, uriHost = "tenure", "prefix"
+
+// AllShardsURI says that a certificate is for every shard, or every key. It has another scheme, which builds from before version 10 pass over.
+const AllShardsURI = "urn:tenure:all-shards"
+
+// impliesAll reports whether a certificate could be kept to prefixes, and says neither that it is nor that it is not.
+func impliesAll(cert *x509.Certificate, owner Caller) bool {
+	saysAll := slices.ContainsFunc(cert.URIs, func(uri *url.URL) bool { return uri.String() == AllShardsURI })
+	return owner.Role.TakesPrefixes() && owner.Prefixes().All() && !saysAll
+}
 
 // maxPrefixes bounds what each shard of a call is compared with, and what is stored with each node.
 const maxPrefixes = 32

@@ -2,8 +2,6 @@ package certs
 
 import (
 	"cmp"
-	"slices"
-	"strings"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -97,17 +95,16 @@ func (c Caller) outside(what, name string) *pb.Refusal {
 	return pb.Refuse(pb.Reason_FORBIDDEN, "the %s %.255q is outside the prefixes of %v, whose certificate is for %v", what, name, c, c.Prefixes())
 }
 
-// Narrow returns the prefix that a list or a watch is served with: of the shards that it asks for, those that the caller may see.
+// Narrow returns the prefix that a list or a watch is served with. One that names no prefix asks for the certificate's.
+// One that names more than the certificate has is refused, since it would take the shards that it cannot see for vacant.
 func (c Caller) Narrow(asked string) (string, *pb.Refusal) {
-	if c.Prefixes().Cover(asked) {
+	switch own := c.Prefixes(); {
+	case own.Cover(asked):
 		return asked, nil
-	}
-	under := slices.DeleteFunc(slices.Clone(c.Prefixes()), func(own string) bool { return !strings.HasPrefix(own, asked) })
-	switch len(under) {
-	case 0:
+	case asked != "":
 		return asked, c.outside("prefix", asked)
-	case 1:
-		return under[0], nil
+	case len(own) == 1:
+		return own[0], nil
 	}
 	return asked, pb.Refuse(pb.Reason_FORBIDDEN, "the certificate of %v is for %v; list or watch one of those prefixes at a time", c, c.Prefixes())
 }

@@ -69,9 +69,10 @@ func TestNoCallReachesOutsideItsPrefixes(t *testing.T) {
 	}
 }
 
-func TestAListIsNarrowedToWhatTheCallerMaySee(t *testing.T) {
+func TestAListIsNarrowedOnlyIfItNamesNoPrefix(t *testing.T) {
 	for asked, want := range map[string]string{
-		"kv/": "kv/", "kv/7": "kv/7", "k": "kv/", "w": "web/",
+		"kv/": "kv/", "kv/7": "kv/7",
+		"k":   `FORBIDDEN: the prefix "k" is outside the prefixes of node kv/1, whose certificate is for shards that start with kv/ or web/`,
 		"":    "FORBIDDEN: the certificate of node kv/1 is for shards that start with kv/ or web/; list or watch one of those prefixes at a time",
 		"kv2": `FORBIDDEN: the prefix "kv2" is outside the prefixes of node kv/1, whose certificate is for shards that start with kv/ or web/`,
 	} {
@@ -82,6 +83,9 @@ func TestAListIsNarrowedToWhatTheCallerMaySee(t *testing.T) {
 		if got != want {
 			t.Errorf("asking for %q gives %q", asked, got)
 		}
+	}
+	if got, refusal := member("kv/").Narrow(""); got != "kv/" || refusal != nil {
+		t.Errorf("asking for no prefix gives %q, %v", got, refusal)
 	}
 }
 

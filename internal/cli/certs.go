@@ -19,7 +19,7 @@ type certsCommands struct {
 	Hosts    []string `type:"names" placeholder:"HOST" help:"A server's names and addresses besides loopback, for curl and grpcurl to verify (default: those of the certificate that is renewed)."`
 	Lifetime lifetime `default:"365d" help:"How long a certificate is good for, such as 12h or 90d."`
 
-	Init  certsInit  `cmd:"" default:"withargs" help:"Make an authority, and certificates for the servers, an operator and a reader."`
+	Init  certsInit  `cmd:"" default:"withargs" help:"Make an authority, and certificates for the servers and an operator. With --prefix or --all-shards, make one for a reader too."`
 	Issue certsIssue `cmd:"" help:"Make or renew certificates for a role."`
 	Ban   certsBan   `cmd:"" help:"Cut off the certificates of one role and name, and end their connections."`
 	Unban certsUnban `cmd:"" help:"Lift a ban."`
@@ -58,11 +58,15 @@ type certsInit struct {
 func (c *certsInit) Run(p *program) error {
 	flags := &p.Certificates
 	var wanted []order
-	for _, role := range []certs.Role{certs.Server, certs.Operator, certs.Reader} {
+	roles := []certs.Role{certs.Server, certs.Operator}
+	if c.stated() {
+		roles = append(roles, certs.Reader)
+	}
+	for _, role := range roles {
 		wanted = append(wanted, order{Role: role, Name: string(role), Dir: filepath.Join(flags.Dir, string(role))})
 	}
 	wanted = append(wanted, flags.place(certs.Node, c.Nodes)...)
-	if err := flags.confine(wanted[2:], scope{Prefix: c.Prefix, AllShards: c.AllShards || !c.stated()}); err != nil { // The reader and the nodes.
+	if err := flags.confine(wanted[2:], c.scope); err != nil { // The reader and the nodes.
 		return err
 	}
 	if err := flags.refuseUsed(); err != nil {
@@ -75,11 +79,9 @@ func (c *certsInit) Run(p *program) error {
 	if err := flags.issue(p, authority, wanted); err != nil {
 		return err
 	}
-	if len(c.Nodes) > 0 && !c.stated() {
-		p.say("warning: with no --prefix, these nodes reach every shard. That will do only while one team has the cluster to itself.")
-	}
 	p.say("\nPass a directory as --certs. Keep %s private: it is needed only to issue more, as with", flags.authorityDir())
 	p.say("  tenure certs issue node NAME --prefix PREFIX --dir %s", flags.Dir)
+	p.say("  tenure certs issue reader prometheus --all-shards --dir %s", flags.Dir)
 	return nil
 }
 
@@ -168,6 +170,8 @@ func (o *order) confine(s scope) error {
 	}
 	const ask = "give --prefix PREFIX, or --all-shards"
 	switch last, err := certs.Inspect(o.Dir); {
+	case err == nil && last.ImpliesAll:
+		return fmt.Errorf("the last certificate of %v reaches every shard, and does not show that this was asked for; %s", last, ask)
 	case err == nil:
 		o.Prefixes = last.Prefixes()
 	case !errors.Is(err, fs.ErrNotExist):

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/timing"
 )
@@ -95,8 +96,19 @@ type leaseList struct {
 	Node   string `xor:"which" placeholder:"NAME" help:"Only those that this node holds."`
 }
 
+// sayIfNarrowed keeps a team's part of the shards from passing for all of them.
+func (p *program) sayIfNarrowed(prefix string) {
+	if prefix != "" || p.Certs == "" {
+		return
+	}
+	if own, err := certs.Inspect(p.Certs); err == nil && len(own.Prefixes()) == 1 {
+		p.say("this certificate is shown only the %v", own.Prefixes())
+	}
+}
+
 // Run prints each page as it comes, so its memory does not grow with the list.
 func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	p.sayIfNarrowed(c.Prefix)
 	if c.Unled || c.AtRisk || c.Node != "" {
 		return c.find(ctx, p, o)
 	}
@@ -181,11 +193,9 @@ func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) 
 	if _, err := o.Cluster.Status(ctx, &pb.StatusRequest{}); err != nil {
 		return err
 	}
+	p.sayIfNarrowed(c.Prefix)
 	opening := c.After == 0
 	err := o.Conn.Watch(ctx, c.Prefix, c.After, func(message *pb.WatchResponse) error {
-		if c.After != 0 && c.Prefix != "" && message.Within != "" { // The watch that is resumed may have had all of the prefix.
-			return fmt.Errorf("the certificate gives only the prefix %q, so changes under %q would be missed; give that as --prefix", message.Within, c.Prefix)
-		}
 		var lines []any
 		if opening {
 			opening = false

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/wire"
 )
@@ -24,6 +25,11 @@ func (c *clusterUpgrade) Run(ctx context.Context, p *program, o *operator.Operat
 	}
 	if c.Version == 0 {
 		c.Version, _ = before.NewestVersion()
+	}
+	if callers := o.Unscoped(ctx, before, p.Timeout); len(callers) > 0 && c.Version > before.Version {
+		return fmt.Errorf("nothing was done: the upgrade would cut off %s, whose certificates do not say which shards or keys they are for.\n"+
+			"Issue each with the alternative name URI:tenure://prefix/PREFIX, or URI:%s. Then restart the servers in turn, so that all connect again",
+			strings.Join(callers, ", "), certs.AllShardsURI)
 	}
 	response, err := o.Cluster.Upgrade(ctx, &pb.UpgradeRequest{Version: c.Version, DryRun: c.DryRun})
 	if err != nil {

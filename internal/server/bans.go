@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
@@ -104,5 +105,19 @@ func (s clusterService) Seen(ctx context.Context, r *pb.SeenRequest) (*pb.SeenRe
 	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
 		return nil, err
 	}
-	return &pb.SeenResponse{Seen: s.callers.Seen(certs.Role(r.Role), r.Name)}, nil
+	return &pb.SeenResponse{Seen: s.callers.Seen(certs.Role(r.Role), r.Name), Unscoped: s.callers.Unscoped()}, nil
+}
+
+// refuseCertificate is what every port asks of a certificate that the handshake has verified.
+func (s *server) refuseCertificate(caller certs.Caller) *pb.Refusal {
+	switch {
+	case time.Now().After(caller.Expires):
+		return errExpired
+	case s.bans.covers(caller.Certificate):
+		return bans.Refusal(caller.Certificate)
+	case caller.Unscoped && wire.RulesAt(s.status.Load().View.Configuration.VersionInForce()) >= wire.RulesOf10: // Not in mid-upgrade.
+		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "the certificate of %v does not say which shards or keys it is for; "+
+			"issue it with the alternative name URI:tenure://prefix/PREFIX, or URI:%s", caller, certs.AllShardsURI)
+	}
+	return nil
 }

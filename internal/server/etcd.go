@@ -48,7 +48,7 @@ func (s *server) startEtcd() (stop func(), err error) {
 	share := policy.Share(pb.Metadata)
 	host := etcdHost{s, s.openPassage(ctx, share/2), s.openPassage(ctx, share/4), s.openPassage(ctx, share/4)}
 	door := etcd.Open(ctx, host, ownConn(s.callers), s.budget, config != nil)
-	port := door.Listen(s.callers.Listen(listener), config, s.bans.covers)
+	port := door.Listen(s.callers.Listen(listener), config, s.refuseCertificate)
 	// The port has made the handshake, and has the buffer.
 	g := s.newGRPC(insecure.NewCredentials(), grpc.ReadBufferSize(0), grpc.MaxConcurrentStreams(etcd.MaxOpen))
 	for _, service := range etcd.Services() {

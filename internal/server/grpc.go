@@ -17,7 +17,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/core/bans"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
@@ -115,13 +114,11 @@ func (s *server) identify(proof credentials.AuthInfo) (*certs.Caller, *pb.Refusa
 	}
 	info, _ := proof.(credentials.TLSInfo)
 	caller, err := certs.CallerOf(&info.State)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, pb.Refuse(pb.Reason_UNAUTHENTICATED, "%v", err)
-	case time.Now().After(caller.Expires):
-		return nil, errExpired
-	case s.bans.covers(caller.Certificate):
-		return nil, bans.Refusal(caller.Certificate)
+	}
+	if refusal := s.refuseCertificate(caller); refusal != nil {
+		return nil, refusal
 	}
 	return &caller, nil
 }

@@ -211,7 +211,7 @@ func (s *server) openPolled(connection sessions.Connection, proof credentials.Au
 		c := s.openStream(conn, caller, connection.Wake, connection.HangUp)
 		c.session.write = connection.Flush
 		return c, nil
-	case s.bans.covers(conn.Certificate()): // Its handshake has succeeded, so nothing else would tell it.
+	case s.bans.covers(conn.Certificate()), conn.Unscoped(): // Its handshake has succeeded, so nothing else would tell it.
 		return &turnedAway{connection: connection, refusal: s.refusedAt(conn, refusal)}, nil
 	}
 	return nil, refusal

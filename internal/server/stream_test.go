@@ -6,6 +6,7 @@ import (
 	"crypto/x509/pkix"
 	"log/slog"
 	"net"
+	"net/url"
 	"slices"
 	"testing"
 	"time"
@@ -145,6 +146,7 @@ func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	s, hungUp := idleServer(), make(fakeConnection)
 	s.Certs = &certs.Store{}
 	cert := &x509.Certificate{Subject: pkix.Name{CommonName: "n", OrganizationalUnit: []string{"node"}}, NotAfter: time.Now().Add(time.Second)}
+	cert.URIs = []*url.URL{{Scheme: "tenure", Host: "prefix", Path: "/kv/"}}
 	proof := credentials.TLSInfo{State: tls.ConnectionState{HandshakeComplete: true, PeerCertificates: []*x509.Certificate{cert}}}
 	session, err := s.openPolled(hungUp, proof)
 	if err != nil {

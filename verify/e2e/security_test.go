@@ -184,7 +184,7 @@ func TestCertificatesAreReloaded(t *testing.T) {
 	m.process = launch(t, nil, append(serve, before+"/server")...)
 
 	accepts := func(dir string) []bool {
-		config := must(certs.Load(dir + "/reader")).ClientConfig()
+		config := must(certs.Load(dir + "/operator")).ClientConfig()
 		_, grpcErr := pb.NewClusterServiceClient(m.dial(config)).Describe(t.Context(), &pb.DescribeRequest{})
 		_, httpErr := curl{t, config}.try(m, http.MethodGet, "/livez", "")
 		raft, raftErr := tls.Dial("tcp", m.raftAddress(), config)

@@ -3,6 +3,11 @@
 package e2e
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"fmt"
 	"maps"
 	"net/http"
@@ -24,7 +29,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
-	"tenure/verify/known"
 )
 
 func (c *cluster) issueFor(role certs.Role, name string, prefixes ...string) string {
@@ -129,7 +133,12 @@ func TestATeamWorksWithinItsPrefix(t *testing.T) {
 	watch.prints("kv/3")
 	after := "--after=" + regexp.MustCompile(`as of revision (\d+)`).FindStringSubmatch(watch.stdout.String())[1]
 	c.tenure("lease", "watch", after, "--prefix", "kv/", "--certs", reader).prints("kv/3")
-	c.tenure("lease", "watch", after, "--prefix", "kv/", "--certs", c.issueFor(certs.Reader, "narrowed", "kv/1")).fails(`only the prefix "kv/1"`)
+	c.tenure("lease", "watch", after, "--prefix", "kv/", "--certs", c.issueFor(certs.Reader, "narrowed", "kv/1")).fails(`"kv/" is outside the prefixes`)
+	c.tenure("lease", "watch", after, "--certs", reader).fails(`only the prefix "kv/"`)
+	for _, verb := range [][]string{{"watch"}, {"list"}, {"list", "--unled"}} {
+		c.tenure(slices.Concat([]string{"lease"}, verb, []string{"--prefix", "k", "--certs", reader})...).fails(`"k" is outside the prefixes`)
+	}
+	watch.prints("shown only the shards that start with kv/")
 	if seen := watch.stdout.String(); strings.Contains(seen, "web") || strings.Contains(seen, "billing") {
 		t.Errorf("the watch shows:\n%s", seen)
 	}
@@ -189,13 +198,56 @@ func TestIssuingCertificatesForTeams(t *testing.T) {
 	equal(t, must(os.ReadFile(filepath.Join(dir, "node-a", certs.CertFile))), before)
 }
 
-func TestInitGivesNoNodeAllShardsUnasked(t *testing.T) {
+func TestNoCertificateIsIssuedForAllShardsUnasked(t *testing.T) {
 	t.Parallel()
-	bug, dir := known.Bug(t, "certificate-for-all-shards"), t.TempDir()
-	launch(t, nil, "certs", "init", "--dir", dir, "--nodes", "a").succeeds()
-	if must(certs.Inspect(filepath.Join(dir, "node-a"))).Prefixes().All() {
-		bug.Errorf("its certificate is for all shards")
+	dir := t.TempDir()
+	launch(t, nil, "certs", "init", "--dir", dir, "--nodes", "a").fails("which shards node a may reach")
+	launch(t, nil, "certs", "init", "--dir", dir).succeeds()
+	equal(t, certs.Occupied(filepath.Join(dir, "reader")), false)
+	dir = t.TempDir()
+	launch(t, nil, "certs", "init", "--dir", dir, "--nodes", "a", "--all-shards").succeeds("reader +all shards", "node-a +all shards")
+
+	// This is how the build before version 10 made one, whether or not it was asked for all shards.
+	reissue(t, filepath.Join(dir, "node-a"), filepath.Join(dir, "authority"), func(c *x509.Certificate) { c.URIs = nil })
+	launch(t, nil, "certs", "issue", "node", "a", "--dir", dir).fails("does not show that this was asked for; give --prefix")
+}
+
+func TestAnotherAuthoritysCertificateMustSayWhichShardsItIsFor(t *testing.T) {
+	c := newCluster(t).withEtcd()
+	theirs := filepath.Join(c.dir, "theirs")
+	must(certs.NewAuthority(theirs))
+	signer := must(tls.LoadX509KeyPair(filepath.Join(theirs, certs.AuthorityFile), filepath.Join(theirs, "ca.key")))
+	signer.Leaf.RawSubject, signer.Leaf.Subject = nil, pkix.Name{CommonName: "Example Corp"}
+	renamed := must(x509.CreateCertificate(rand.Reader, signer.Leaf, signer.Leaf, signer.Leaf.PublicKey, signer.PrivateKey))
+	check(t, os.WriteFile(filepath.Join(theirs, certs.AuthorityFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: renamed}), 0o644))
+	c.authority = must(certs.OpenAuthority(theirs))
+	c.founded()
+
+	m := c.servers[0]
+	describe := func(dir string) (any, error) {
+		return pb.NewClusterServiceClient(m.dial(c.presenting(dir))).Describe(within(t, patience), &pb.DescribeRequest{})
 	}
+	unscope := func(dir string) string {
+		reissue(t, dir, theirs, func(c *x509.Certificate) { c.URIs = nil })
+		return dir
+	}
+	for _, role := range []certs.Role{certs.Reader, certs.Node} {
+		dir := c.issueFor(role, "x")
+		must(describe(dir))
+		refusedWith(t, pb.Reason_UNAUTHENTICATED)(describe(unscope(dir)))
+	}
+	conn := must(tls.Dial("tcp", m.etcdAddress(), c.presenting(unscope(c.issueFor(certs.Etcd, "x")))))
+	defer conn.Close()
+	m.prints("a caller was refused.*role=etcd .*does not say which shards .*URI:urn:tenure:all-shards")
+}
+
+// reissue changes the certificate in dir, and signs it with the key in an authority's directory.
+func reissue(t *testing.T, dir, authority string, change func(*x509.Certificate)) {
+	signer := must(tls.LoadX509KeyPair(filepath.Join(authority, certs.AuthorityFile), filepath.Join(authority, "ca.key")))
+	own := must(tls.LoadX509KeyPair(filepath.Join(dir, certs.CertFile), filepath.Join(dir, certs.KeyFile))).Leaf
+	change(own)
+	signed := must(x509.CreateCertificate(rand.Reader, own, signer.Leaf, own.PublicKey, signer.PrivateKey))
+	check(t, os.WriteFile(filepath.Join(dir, certs.CertFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644))
 }
 
 func TestAPrefixIsWhatWasTyped(t *testing.T) {

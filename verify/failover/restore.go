@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -36,7 +35,7 @@ func (o *patroniRestore) Run(ctx context.Context) error {
 			func() error {
 				watched, cancel := context.WithTimeout(ctx, pb.MaxTTL+outlastLeases)
 				defer cancel()
-				if err := former.staysAStandby(watched); !errors.Is(err, context.DeadlineExceeded) {
+				if err := former.staysAStandby(watched); err != nil {
 					return err
 				}
 				former.kill()

@@ -1499,8 +1499,9 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 }
 
 type WatchRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An empty one is for all that the caller's certificate has. Any other that is wider than the certificate is FORBIDDEN.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Zero starts with the present holders. Otherwise the stream resumes after this revision, or is
 	// refused with REVISION_GONE, or with INVALID if the revision is in the future. A server keeps recent
 	// changes in memory only, so after restarts even a watcher that was up to date may have to start again.
@@ -1510,7 +1511,7 @@ type WatchRequest struct {
 	// shard's node, address and token. Of the changes that a shard goes through within a moment they have only the last.
 	Packed bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// With after_revision: the within of the stream that is resumed. If the caller's certificate now gives another, the watch is REVISION_GONE.
-	// Set it even if it was empty. A plain watch that leaves it out is resumed for whatever the certificate now gives.
+	// Set it even if it was empty. A plain watch that leaves it out is FORBIDDEN, if the certificate narrows it.
 	Within        *string `protobuf:"bytes,4,opt,name=within,proto3,oneof" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -13,19 +15,39 @@ func (o *Operator) Seen(ctx context.Context, request *pb.SeenRequest, within tim
 	if err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	answers := make(chan bool, len(status.Servers))
-	for _, s := range status.Servers {
-		go func() {
-			answer, _ := callAt(ctx, o, s.Address, pb.ClusterServiceClient.Seen, request)
-			answers <- answer.GetSeen()
-		}()
-	}
-	for range status.Servers {
-		if <-answers {
+	for answer := range o.askSeen(ctx, status, request, within) {
+		if answer.GetSeen() {
 			return true, nil
 		}
 	}
 	return false, nil
+}
+
+// Unscoped names some of the connected callers whose certificates do not say which shards they are for.
+func (o *Operator) Unscoped(ctx context.Context, status *pb.StatusResponse, within time.Duration) (callers []string) {
+	for answer := range o.askSeen(ctx, status, &pb.SeenRequest{}, within) {
+		callers = append(callers, answer.GetUnscoped()...)
+	}
+	slices.Sort(callers)
+	return slices.Compact(callers)
+}
+
+// askSeen yields nil for a server that does not answer in time.
+func (o *Operator) askSeen(ctx context.Context, status *pb.StatusResponse, request *pb.SeenRequest, within time.Duration) iter.Seq[*pb.SeenResponse] {
+	return func(yield func(*pb.SeenResponse) bool) {
+		ctx, cancel := context.WithTimeout(ctx, within)
+		defer cancel()
+		answers := make(chan *pb.SeenResponse, len(status.Servers))
+		for _, s := range status.Servers {
+			go func() {
+				answer, _ := callAt(ctx, o, s.Address, pb.ClusterServiceClient.Seen, request)
+				answers <- answer
+			}()
+		}
+		for range status.Servers {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
 }

@@ -23,6 +23,7 @@ type Conn struct {
 
 	account     atomic.Pointer[account]
 	certificate atomic.Pointer[pb.Certificate]
+	unscoped    atomic.Bool // See certs.Caller.
 	trusted     atomic.Bool
 	handshake   handshake
 	messages    messages
@@ -110,6 +111,7 @@ func CostOfTransfer(bytes int) time.Duration {
 func (c *Conn) Greet(caller *certs.Caller) {
 	if caller != nil { // Requests share a connection, and none may be served before Expel can find it.
 		c.certificate.Store(caller.Certificate)
+		c.unscoped.Store(caller.Unscoped)
 	}
 	if c.endHandshake() && caller != nil {
 		c.name(key{caller.Role, caller.Name})

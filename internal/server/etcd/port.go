@@ -24,17 +24,17 @@ type Port struct {
 	GRPC, HTTP net.Listener
 
 	tls    *tls.Config
-	banned func(*pb.Certificate) bool
+	refuse func(certs.Caller) *pb.Refusal
 	door   *Door
 }
 
 // Listen takes connections from a ledger's listener, until that is closed. The configuration is nil for plain text.
-func (d *Door) Listen(l net.Listener, config *tls.Config, banned func(*pb.Certificate) bool) *Port {
+func (d *Door) Listen(l net.Listener, config *tls.Config, refuse func(certs.Caller) *pb.Refusal) *Port {
 	if config != nil {
 		config.NextProtos = []string{"http/1.1", "h2"} // A client that offers both is not gRPC's.
 	}
 	grpc, http := newHandoff(l), newHandoff(l)
-	p := &Port{GRPC: grpc, HTTP: http, tls: config, banned: banned, door: d}
+	p := &Port{GRPC: grpc, HTTP: http, tls: config, refuse: refuse, door: d}
 	go func() {
 		for {
 			conn, err := l.Accept()
@@ -86,8 +86,9 @@ func (p *Port) greet(account *callers.Conn) (net.Conn, *certs.Caller, error) {
 		return nil, nil, err
 	}
 	account.Greet(&caller) // First, so that a ban which comes meanwhile finds the connection.
-	if p.banned(caller.Certificate) {
-		return nil, nil, errors.New("the certificate is banned")
+	if refusal := p.refuse(caller); refusal != nil {
+		account.LogRefusal(refusal)
+		return nil, nil, refusal
 	}
 	expiry := time.AfterFunc(time.Until(caller.Expires), func() { account.Close() })
 	context.AfterFunc(account.Context(), func() { expiry.Stop() })

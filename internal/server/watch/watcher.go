@@ -64,15 +64,18 @@ type watcher struct {
 // Narrowed takes a request whose prefix is what the caller's certificate leaves of the one asked for. It refuses to resume a stream
 // that was of other shards: the watcher would keep holders of which it hears no more, or lack some for good.
 func Narrowed(r *pb.WatchRequest, asked string) *pb.Refusal {
-	resumed, stated := r.GetWithin(), r.Within != nil || r.Packed // A plain watcher need not say.
+	resumed, stated := r.GetWithin(), r.Within != nil || r.Packed
 	r.Within = nil
 	if r.Prefix != asked {
 		r.Within = &r.Prefix
 	}
-	if r.AfterRevision != 0 && stated && r.GetWithin() != resumed {
-		return pb.Refuse(pb.Reason_REVISION_GONE, "the caller's certificate gives this watch the prefix %q, which the one that it resumes may not have had; start again", r.Prefix)
+	switch {
+	case r.AfterRevision == 0 || r.GetWithin() == resumed:
+		return nil
+	case !stated:
+		return pb.Refuse(pb.Reason_FORBIDDEN, "the caller's certificate gives this watch only the prefix %q; to resume a watch of that, name it as the prefix", r.Prefix)
 	}
-	return nil
+	return pb.Refuse(pb.Reason_REVISION_GONE, "the caller's certificate gives this watch the prefix %q, which the one that it resumes may not have had; start again", r.Prefix)
 }
 
 // Serve runs one watch, and returns why it ended.

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -224,6 +225,9 @@ func (s clusterService) AcceptRisk(ctx context.Context, _ *pb.AcceptRiskRequest)
 }
 
 func (s clusterService) Reserve(ctx context.Context, r *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	if r.DryRun {
+		return &pb.ReserveResponse{}, s.vetFounders(ctx, r.Configuration)
+	}
 	err := s.prepare(ctx, "reserve", func(_ *host, replica *replica.Replica) *pb.Refusal {
 		if refusal := membership.RefuseFounder(s.description()); refusal != nil {
 			return refusal
@@ -231,6 +235,21 @@ func (s clusterService) Reserve(ctx context.Context, r *pb.ReserveRequest) (*pb.
 		return replica.Reserve(r.Configuration)
 	}, func() bool { return s.dir.Identity().Configuration != nil })
 	return &pb.ReserveResponse{}, err
+}
+
+// vetFounders leaves this server out, since one that is behind NAT may be unable to reach its own address.
+func (s *server) vetFounders(ctx context.Context, first *pb.Configuration) error {
+	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
+		return err
+	}
+	var vetting errgroup.Group
+	vetting.SetLimit(pb.MaxVoters)
+	for _, founder := range first.GetServers() {
+		if founder.Id != s.description().Server.Id {
+			vetting.Go(func() error { return s.vetRaft(ctx, founder) })
+		}
+	}
+	return vetting.Wait()
 }
 
 func (s clusterService) Found(ctx context.Context, r *pb.FoundRequest) (*pb.FoundResponse, error) {

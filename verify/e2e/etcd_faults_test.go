@@ -156,6 +156,41 @@ func TestARestoredClusterKeepsEachOfEtcdsPrefixesShutUntilItIsOpened(t *testing.
 	equal(t, c.status().EtcdShut, false)
 }
 
+func TestEtcdsMembersAreListedWithoutALeader(t *testing.T) {
+	c := newCluster(t).withEtcd().founded()
+	e := c.servers[0].etcdCaller(nil)
+	equal(t, must(e.Status(t.Context(), &etcd.StatusRequest{})).DbSize, int64(1))
+	equal(t, len(must(e.MemberList(t.Context(), &etcd.MemberListRequest{})).Members), 3)
+	c.servers[1].kill()
+	c.servers[2].kill()
+	equal(t, len(must(e.MemberList(t.Context(), &etcd.MemberListRequest{})).Members), 3)
+	failsAs(t, rpctypes.ErrGRPCNoLeader)(e.MemberList(t.Context(), &etcd.MemberListRequest{Linearizable: true}))
+}
+
+func TestAWatchOfAQuietKeyResumesFromBeforeTheWindow(t *testing.T) {
+	e := newCluster(t).steady().withEtcd().founded().servers[0].etcdCaller(nil)
+	e.put("/deleted", "", 0)
+	e.put("/changed", "", 0)
+	start := e.put("/lock", "", 0).Revision + 1
+	e.put("/changed", "", 0)
+	must(e.DeleteRange(t.Context(), &etcd.DeleteRangeRequest{Key: []byte("/deleted")}))
+	for range 34 { // Each event has the value before it too.
+		e.put("/another", strings.Repeat("v", 1<<20), 0)
+	}
+	watch := func(key string) etcd.Watch_WatchClient {
+		stream := must(e.Watch(within(t, patience)))
+		create := &etcd.WatchCreateRequest{Key: []byte(key), StartRevision: start}
+		check(t, stream.Send(&etcd.WatchRequest{RequestUnion: &etcd.WatchRequest_CreateRequest{CreateRequest: create}}))
+		must(stream.Recv())
+		return stream
+	}
+	equal(t, must(watch("/changed").Recv()).Canceled, true)
+	equal(t, must(watch("/deleted").Recv()).Canceled, true)
+	waiter := watch("/lock")
+	next := e.put("/lock", "", 0).Revision
+	seesEach(t, waiter, next, next)
+}
+
 func TestEtcdsStreamsEndWhenTheirServerIsASpareAgain(t *testing.T) {
 	c := newCluster(t).steady().withEtcd()
 	c.env = append(c.env, lingerFor+"=1m")

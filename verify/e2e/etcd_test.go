@@ -265,6 +265,11 @@ func TestARestoredKeyspaceGoesBackInNoNumber(t *testing.T) {
 	equal(t, left.GrantedTTL, int64(60))
 	stale, _ := e.watch("/", lost.Revision+1)
 	equal(t, must(stale.Recv()).CompactRevision, found.Header.Revision+1)
+	one := must(e.Watch(within(t, patience))) // Its key looks quiet, and may have changed in the history that is gone.
+	check(t, one.Send(&etcd.WatchRequest{RequestUnion: &etcd.WatchRequest_CreateRequest{
+		CreateRequest: &etcd.WatchCreateRequest{Key: found.Kvs[0].Key, StartRevision: lost.Revision + 1}}}))
+	must(one.Recv())
+	equal(t, must(one.Recv()).Canceled, true)
 	fresh, _ := e.watch("/", found.Header.Revision) // As Patroni does.
 	revoked, err := e.LeaseRevoke(t.Context(), &etcd.LeaseRevokeRequest{ID: lease})
 	check(t, err)

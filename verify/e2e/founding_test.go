@@ -51,6 +51,18 @@ func TestInitRefusesWhatIsNotANewCluster(t *testing.T) {
 	equal(t, c.servers[0].describe().Configuration, (*pb.Configuration)(nil))
 }
 
+func TestInitReservesNobodyIfAFoundersRaftAddressIsWrong(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"TENURE_RAFT_ADVERTISE=" + c.subnet + "99:1"}
+	wrong := c.spares(1)[0]
+	c.env = nil
+	c.spares(2)
+	c.init(addresses(c.servers)...).fails("s1 does not answer at .*99:1.*correct its --raft-advertise")
+	wrong.kill()
+	wrong.start()
+	c.init(addresses(c.servers)...).succeeds()
+}
+
 func TestAnInterruptedInitIsCompleted(t *testing.T) {
 	c := newCluster(t)
 	at := addresses(c.spares(3))

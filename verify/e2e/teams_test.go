@@ -214,7 +214,7 @@ func TestNoCertificateIsIssuedForAllShardsUnasked(t *testing.T) {
 
 func TestAnotherAuthoritysCertificateMustSayWhichShardsItIsFor(t *testing.T) {
 	c := newCluster(t).withEtcd()
-	theirs := filepath.Join(c.dir, "theirs")
+	theirs := filepath.Join(c.dir, "authority")
 	must(certs.NewAuthority(theirs))
 	signer := must(tls.LoadX509KeyPair(filepath.Join(theirs, certs.AuthorityFile), filepath.Join(theirs, "ca.key")))
 	signer.Leaf.RawSubject, signer.Leaf.Subject = nil, pkix.Name{CommonName: "Example Corp"}

@@ -3180,6 +3180,8 @@ func (*AcceptRiskResponse) Descriptor() ([]byte, []int) {
 type ReserveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Configuration *Configuration         `protobuf:"bytes,1,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// Only check that no other founder's Raft address refuses this server.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3219,6 +3221,13 @@ func (x *ReserveRequest) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *ReserveRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
 }
 
 type ReserveResponse struct {
@@ -3849,9 +3858,10 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\n" +
 	" \x01(\x04R\x0ecommittedIndex\"\x13\n" +
 	"\x11AcceptRiskRequest\"\x14\n" +
-	"\x12AcceptRiskResponse\"P\n" +
+	"\x12AcceptRiskResponse\"i\n" +
 	"\x0eReserveRequest\x12>\n" +
-	"\rconfiguration\x18\x01 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\"\x11\n" +
+	"\rconfiguration\x18\x01 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\x11\n" +
 	"\x0fReserveResponse\"-\n" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +

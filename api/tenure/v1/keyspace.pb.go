@@ -394,7 +394,9 @@ type KeyspaceResponse struct {
 	Members   *KeyspaceMembers `protobuf:"bytes,12,opt,name=members,proto3" json:"members,omitempty"`
 	// So many revisions, from the one asked for, were passed over by a RAISE. The events begin after them.
 	// The failure is then COMPACTED, which only a server that does not know this field is to believe.
-	Skipped       int64 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped int64 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// For a READ with a from_revision: the revision at which the history last began, which is at least 1.
+	FirstRevision int64 `protobuf:"varint,14,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *KeyspaceResponse) GetMembers() *KeyspaceMembers {
 func (x *KeyspaceResponse) GetSkipped() int64 {
 	if x != nil {
 		return x.Skipped
+	}
+	return 0
+}
+
+func (x *KeyspaceResponse) GetFirstRevision() int64 {
+	if x != nil {
+		return x.FirstRevision
 	}
 	return 0
 }
@@ -668,7 +677,7 @@ const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	"\x05LIGHT\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEDIUM\x10\x01\x12\t\n" +
-	"\x05HEAVY\x10\x02\"\xf5\x04\n" +
+	"\x05HEAVY\x10\x02\"\x9c\x05\n" +
 	"\x10KeyspaceResponse\x12=\n" +
 	"\afailure\x18\x01 \x01(\x0e2#.tenure.v1.KeyspaceResponse.FailureR\afailure\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x12\n" +
@@ -683,7 +692,8 @@ const file_tenure_v1_keyspace_proto_rawDesc = "" +
 	" \x03(\x03R\x06leases\x12\x18\n" +
 	"\asession\x18\v \x01(\x04R\asession\x124\n" +
 	"\amembers\x18\f \x01(\v2\x1a.tenure.v1.KeyspaceMembersR\amembers\x12\x18\n" +
-	"\askipped\x18\r \x01(\x03R\askipped\"\xd8\x01\n" +
+	"\askipped\x18\r \x01(\x03R\askipped\x12%\n" +
+	"\x0efirst_revision\x18\x0e \x01(\x03R\rfirstRevision\"\xd8\x01\n" +
 	"\aFailure\x12\b\n" +
 	"\x04NONE\x10\x00\x12\r\n" +
 	"\tMALFORMED\x10\x01\x12\x10\n" +

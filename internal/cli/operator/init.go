@@ -35,6 +35,11 @@ func (o *Operator) Init(ctx context.Context) (*pb.StatusResponse, error) {
 	if err := o.checkAdvertised(ctx, founders); err != nil {
 		return nil, err
 	}
+	for _, f := range founders { // All are asked before any is reserved, since a reservation makes the addresses final.
+		if _, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.Reserve, &pb.ReserveRequest{Configuration: config, DryRun: true}); err != nil {
+			return nil, fmt.Errorf("check the founders from %s (init is safe to run again): %w", f.Address, err)
+		}
+	}
 	for _, f := range founders {
 		if _, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.Reserve, &pb.ReserveRequest{Configuration: config}); err != nil {
 			return nil, fmt.Errorf("reserve %s (init is safe to run again): %w", f.Address, err)

@@ -33,6 +33,7 @@ func (s *Snapshot) Query(req *pb.KeyspaceRequest) *pb.KeyspaceResponse {
 		response.Txn = runTxn(d, req)
 		if req.FromRevision > 0 {
 			response.Keys, response.OldestRevision = s.imports.past(req.FromRevision)
+			response.FirstRevision = max(1, int64(s.first))
 		}
 	}
 	if !d.ok() {

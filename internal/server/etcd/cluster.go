@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"net"
 
@@ -16,12 +17,28 @@ const version = "3.5.0"
 
 func (d *Door) members(ctx context.Context) (*pb.KeyspaceMembers, error) {
 	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})
+	if err == nil {
+		d.upstream.members.Store(answer.Members)
+	}
 	return answer.GetMembers(), err
 }
 
+// membersSoon settles for the last list that this server was given, if the leader is slow to give another. Patroni asks
+// every server for one before it demotes its primary, and its watchdog would fire first.
+func (d *Door) membersSoon(ctx context.Context, linearizable bool) (*pb.KeyspaceMembers, error) {
+	last := d.upstream.members.Load()
+	if linearizable || last == nil || !d.stay().isIn(last.Configuration) {
+		return d.members(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askNextAfter)
+	defer cancel()
+	members, _ := d.members(ctx)
+	return cmp.Or(members, last), nil
+}
+
 // MemberList gives no client URL for a server that does not serve this API, or that the leader has not heard from.
-func (d *Door) MemberList(ctx context.Context, _ *etcd.MemberListRequest) (*etcd.MemberListResponse, error) {
-	members, err := d.members(ctx)
+func (d *Door) MemberList(ctx context.Context, r *etcd.MemberListRequest) (*etcd.MemberListResponse, error) {
+	members, err := d.membersSoon(ctx, r.Linearizable)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +62,7 @@ func (d *Door) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.StatusR
 	if err != nil {
 		return nil, err
 	}
-	header, used := d.latestHeader(), members.Bytes
+	header, used := d.latestHeader(), max(members.Bytes, 1) // etcdctl divides by it.
 	response := &etcd.StatusResponse{
 		Header: header, Version: version, Leader: members.Leader, RaftTerm: header.RaftTerm,
 		RaftIndex: members.AppliedIndex, RaftAppliedIndex: members.AppliedIndex,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// A server that is no member asks this often who is, so that it can outlast any number of reshapes.
+	// A server asks this often who the members are, so that even one that is retired can outlast any number of reshapes.
 	followEvery = 500 * time.Millisecond
 	// With three of seven members frozen, a keep-alive still comes in time for the least ttl.
 	askNextAfter = 250 * time.Millisecond
@@ -25,7 +26,8 @@ const (
 // upstream gets a call to the leader. A member's own replica does that, and holds the call through an election. A server
 // that is retired, stopping or installing a snapshot asks some member instead.
 type upstream struct {
-	host Host
+	host    Host
+	members atomic.Pointer[pb.KeyspaceMembers] // The last that a leader has given.
 
 	mu    sync.Mutex
 	known *pb.Configuration // The newest that it has heard of.
@@ -183,14 +185,19 @@ func (u *upstream) passOver(turn uint64) {
 	u.using = max(u.using, turn+1)
 }
 
-// follow keeps a server that has no log abreast of the members, and of the bans.
+// follow keeps a list of the members for when no leader answers. A server that has no log also learns of reshapes and bans from it.
 func (u *upstream) follow(ctx context.Context) {
 	defer u.close()
 	for pause(ctx, followEvery) == nil {
-		if u.configuration() == nil || u.host.View().GetServing() {
+		if u.configuration() == nil {
 			continue
 		}
-		if members := u.ask(ctx, callOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})).GetKeyspace().GetMembers(); members != nil {
+		members := u.ask(ctx, callOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})).GetKeyspace().GetMembers()
+		if members == nil {
+			continue
+		}
+		u.members.Store(members)
+		if !u.host.View().GetServing() {
 			u.learn(members.Configuration)
 			u.host.Heard(members.Configuration.ClusterId, bans.List{Bans: &wire.Bans{Bans: members.Bans, Revision: members.BansRevision}})
 		}

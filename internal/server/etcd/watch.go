@@ -16,6 +16,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/keyspace"
+	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 )
 
@@ -159,6 +160,11 @@ func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
 	if slices.ContainsFunc(now.Keys, w.span.Meets) {
 		gapEnds = max(gapEnds, now.OldestRevision)
 	}
+	if gapEnds == 0 && w.span.Single() && from <= current && len(r.Key) < pb.MaxTxnBytes/4 {
+		if from, current, err = s.skipQuiet(r.Key, from); err != nil {
+			return err
+		}
+	}
 	s.watchers[w.id] = w
 	s.guest.account.Hold(w.bytes())
 	s.feed.join(&w.cursor, from, current)
@@ -166,6 +172,25 @@ func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
 		return err
 	}
 	return s.cancel(w.id, gapEnds) // What happened from there on happened in etcd.
+}
+
+// skipQuiet returns where the watch of one key may begin, and the current revision. If the key was last changed before the start, then
+// nothing has happened to it since, and the window is not needed. A waiter for a lock resumes from where it began, however long ago.
+func (s *watchStream) skipQuiet(key []byte, start int64) (from, current int64, err error) {
+	quiet := &etcd.TxnRequest{Compare: []*etcd.Compare{
+		{Key: key, Target: etcd.Compare_VERSION, Result: etcd.Compare_GREATER},
+		{Key: key, Target: etcd.Compare_MOD, Result: etcd.Compare_LESS, TargetUnion: &etcd.Compare_ModRevision{ModRevision: start}},
+	}}
+	now, err := s.call(s.ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ, Txn: wire.Encode(quiet), FromRevision: start})
+	if err != nil {
+		return 0, 0, err
+	}
+	var answer etcd.TxnResponse
+	sameHistory := now.FirstRevision != 0 && start >= now.FirstRevision // A server of version 9 does not say.
+	if err = proto.Unmarshal(now.Txn, &answer); answer.Succeeded && sameHistory {
+		start = now.Revision + 1
+	}
+	return start, now.Revision, err
 }
 
 // refuse gives etcd's own words, which its clients match.

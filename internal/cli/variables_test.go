@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -88,5 +89,22 @@ func TestAMisspeltSettingInAFileIsGivenTheNearestName(t *testing.T) {
 		if err := parseWith(t, "version --config "+path); err == nil || !strings.HasSuffix(err.Error(), "did you mean max-lag?") {
 			t.Errorf("%s gives %v", name, err)
 		}
+	}
+}
+
+func TestAHookMayRunTenureWithEveryVariableThatHoldGivesIt(t *testing.T) {
+	sources, _ := filepath.Glob("sidecar/*.go")
+	var given []string
+	for _, source := range sources {
+		text, err := os.ReadFile(source)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range regexp.MustCompile(`"(TENURE_\w+=)`).FindAllStringSubmatch(string(text), -1) {
+			given = append(given, match[1])
+		}
+	}
+	if err := refuseUnknownVariables(given, (&program{}).parser().Model.Node); err != nil || len(given) == 0 {
+		t.Errorf("othersVariable must have each of %v: %v", given, err)
 	}
 }

@@ -47,7 +47,7 @@ var (
 	ErrReserved error = pb.Refuse(pb.Reason_RESERVED, "the shard is not for the asking")
 	// ErrStaleToken means that the token is not the shard's live one, and never will be.
 	ErrStaleToken error = pb.Refuse(pb.Reason_STALE_TOKEN, "the token is not the live one")
-	// ErrSuperseded means that another process has joined under the node's name, or that the cluster has ended this one as dead. It ends the Node.
+	// ErrSuperseded means that another process has the node's name, or that the cluster has ended this one as dead. It ends the Node, or fails a Join.
 	ErrSuperseded error = pb.Refuse(pb.Reason_STALE_INCARNATION, "another process has the node's name")
 	// ErrNotFound means that there is no such key.
 	ErrNotFound error = pb.Refuse(pb.Reason_NOT_FOUND, "not found")

@@ -14,7 +14,7 @@ import (
 type Config struct {
 	Cluster Cluster
 
-	// Name is the node's for good: a process that joins with it supersedes the one before.
+	// Name is the node's for good: a process that joins with it supersedes the one before, unless that one is live.
 	Name string
 	// Address is where routers reach the node, and Zone is where it runs.
 	Address, Zone string

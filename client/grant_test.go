@@ -245,7 +245,7 @@ func TestNoBareCallWinsOrEndsALeaseBehindTheNodesBack(t *testing.T) {
 func TestASecondProcessWaitsOutTheFirstOnesLease(t *testing.T) {
 	c := newCluster(t)
 	lease := acquire(t, c.join(t, client.Config{Name: "a", TTL: 3 * time.Second, Margin: time.Second}), "s")
-	second := c.join(t, client.Config{Name: "a"})
+	second := c.supersede(t, "a")
 	for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {
 		if _, err := second.Acquire(ctx, "s"); !errors.Is(err, client.ErrHeld) {
 			check(t, err)

@@ -60,9 +60,9 @@ type Node struct {
 	stampDue   Instant // When to save the stamp again.
 }
 
-// Join finds the cluster and registers the node, which supersedes any earlier process with its
-// name. It keeps trying until ctx ends, since a database may well start before its coordinator, and then fails
-// with a retry hint. ctx has no bearing on the Node that it returns.
+// Join finds the cluster and registers the node, which supersedes any earlier process with its name. If that one has crashed, Join waits
+// until it has missed two heartbeats. If it is still running, Join fails with [ErrSuperseded]. It keeps trying until ctx ends, since a
+// database may well start before its coordinator, and then fails with a retry hint. ctx has no bearing on the Node that it returns.
 //
 // If it fails with [ErrOutcomeUnknown] it may have superseded an earlier process, or may yet. It never supersedes a later one.
 func Join(ctx context.Context, cfg Config) (*Node, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -74,11 +75,21 @@ func TestALeaseFencesItsShard(t *testing.T) {
 	wantError(t, err, client.ErrStaleToken)
 }
 
-func TestASecondProcessEndsTheFirst(t *testing.T) {
+// supersede joins while every other node is cut off.
+func (c *cluster) supersede(t *testing.T, name string) *client.Node {
+	c.silence(c.founders...)
+	defer c.silence()
+	direct := func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	return c.join(t, client.Config{Name: name, Cluster: client.Cluster{Servers: c.founders, Log: quiet, Dialer: direct}})
+}
+
+func TestASecondProcessEndsAFirstThatIsSilent(t *testing.T) {
 	c := newCluster(t)
-	first := c.join(t, client.Config{Name: "a"})
+	first := c.join(t, client.Config{Name: "a", TTL: time.Minute})
 	lease := acquire(t, first, "s")
-	second := c.join(t, client.Config{Name: "a"})
+	second := c.supersede(t, "a")
 	receive(t, first.Done())
 	wantError(t, first.Err(), client.ErrSuperseded)
 	wantError(t, context.Cause(lease.Context()), client.ErrSuperseded)

@@ -49,8 +49,12 @@ func newAcceptor(c *cluster, name string) *acceptor {
 	return a
 }
 
-// register promises so few heartbeats that no fault here makes the node count as silent.
+// register promises so few heartbeats that no fault here makes the node count as silent. So it must end the last incarnation
+// itself, which leaves that one's leases to run out.
 func (a *acceptor) register() {
+	if last := a.incarnation.Load(); last != 0 {
+		a.persist(&pb.DeregisterRequest{Node: a.name, Incarnation: last})
+	}
 	request := &pb.RegisterRequest{Node: a.name, RequestId: rand.Uint64(), HeartbeatInterval: durationpb.New(10 * time.Second)}
 	request.IfNoneSince = new(uint64(math.MaxUint64))
 	a.incarnation.Store(ask[*pb.RegisterResponse](a.caller, request).GetIncarnation())

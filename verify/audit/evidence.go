@@ -271,9 +271,14 @@ func (e *evidence) findEnds() {
 	}
 }
 
-// findDeaths takes a deregistration as a release of every lease of that incarnation, and of no other.
+func isProofOfDeath(c call) bool {
+	r, _ := c.request.(*pb.DeregisterRequest)
+	return r.GetReleaseAll()
+}
+
+// findDeaths takes a proof as a release of every lease of that incarnation, and of no other.
 func (e *evidence) findDeaths() {
-	proofs := groupBy(where(e.calls, is[*pb.DeregisterRequest]), func(c call) claim { return claimOf(c.request) })
+	proofs := groupBy(where(e.calls, isProofOfDeath), func(c call) claim { return claimOf(c.request) })
 	for _, g := range e.grants {
 		for _, c := range proofs[claim{node: g.node, incarnation: g.incarnation}] {
 			if c.reply != nil && g.revocable > c.end { // A revoked lease may be waited out all the same.

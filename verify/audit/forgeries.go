@@ -78,7 +78,7 @@ func forgeStaleSuccess(e *evidence) {
 }
 
 func forgeLifeAfterDeath(e *evidence) {
-	c := claimOf(first(e.calls, func(c call) bool { return is[*pb.DeregisterRequest](c) && c.reply != nil }).request)
+	c := claimOf(first(e.calls, func(c call) bool { return isProofOfDeath(c) && c.reply != nil }).request)
 	c.shard = "forged"
 	e.add(e.afterwards(), "s1", c.acquire(0), &pb.AcquireResponse{Token: 1 << 60})
 }

@@ -307,7 +307,7 @@ func TestAClonesDeathSaysNothingOfItsOriginal(t *testing.T) {
 			c := newCluster(t).secured().founded()
 			original := c.embedder()
 			eventually(t, "the state file", func() bool { return len(must(filepath.Glob(original.dir+"/servers.json"))) == 1 })
-			original.freeze() // Or it would soon learn that it is superseded, and stop.
+			original.freeze() // Or it would keep its name.
 			dir := filepath.Join(c.dir, "clone")
 			check(t, exec.Command(clone[0], clone[1], original.dir, dir).Run())
 			c.embedderIn(dir, nil, "-shard=carts").crash()

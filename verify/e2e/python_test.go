@@ -275,7 +275,9 @@ func TestAPythonNodeFollowsASwapOfAllServersUnderTLSAndHandsOverWhenClosed(t *te
 	a.succeeds()
 	b.prints(`(?m)^token \d+`)
 
-	c.pythonHolder("b", c.issue(certs.Request{Role: certs.Node, Name: "b"}))
+	b.freeze()
+	c.pythonHolder("b", c.issue(certs.Request{Role: certs.Node, Name: "b"})).prints("token None")
+	b.signal(syscall.SIGCONT)
 	b.fails("node b has ended.*STALE_INCARNATION")
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -152,6 +153,8 @@ func distinct(found []Finding) error {
 				return fmt.Errorf("%s and %s are the same server; name each once", b.Address, a.Address)
 			case a.Server.Name == b.Server.Name:
 				return fmt.Errorf("%s and %s are both named %s; restart one with another --name", b.Address, a.Address, a.Server.Name)
+			case strings.EqualFold(a.Server.Name, b.Server.Name):
+				return fmt.Errorf("%s is named %s and %s is named %s, which differ only in case; restart one with another --name", b.Address, b.Server.Name, a.Address, a.Server.Name)
 			case !a.Build.Meets(b.Build):
 				return fmt.Errorf("%s knows %s and %s %s, which cannot be mixed", b.Address, b.Build.Versions(), a.Address, a.Build.Versions())
 			}

@@ -63,6 +63,7 @@ func TestPlanFounding(t *testing.T) {
 		"two clusters":              {[]Finding{reserved(1), spare(2), member(3, other)}, "to cluster " + other.ClusterId},
 		"one server twice":          {[]Finding{spare(1), spare(2), but(spare(1), func(f *Finding) { f.Address = "alias:7400" })}, "the same server"},
 		"one name twice":            {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Server.Name = "s1" })}, "both named s1"},
+		"one name in capitals":      {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Server.Name = "S1" })}, "differ only in case"},
 		"one of another format":     {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Build = nil })}, "cannot be mixed"},
 		"one named as localhost":    {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Address, f.Server.Address = "localhost:7400", ":7400" })}, "on their own machines"},
 		"one restored":              {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Backup = "b" })}, "different states"},

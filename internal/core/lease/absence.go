@@ -112,7 +112,7 @@ func (t *Table) Restarting(now mono.Instant) bool {
 // LastHeard is when the node last gave a sign of life, or else about when this leader took office.
 func (n *Node) LastHeard() mono.Instant {
 	if n.expected() {
-		return n.heard
+		return max(n.heard, n.awaited)
 	}
 	return n.missedSince
 }

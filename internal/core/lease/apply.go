@@ -95,7 +95,9 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	case *pb.Call_Release:
 		refusal = t.release(now, r.Release)
 	case *pb.Call_Stand:
-		refusal = t.stand(r.Stand, c.Within())
+		if refusal = t.stand(r.Stand, c.Within()); refusal == nil {
+			t.NodeNamed(r.Stand.Node).noteParting(now)
+		}
 	case *pb.Call_Move:
 		refusal = t.move(r.Move)
 	case *pb.Call_Pause:

@@ -135,6 +135,7 @@ func (t *Table) release(now mono.Instant, r *pb.ReleaseRequest) *pb.Refusal {
 	if leaves {
 		t.markLeft(id, holder)
 	}
+	holder.noteParting(now)
 	return nil
 }
 

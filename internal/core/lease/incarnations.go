@@ -88,6 +88,8 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	if t.former() {
 		retired = nil
 	}
+	t.spelt.count(n.Name, n.Zone, -1)
+	t.spelt.count(n.Name, r.Zone, +1)
 	t.editNode(n).Node = &wire.Node{
 		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained, DrainedAt: n.DrainedAt,
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
@@ -101,6 +103,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	n.tokenSum = 0
 	n.usable = 0
 	n.heard = now
+	n.tenancy = tenancy{}
 	n.reach = reach{within: within}
 	t.survey(n)
 

@@ -16,6 +16,7 @@ type nodeIndex struct {
 	nodes      []*Node
 	byName     []*Node
 	nodeIDs    map[string]NodeID
+	spelt      spellings
 	dirtyNodes []NodeID
 	glances    []Glance // By id. Only an Office reads them.
 
@@ -38,6 +39,7 @@ func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
 	}
 	n.reach = reach{within: record.Prefixes}
 	x.nodeIDs[n.Name] = n.ID
+	x.spelt.count(n.Name, n.Zone, +1)
 	x.byName = slices.Insert(x.byName, x.placeOf(n.Name), n)
 	return n
 }
@@ -47,6 +49,7 @@ func (x *nodeIndex) removeNode(n *Node) {
 	place := x.placeOf(n.Name)
 	x.byName = slices.Delete(x.byName, place, place+1)
 	delete(x.nodeIDs, n.Name)
+	x.spelt.count(n.Name, n.Zone, -1)
 	x.freeNodes = append(x.freeNodes, n.ID)
 	x.glances[n.ID] = Glance{}
 	*n = Node{Node: &wire.Node{Deregistered: true}, ID: n.ID, horizon: noHorizon, visit: n.visit}

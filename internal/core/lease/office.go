@@ -39,6 +39,7 @@ type Office struct {
 	flooring  map[Token]int   // The leases whose floors are on their way.
 	reaching  int             // Positions.
 	barring   map[string]int
+	arriving  spellings // Of registrations.
 	backlog   backlog
 	lateness  lateness
 	evictions evictions
@@ -76,6 +77,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office.moving = map[string]int{}
 	t.office.flooring = map[Token]int{}
 	t.office.barring = map[string]int{}
+	t.office.arriving = spellings{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
 	if t.NodeCount() > 0 && now.Sub(0) <= 2*maxCredit {
@@ -88,6 +90,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 			n.kept = now // Our predecessor may have renewed its leases a moment ago, and so may our Interim.
 		}
 		n.heard = now
+		n.tenancy = tenancy{leavingUntil: n.leavingUntil}
 		n.visit = visit{}
 		t.reschedule(n)
 	}
@@ -136,6 +139,7 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		o.countExpiry(cmd.GetExpire(), by)
 	case call.GetRegister() != nil:
 		add(o.changing, call.GetRegister().Node, by)
+		o.arriving.count(call.GetRegister().Node, call.GetRegister().Zone, by)
 	case call.GetDeregister() != nil:
 		add(o.dying, process{call.GetDeregister().Node, call.GetDeregister().Incarnation}, by)
 	case call.GetDrain() != nil && !call.GetDrain().Undo:
@@ -205,7 +209,7 @@ func (n *Node) silent(now mono.Instant) bool { return now > n.silentAfter() }
 
 // silentAfter is when the node will have missed two heartbeats. The first must also be later than a stall of our
 // own could make it seem, or each stall would have the whole fleet suspected.
-func (n *Node) silentAfter() mono.Instant { return n.heard.Add(n.patience()) }
+func (n *Node) silentAfter() mono.Instant { return max(n.heard, n.awaited).Add(n.patience()) }
 
 func (n *Node) patience() time.Duration { return n.Interval() + max(n.Interval(), maxCredit) }
 
@@ -230,7 +234,7 @@ func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node,
 		return nil, refusal
 	}
 	o.noteReturn(now, n)
-	n.heard = now
+	n.noteLife(now)
 	o.glances[n.ID].until = 0
 	if n.suspected() {
 		// Other servers are counting down its leases. They must stop before we promise more time.
@@ -257,6 +261,7 @@ func (o *Office) RenewIn(room *codec.Room, now mono.Instant, c *pb.Call) *pb.Ans
 }
 
 func (o *Office) heartbeat(room *codec.Room, now mono.Instant, n *Node, r *pb.HeartbeatRequest) *pb.Answer {
+	n.beat = now
 	o.revokeIfLate(now, n, r.Late)
 	var stale, ending []uint64
 	for _, token := range r.Tokens {

@@ -81,6 +81,7 @@ type Node struct {
 	horizon horizon
 	visit   visit
 	reach   reach
+	tenancy
 
 	Absence     Absence      // Its last.
 	missedSince mono.Instant // When it was last heard, if the log has given it up.
@@ -188,7 +189,7 @@ func NewTable(head *wire.Head) *Table {
 		retired:    retirements{erased: map[string]bool{}, begun: map[string]begun{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
 		departed:   departed{floor: head.GetRevision()},
 		history:    history{History: failovers.New()},
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, spelt: spellings{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},
 		tokens:     newLiveTokens(),
 		bounds:     bounds{map[candidacy]uint64{}, map[ShardID]lastKnown{}},

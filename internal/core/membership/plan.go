@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -89,9 +90,26 @@ func (s State) resolve(sightings []Sighting) ([]*pb.Server, *pb.Refusal) {
 				return nil, pb.Refuse(pb.Reason_INVALID, "%s at %s and %s at %s share a name or an address; give each server its own", other.Name, other.Address, server.Name, server.Address)
 			}
 		}
+		if refusal := s.refuseSpelling(server, to); refusal != nil {
+			return nil, refusal
+		}
 		to = append(to, server)
 	}
 	return asVoters(to), nil
+}
+
+// refuseSpelling keeps out a newcomer whose name differs only in case from another server's. An operator could remove the wrong one.
+func (s State) refuseSpelling(server *pb.Server, wanted []*pb.Server) *pb.Refusal {
+	members := s.Config().Servers
+	if slices.ContainsFunc(members, called(server.Name)) {
+		return nil
+	}
+	for _, other := range slices.Concat(members, wanted) {
+		if strings.EqualFold(other.Name, server.Name) {
+			return pb.Refuse(pb.Reason_INVALID, "the name of %s at %s differs only in case from that of %s at %s; restart it with another --name", server.Name, server.Address, other.Name, other.Address)
+		}
+	}
+	return nil
 }
 
 // identify says which server an address stands for. A member need not answer; a newcomer must.

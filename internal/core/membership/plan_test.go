@@ -34,6 +34,8 @@ func TestPlan(t *testing.T) {
 	repair := states[settled].repairing(1, 2, 4)
 	alias, namesake := spare(4), spare(4)
 	alias.Address, namesake.Found.Server.Name = "another name for s4", "s1"
+	capitals := spare(4)
+	capitals.Found.Server.Name = "S3"
 	type seen = []Sighting
 	for _, c := range []struct {
 		name     string
@@ -49,6 +51,7 @@ func TestPlan(t *testing.T) {
 		{"no majority up", states[settled], seen{member(1), silent(2), silent(3), spare(4)}, 0, "INVALID: only 2 of the 4"},
 		{"one server twice", states[settled], seen{member(1), spare(4), alias}, 0, "INVALID: server s4 is named twice"},
 		{"one name twice", states[settled], seen{member(1), member(2), namesake}, 0, "INVALID: s1 at s1 and s1 at s4"},
+		{"a member's name in capitals", states[settled], seen{member(1), member(2), capitals}, 0, "INVALID: the name of S3 at s4 differs only in case"},
 		{"no id", states[settled], seen{member(1), member(2), spare(0)}, 0, "INVALID: what answers at s0"},
 		{"another cluster's", states[settled], seen{member(1), member(2), sighted(4, pb.Description_MEMBER, "theirs")}, 0, "INVALID: s4 belongs to another"},
 		{"a spare with another cluster's data aside", states[settled], seen{member(1), member(2), withAside(spare(4), "theirs")}, 0, "INVALID: s4 has set aside"},

@@ -67,6 +67,9 @@ func TestANodeCannotRepeatACostlyCallAtWill(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := played(t)
 			costly := request(s.hoard("rogue"))
+			if name == "register" {
+				s.Run(2 * time.Second) // A live process would keep the name.
+			}
 			served, refused := 0, 0
 			for range copies {
 				s.server("s1").Call(pb.CallOf(costly), func(a *pb.Answer) {

@@ -227,10 +227,12 @@ func identified(call *pb.Call) bool {
 }
 
 // recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that may win
-// nothing more, or refuses a registration that is late.
+// nothing more, or refuses a registration that is late or is for a name in use.
 func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
 	if r := call.GetRegister(); r != nil {
-		return a.GetRefusal().GetReason() == pb.Reason_TOO_OLD && s.late(st, r)
+		reason := a.GetRefusal().GetReason()
+		taken := st.current(process{r.Node, st.nodes[r.Node].incarnation}) && !s.late(st, r)
+		return reason == pb.Reason_TOO_OLD && s.late(st, r) || reason == pb.Reason_STALE_INCARNATION && taken
 	}
 	if id := call.GetStand().GetRequestId(); id != 0 {
 		return st.current(actor(call)) && id == st.nodes[call.GetStand().Node].lastStand && a.GetRefusal() == nil

@@ -184,15 +184,19 @@ func TestARestartOfEveryServerDoesNotBeginACountAgain(t *testing.T) {
 	for _, how := range []string{"silent", "revoked", "superseded"} {
 		s := newStory(t)
 		n, tokens := s.holding(holder.Config{TTL: ttl}, "orders")
+		began := s.Now()
 		switch how {
 		case "silent":
 			n.Kill()
 		case "revoked":
 			s.ask(s.Leader(), pb.CallOf(&pb.RevokeRequest{Shard: "orders", Token: tokens[0]}))
 		case "superseded":
-			s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n", IfNoneSince: new(uint64(math.MaxUint64))}))
+			n.Kill()
+			if r := s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n", IfNoneSince: new(uint64(math.MaxUint64))})).GetRefusal(); r != nil {
+				t.Fatal(r)
+			}
 		}
-		s.Run(8 * time.Second)
+		s.Run(began + 8*time.Second - s.Now())
 		for _, server := range s.Servers {
 			server.Kill()
 		}

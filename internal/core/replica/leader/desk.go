@@ -42,6 +42,7 @@ type desk struct {
 	window     backpressure.Window[*requests.Call]
 	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
 	unblock    bool
+	contenders []contender
 	remindedAt mono.Instant
 	answer     codec.Room // Of renewAtOnce.
 }
@@ -70,6 +71,7 @@ func (d *desk) tick(slowLog bool) {
 	d.Requests.Holding(d.oldestHeld())
 	d.office.Behind(d.Requests.Behind())
 	d.remind()
+	d.settleContests()
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
 	d.office.SetParted(d.Peers.PartedSince(d.office.LossAcceptedAt()))
@@ -128,7 +130,7 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 	case *pb.Call_Release: // Once proposed it holds up the lease's renewals, so it must come from the holder.
 		return d.office.Fence(req.Release) == nil
 	case *pb.Call_Register: // Likewise.
-		return d.office.RefuseRegister(req.Register) == nil
+		return d.mayRegister(req.Register)
 	case *pb.Call_Retire:
 		return c.Kind.Is(pb.Logged) && d.office.RefuseLateRetire(req.Retire) == nil
 	case *pb.Call_Move, *pb.Call_Revoke:
@@ -328,7 +330,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Release:
 		d.proposeUnless(c, d.office.Fence(req.Release))
 	case *pb.Call_Register:
-		d.proposeUnless(c, d.office.RefuseRegister(req.Register))
+		d.register(c, req.Register)
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
 	case *pb.Call_Rebalance:

@@ -1,0 +1,69 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// People read names that differ only in case as one. If Tenure took them for two, a drained host could return undrained, and
+// the drain of a zone would miss some of its nodes. So the leader refuses a second spelling. The log does not, since stored data may have both.
+
+// spellings counts the nodes that use each spelling of a name or a zone.
+type spellings map[word][]spelling
+
+// A word is a node's name or a zone, whatever its case.
+type word struct {
+	folded string
+	zone   bool
+}
+
+type spelling struct {
+	text  string
+	nodes int
+}
+
+// fold goes through capitals so that letters with two small forms, such as the Greek sigma, come out alike.
+func fold(text string) string { return strings.ToLower(strings.ToUpper(text)) }
+
+func (all spellings) count(name, zone string, by int) {
+	all.countOne(word{fold(name), false}, name, by)
+	all.countOne(word{fold(zone), true}, zone, by)
+}
+
+func (all spellings) countOne(w word, text string, by int) {
+	known := all[w]
+	switch i := slices.IndexFunc(known, func(s spelling) bool { return s.text == text }); {
+	case i < 0:
+		all[w] = append(known, spelling{text, by})
+	case known[i].nodes+by > 0:
+		known[i].nodes += by
+	case len(known) > 1:
+		all[w] = slices.Delete(known, i, i+1)
+	default:
+		delete(all, w)
+	}
+}
+
+// otherSpelling returns the spelling that is in use, or is on its way to the log, if the text is not one. Otherwise it returns nothing.
+func (o *Office) otherSpelling(text string, zone bool) string {
+	w := word{fold(text), zone}
+	known := slices.Concat(o.spelt[w], o.arriving[w])
+	if len(known) == 0 || slices.ContainsFunc(known, func(s spelling) bool { return s.text == text }) {
+		return ""
+	}
+	return slices.MinFunc(known, func(a, b spelling) int { return strings.Compare(a.text, b.text) }).text
+}
+
+// RefuseSpelling refuses a registration whose name or zone differs only in case from a known one.
+func (o *Office) RefuseSpelling(r *pb.RegisterRequest) *pb.Refusal {
+	if other := o.otherSpelling(r.Node, false); other != "" {
+		return pb.Refuse(pb.Reason_INVALID, "the name %s differs only in case from that of node %s; use that spelling, "+
+			"or another name, or else run `tenure node forget %[2]s` once that node has stopped", r.Node, other)
+	}
+	if other := o.otherSpelling(r.Zone, true); other != "" {
+		return pb.Refuse(pb.Reason_INVALID, "the zone %q differs only in case from the zone %q, which has nodes; use that spelling", r.Zone, other)
+	}
+	return nil
+}

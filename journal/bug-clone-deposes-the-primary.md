@@ -1,0 +1,38 @@
+# clone-deposes-the-primary: an old image of a machine took the live primary's name
+
+**Fixed.** Found by a model that tried other systems' reports on f716d47a.
+
+A copy of the primary's machine booted, with its name and certificate, and registered. The primary, at position 1000, was superseded. After 9.6 s without a holder the standby at 900 led, or with no standby the copy at 5.
+The guarantees called such copies harmless.
+
+**Cause.** A registration was judged by its date alone. Nothing asked whether the name's process was still heard from.
+
+**Fix.** The leader keeps the registration out of the log while the old process counts as live (`lease/contest.go`). No entry has changed, so it works at version 9.
+
+| question | choice | why |
+|---|---|---|
+| Refuse, or keep the call open? | Keep it for up to 1.3 s, and then refuse it as `OVERLOADED` | With the default heartbeat, a restart then needs no retry, and registers within a tick of the name being free. Python would pause for a whole interval after a refusal, and a shell script may not retry at all |
+| A whole fleet restarts | Only 4,096 calls are kept. The rest get a hint that ends when their names are free | 20,000 would take 80,000 of the 131,072 places for open calls, which stands and grants need |
+| When is the refusal final? | When a heartbeat comes over 500 ms after the registration first did | A dead process's last heartbeat may still be with a relay. A renewal by name does not count if the node has promised heartbeats, since a watchdog sends those for a `hold` that has died |
+| What is a handover? | The node has no lease and no candidacy, and has not been heard since | The Go client of f716d47a closes without deregistering. A node that has nothing and goes on heartbeating keeps its name |
+| A standby restarts during a failover | The waiting registration counts as a sign of life for the name | Otherwise the standby seems dead for the moment before it registers, and the laggard is chosen. The planted bug `waiting-name-counts-as-dead` shows that. The choice of a holder needed no change |
+| An election | The wait begins again, less the silence that the last leader has told of | The new leader counts the old leases afresh too |
+
+**A wrong guess.** At first a process counted as live from its registration. That needed a further rule for two registrations in one batch, and it turned the load of some twenty stories, which register one name over and over, into calls that never reached the log.
+They still passed. A process that has never been heard has nothing to lose, so it now keeps no name.
+
+**Cost.** Seconds from the start of the next process to its grant, on a busy machine, with four restarts in a row. The later ones include the pause after a repeated failure.
+
+| the old process | f716d47a | now |
+|---|---|---|
+| `hold`, SIGTERM | 0.6, 1.2, 0.8, 0.6 | 0.6, 1.2, 0.5, 0.6 |
+| `hold` of one shard, SIGKILL | 0.6, 1.1, 1.2, 1.7 | 0.6, 0.8, 1.2, 1.7 |
+| `hold` of two shards, SIGKILL | 1.0, 1.4, 1.9, 2.5 | 1.3, 1.9, 2.1, 2.4 |
+| Python, ttl 3 s, SIGKILL | 3.6, 3.8, 5.7, 4.3 | 3.1, 3.8, 5.3, 4.6 |
+
+A restart can be later, by at most two heartbeats, where no lease has to be waited out and nothing has told of the death: the watchdogs of several shards release them and do not deregister, and a standby has no watchdog.
+An election within those two heartbeats starts the old leases' count again, as it does after any crash.
+
+**What is left.** A copy that keeps trying takes the name when the original misses two heartbeats, however long its ttl. That looks exactly like a restart.
+
+**Tests.** `names_test.go` in `verify/sim/world`, and three planted bugs.

@@ -162,7 +162,7 @@ func outdated(request proto.Message, err error) bool {
 	case *pb.RegisterRequest: // Its id may be what is too old, which no later date would mend.
 		return false
 	case *pb.RetireRequest: // It would delete what has been written since.
-		return tooOld && r.After == "" && (r.Undo || r.KeepMetadata)
+		return tooOld && r.After == "" && (r.Undo || r.KeepMetadata && !r.BeforeDeleting)
 	case *pb.MoveRequest: // Its shard may have fallen vacant since, so that it would now accept a loss.
 		return tooOld && r.AcceptLoss != nil
 	case *pb.ReshapeRequest:

@@ -1,6 +1,6 @@
 # late-retire-undoes-keep-metadata: a delayed retirement deleted later writes, after `--keep-metadata` or with `--force`
 
-**Partly fixed.** Later writes are spared, but [a `--keep-metadata` that follows at once](bug-late-retire-of-the-same-date.md) can still be undone. Found by a model that tested `671975ec`, with real commands and a proxy that held one request for 0.1 s. e5991674 has it too.
+**Fixed,** and so is [a `--keep-metadata` that follows at once](bug-late-retire-of-the-same-date.md), which changed the rule below. Found by a model that tested `671975ec`, with real commands and a proxy that held one request for 0.1 s. e5991674 has it too.
 
 `lease retire` passed its check, and its next request was delayed. A node acquired the shard and wrote, an operator ran `--keep-metadata`, and the node released. The old request then deleted the keys, in 2 runs of 2.
 It did so with no write in between too (3 of 3), and a delayed `--force` deleted the writes of a whole lease that fell in the delay (3 of 3).

@@ -33,7 +33,7 @@ func (c *leaseRetire) Run(ctx context.Context, p *program, o *operator.Operator)
 	}
 	r := retirement{Operator: o, progress: narrator{program: p}, date: status.Revision, shards: slices.Compact(slices.Sorted(slices.Values(c.Shards)))}
 	all := count(len(r.shards), "shard")
-	if err := r.tell(ctx, "checking", &pb.RetireRequest{DryRun: true, Undo: c.Undo, KeepMetadata: c.Force || c.KeepMetadata}); err != nil {
+	if err := r.tell(ctx, "checking", &pb.RetireRequest{DryRun: true, Undo: c.Undo, KeepMetadata: c.Force || c.KeepMetadata, BeforeDeleting: c.Force}); err != nil {
 		return err
 	}
 	total := &pb.RetireResponse{Done: uint32(len(r.shards))}
@@ -46,7 +46,7 @@ func (c *leaseRetire) Run(ctx context.Context, p *program, o *operator.Operator)
 		}
 		return p.print(total, all+" may be granted again")
 	case c.KeepMetadata:
-		if err := r.endGrants(ctx); err != nil {
+		if err := r.tell(ctx, "ending grants", &pb.RetireRequest{KeepMetadata: true}); err != nil {
 			return err
 		}
 		return p.print(total, all+" will be granted no more; no metadata was deleted")
@@ -92,13 +92,9 @@ func (r *retirement) batch(from int) []string {
 	return r.shards[from:min(from+pb.MaxRetired, len(r.shards))]
 }
 
-func (r *retirement) endGrants(ctx context.Context) error {
-	return r.tell(ctx, "ending grants", &pb.RetireRequest{KeepMetadata: true})
-}
-
 // oust has the shards granted no more, and only then revokes their leases. Otherwise each would pass to its next candidate.
 func (r *retirement) oust(ctx context.Context) error {
-	if err := r.endGrants(ctx); err != nil {
+	if err := r.tell(ctx, "ending grants", &pb.RetireRequest{KeepMetadata: true, BeforeDeleting: true}); err != nil {
 		return err
 	}
 	for done := 0; done < len(r.shards); done += pb.MaxRetired { // No lease is revoked for a deletion that is too old.

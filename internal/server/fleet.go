@@ -97,15 +97,11 @@ func (s leaseService) tryRetire(ctx context.Context, r *pb.RetireRequest) (*pb.R
 	return unary(ctx, s.server, pb.CallOf(trial), (*pb.Answer).GetRetire)
 }
 
-// beginRetire gives a request that has no date that of its own effect, so that an undo is not overridden by the rest.
 func (s leaseService) beginRetire(ctx context.Context, r *pb.RetireRequest) error {
 	if _, err := s.checkRetire(ctx, r); err != nil {
 		return err
 	}
-	answer, err := s.ask(ctx, replica.Request{Call: pb.CallOf(proto.CloneOf(r))})
-	if err == nil && r.IfNoneSince == nil {
-		r.IfNoneSince = &answer.Revision
-	}
+	_, err := s.ask(ctx, replica.Request{Call: pb.CallOf(proto.CloneOf(r))})
 	return err
 }
 

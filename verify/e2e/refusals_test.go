@@ -29,11 +29,12 @@ func TestARetireThatIsRefusedHasHadNoEffect(t *testing.T) {
 	for some := range slices.Chunk(candidacies, 1000) {
 		must(o.Nodes.Stand(t.Context(), &pb.StandRequest{Node: "n", Incarnation: node.Incarnation(), Candidacies: some, RequestId: uint64(next.Add(1))}))
 	}
+	date := must(o.Cluster.Status(t.Context(), &pb.StatusRequest{})).Revision
 	for caller := range 24 {
 		leases := pb.NewLeaseServiceClient(must(o.Conn.Server(c.servers[caller%3].address())))
 		callers.Go(func() {
 			for i := next.Add(1); !over.Load() && i < shards; i = next.Add(1) {
-				if _, err := leases.Retire(t.Context(), &pb.RetireRequest{Shards: []string{fmt.Sprint(i)}}); pb.RefusalOf(err).GetReason() == pb.Reason_NOT_LEADER {
+				if _, err := leases.Retire(t.Context(), &pb.RetireRequest{Shards: []string{fmt.Sprint(i)}, IfNoneSince: &date}); pb.RefusalOf(err).GetReason() == pb.Reason_NOT_LEADER {
 					refused.Store(fmt.Sprint(i), true)
 					time.Sleep(rand.N(50 * time.Millisecond))
 				}

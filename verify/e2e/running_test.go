@@ -259,10 +259,13 @@ func TestRunningAFleetInJSON(t *testing.T) {
 	web.post(leader, "lease/acquire", acquire).refused(http.StatusConflict, "RESERVED")
 	web.post(leader, "lease/resume", object{"prefix": "kv/"}).ok()
 	web.post(leader, "lease/retire", object{"shards": []string{"kv/1", "kv/2"}}).refused(http.StatusNotFound, "NOT_FOUND")
-	equal(t, web.post(leader, "lease/retire", object{"shards": []string{"kv/1"}}).ok()["done"], 1.0)
+	web.post(leader, "lease/retire", object{"shards": []string{"kv/1"}}).refused(http.StatusBadRequest, "INVALID")
+	now := func() any { return web.post(leader, "cluster/status", object{}).ok()["revision"] }
+	equal(t, web.post(leader, "lease/retire", object{"shards": []string{"kv/1"}, "if_none_since": now()}).ok()["done"], 1.0)
 	web.post(leader, "lease/acquire", acquire).refused(http.StatusBadRequest, "INVALID")
-	web.post(leader, "node/forget", object{"node": "n"}).ok()
-	web.post(leader, "node/forget", object{"node": "n"}).refused(http.StatusNotFound, "NOT_FOUND")
+	web.post(leader, "node/forget", object{"node": "n"}).refused(http.StatusBadRequest, "INVALID")
+	web.post(leader, "node/forget", object{"node": "n", "if_none_since": now()}).ok()
+	web.post(leader, "node/forget", object{"node": "n", "if_none_since": now()}).refused(http.StatusNotFound, "NOT_FOUND")
 }
 
 func TestATeamIsToldOnlyOfItsOwnPausesAndFailovers(t *testing.T) {

@@ -79,7 +79,7 @@ func (t *trial) tidyUp() {
 	primary.Gone = true
 	t.Run(t.ttl + rejoinTime)
 	if t.Chance(0.5) {
-		t.ask(&pb.ForgetRequest{Node: primary.Name})
+		t.ask(&pb.ForgetRequest{Node: primary.Name, IfNoneSince: new(t.Spec().Revision())})
 	} else {
 		t.ask(&pb.RetireRequest{Shards: []string{t.db.Shard}, KeepMetadata: true})
 		t.ask(&pb.RetireRequest{Shards: []string{t.db.Shard}, Undo: true})

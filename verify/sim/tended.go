@@ -47,6 +47,7 @@ func (r *run) tend() *pb.Call {
 		retire := &pb.RetireRequest{Undo: r.Chance(0.6), DryRun: r.Chance(0.2), IfNoneSince: since}
 		retire.Shards = shuffled(r, ownShards)[:pick(r, 1, 1, 2)]
 		retire.KeepMetadata = !retire.Undo && r.Chance(0.3)
+		retire.BeforeDeleting = retire.KeepMetadata && r.Chance(0.3)
 		if !retire.Undo && !retire.KeepMetadata && !retire.DryRun {
 			retire.Erase = []*pb.Keys{{Keys: []string{r.deletableKey(), r.deletableKey()}}}
 		}

@@ -36,6 +36,8 @@ func (r *RetireRequest) validate() *Refusal {
 		return Refuse(Reason_INVALID, "the call names no shard")
 	case r.Undo && r.KeepMetadata:
 		return Refuse(Reason_INVALID, "an undo deletes nothing, so it takes no keep_metadata")
+	case r.BeforeDeleting && !r.KeepMetadata:
+		return Refuse(Reason_INVALID, "before_deleting goes with keep_metadata")
 	case len(r.Erase) > len(r.Shards), len(r.Erase) > 0 && (r.Undo || r.KeepMetadata):
 		return Refuse(Reason_INVALID, "the call names keys that it may not delete")
 	}

@@ -1,6 +1,10 @@
 package lease
 
-import pb "tenure/api/tenure/v1"
+import (
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+)
 
 // A shard with no holder and no candidate leaves the table, and its date goes with it. So the log cannot tell that a retirement
 // is older than such a shard's last lease. The leader can, from what it has applied, and keeps that retirement out of the log.
@@ -35,39 +39,65 @@ func (t *Table) lastUsed(name string) uint64 {
 	return max(uint64(s.Token), s.movedAt, t.departed.date(name))
 }
 
-// A begun retirement is judged as it was when it ended the grants, since --force goes on to end the lease that it found.
-// Like departed, it differs between servers.
+// A begun deletion is judged as things stood when it ended the grants, since --force goes on to end the lease that it found.
+// Like departed, it differs between servers. A retired shard that has none may have had its metadata kept on purpose.
 type begun struct {
 	date uint64 // That of all its calls.
 	last uint64 // What a deletion of that date, or an earlier one, is compared with.
 }
 
-// noteBegun takes a retirement that is being carried out. One that keeps the metadata outdates every earlier one that would not.
+// keeps reports whether a retirement is a decision to keep the metadata.
+func keeps(r *pb.RetireRequest) bool { return r.GetKeepMetadata() && !r.BeforeDeleting }
+
+// noteBegun takes a retirement that is being carried out.
 func (t *Table) noteBegun(name string, r *pb.RetireRequest) {
-	b := begun{date: t.Revision() - 1, last: t.Revision()}
-	if r.IfNoneSince != nil && *r.IfNoneSince <= b.date { // A date that is yet to come would outdate every deletion.
-		b = begun{date: *r.IfNoneSince, last: max(*r.IfNoneSince, t.lastUsed(name))}
+	b := begun{date: r.GetIfNoneSince()}
+	if r.BeforeDeleting {
+		b.last = max(b.date, t.lastUsed(name))
 	}
-	if !r.KeepMetadata {
-		b.last = 0
-	}
-	if was, ok := t.retired.begun[name]; !ok || b.date > was.date {
+	if was, ok := t.retired.begun[name]; keeps(r) {
+		delete(t.retired.begun, name)
+	} else if !ok || b.date > was.date {
 		t.retired.begun[name] = b
 	}
 }
 
-// RefuseLateRetire keeps out of the log a retirement that might delete what has been written or restored since its date.
+// RefuseUndated is the rule that a deletion has a date. Without one, or with one that is yet to come, a copy that was delayed
+// would delete what has been written since.
+func (t *Table) RefuseUndated(date *uint64) *pb.Refusal {
+	if date != nil && *date <= t.Revision() {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_INVALID, "a deletion needs if_none_since, and that must be a revision which the cluster has reached; "+
+		"send the revision that cluster/status gave when you decided on it, which is now %d", t.Revision())
+}
+
+// Keeping reports whether a retirement that leads to a deletion must wait, because one that keeps the same metadata is on its way to the log.
+func (o *Office) Keeping(r *pb.RetireRequest) bool {
+	return !r.Undo && !keeps(r) && slices.ContainsFunc(r.Shards, func(name string) bool { return o.keeping[name] > 0 })
+}
+
+// RefuseLateRetire keeps out of the log a retirement that might delete what has been written, kept or restored since its date.
 // It refuses a shard that is held too: a write and a release may be ahead of it in the log, and leave no trace in the table.
 // A grant that is ahead of it needs no such care, since nobody has been told the token with which to write.
 func (t *Table) RefuseLateRetire(r *pb.RetireRequest) *pb.Refusal {
-	if r.Undo || r.KeepMetadata || r.IfNoneSince == nil {
+	if r.Undo || keeps(r) || r.DryRun && r.IfNoneSince == nil {
 		return nil
 	}
 	if t.Reissuing() || overtaken(r.IfNoneSince, t.FirstRevision()) {
 		return pb.Refuse(pb.Reason_TOO_OLD, "the cluster has been restored, or a loss accepted, since the revision given")
 	}
+	if refusal := t.RefuseUndated(r.IfNoneSince); refusal != nil {
+		return refusal
+	}
 	for _, name := range r.Shards {
 		b, ok := t.retired.begun[name]
+		if !ok && overtaken(r.IfNoneSince, t.retired.at[name]) {
+			return pb.Refuse(pb.Reason_TOO_OLD, "the metadata of shard %s may have been kept on purpose since the revision given", name)
+		}
+		if r.BeforeDeleting {
+			continue
+		}
 		if !ok || *r.IfNoneSince > b.date {
 			if s := t.Shard(t.ShardNamed(name)); s.Token != 0 {
 				return RefuseRetiringHeld(name, t.name(s.Holder))
@@ -75,7 +105,7 @@ func (t *Table) RefuseLateRetire(r *pb.RetireRequest) *pb.Refusal {
 			b.last = t.lastUsed(name)
 		}
 		if overtaken(r.IfNoneSince, b.last) {
-			return pb.Refuse(pb.Reason_TOO_OLD, "shard %s may have been used, or its metadata kept on purpose, since the revision given", name)
+			return pb.Refuse(pb.Reason_TOO_OLD, "shard %s may have been used since the revision given", name)
 		}
 	}
 	return nil

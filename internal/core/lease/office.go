@@ -39,7 +39,8 @@ type Office struct {
 	flooring  map[Token]int   // The leases whose floors are on their way.
 	reaching  int             // Positions.
 	barring   map[string]int
-	arriving  spellings // Of registrations.
+	keeping   map[string]int // Retirements that keep a shard's metadata.
+	arriving  spellings      // Of registrations.
 	backlog   backlog
 	lateness  lateness
 	evictions evictions
@@ -77,6 +78,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office.moving = map[string]int{}
 	t.office.flooring = map[Token]int{}
 	t.office.barring = map[string]int{}
+	t.office.keeping = map[string]int{}
 	t.office.arriving = spellings{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
@@ -144,6 +146,10 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.dying, process{call.GetDeregister().Node, call.GetDeregister().Incarnation}, by)
 	case call.GetDrain() != nil && !call.GetDrain().Undo:
 		add(o.draining, drainee{call.GetDrain().Node, call.GetDrain().Zone}, by)
+	case keeps(call.GetRetire()):
+		for _, name := range call.GetRetire().Shards {
+			add(o.keeping, name, by)
+		}
 	case call.GetMove() != nil:
 		add(o.moving, call.GetMove().Shard, by)
 	case cmd.GetSuspect() != nil:

@@ -28,10 +28,10 @@ type upkeep struct {
 	begun     map[string]begun
 }
 
-// A begun is the retirement of a retired shard that has the latest date, as it was first carried out.
+// A begun is the deletion of a retired shard that has the latest date, as it was first carried out.
 type begun struct {
 	date, revision uint64
-	keeps          bool
+	forced         bool
 	last           uint64 // The latest of its date, and the shard's token, revocation and last move at the time.
 }
 
@@ -200,12 +200,14 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		if st.retired[shard] == 0 && !r.KeepMetadata && st.writtenSince(shard, r.IfNoneSince) {
 			s.violate(RightAnswer, "{%v} retired %s, which has been written to since", r, shard)
 		}
-		st.retired = with(st.retired, shard, st.revision)
-		b := begun{st.revision - 1, st.revision, r.KeepMetadata, st.revision}
-		if since(r.IfNoneSince, st.revision) {
-			b.date, b.last = *r.IfNoneSince, max(*r.IfNoneSince, st.leases[shard].token, st.leases[shard].revokedAt, st.movedAt[shard])
+		if deletes(r) && (r.IfNoneSince == nil || st.keptSince(shard, r.IfNoneSince)) {
+			s.violate(RightAnswer, "{%v} has no date, or the metadata of %s has been kept since", r, shard)
 		}
-		if was, ok := st.begun[shard]; !ok || b.date > was.date {
+		st.retired = with(st.retired, shard, st.revision)
+		b := begun{r.GetIfNoneSince(), st.revision, r.BeforeDeleting, max(r.GetIfNoneSince(), st.leases[shard].token, st.leases[shard].revokedAt, st.movedAt[shard])}
+		if was, ok := st.begun[shard]; !deletes(r) {
+			delete(st.begun, shard)
+		} else if !ok || b.date > was.date {
 			st.begun = with(st.begun, shard, b)
 		}
 		delete(st.successors, shard)
@@ -218,6 +220,16 @@ func (s *Spec) retire(r *pb.RetireRequest) outcome {
 		}
 	}
 	return outcome{true, succeeded}
+}
+
+// deletes reports whether a retirement is a deletion, or the first step of one.
+func deletes(r *pb.RetireRequest) bool {
+	return r != nil && !r.Undo && (!r.KeepMetadata || r.BeforeDeleting)
+}
+
+func (s *state) keptSince(shard string, date *uint64) bool {
+	_, deleting := s.begun[shard]
+	return !deleting && since(date, s.retired[shard])
 }
 
 // wouldErase is the answer to a dry run that is not refused. No run has more keys than one call deletes.
@@ -261,10 +273,13 @@ func (s *Spec) Elected(startedAt uint64) { s.leaderStarts = append(s.leaderStart
 
 // mayKeepOut reports whether a leader may refuse a retirement so without logging it: for a shard that is held, or has
 // been used since its date. A leader that has started since then cannot tell that one has not. No run has more shards than it remembers.
-// Once a retirement of that date or a later one has begun, only what came before counts, and only if that kept the metadata.
+// Once a deletion of that date or a later one has begun, only what came before counts, and only if that is forced. It refuses every undated deletion.
 func (s *Spec) mayKeepOut(st *state, w Window, reason pb.Reason) bool {
 	r := w.call.GetRetire()
-	if r == nil || r.Undo || r.KeepMetadata || r.IfNoneSince == nil {
+	if date := w.call.Date(); date == nil || *date > st.revision {
+		return reason == pb.Reason_INVALID && (w.call.GetForget() != nil || deletes(r) && (date != nil || !r.DryRun))
+	}
+	if !deletes(r) {
 		return false
 	}
 	unsure := since(r.IfNoneSince, slices.Max(s.leaderStarts[w.leader:]))
@@ -275,15 +290,18 @@ func (s *Spec) mayKeepOut(st *state, w Window, reason pb.Reason) bool {
 			})
 		}
 		switch b, ok := st.begun[shard]; {
+		case reason == pb.Reason_TOO_OLD && (st.keptSince(shard, r.IfNoneSince) || unsure):
+			return true
+		case r.BeforeDeleting:
 		case ok && *r.IfNoneSince <= b.date:
-			outdated := b.keeps && (since(r.IfNoneSince, b.last) || usedBy(b.revision))
-			if reason == pb.Reason_TOO_OLD && (unsure || outdated) || reason == pb.Reason_HELD && unsure && st.leases[shard].token != 0 {
+			outdated := b.forced && (since(r.IfNoneSince, b.last) || usedBy(b.revision))
+			if reason == pb.Reason_TOO_OLD && outdated || reason == pb.Reason_HELD && unsure && st.leases[shard].token != 0 {
 				return true
 			}
 		case st.leases[shard].token != 0:
 			return reason == pb.Reason_HELD
 		case reason != pb.Reason_TOO_OLD:
-		case unsure, since(r.IfNoneSince, st.movedAt[shard]), usedBy(st.revision):
+		case since(r.IfNoneSince, st.movedAt[shard]), usedBy(st.revision):
 			return true
 		}
 	}

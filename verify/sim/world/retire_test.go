@@ -9,7 +9,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 // A passerBy holds shards for which nobody stands, so that they leave the table when it has done.
@@ -18,18 +17,21 @@ type passerBy struct {
 	incarnation uint64
 }
 
-// atEachVersion begins with the shard a written to and left.
 func atEachVersion(t *testing.T, test func(p passerBy)) {
 	t.Parallel()
-	for _, version := range []uint32{wire.Oldest, wire.Version} {
-		w := New(1)
-		w.Replica.Build = &pb.Build{Oldest: wire.Oldest, Newest: version}
-		p := passerBy{story: storyIn(t, w)}
-		t.Log("at version", version)
-		p.incarnation = p.gets(&pb.RegisterRequest{Node: "n"}, 0).GetRegister().Incarnation
-		p.use("a")
-		test(p)
-	}
+	atVersion(t, wire.Oldest, test)
+	atVersion(t, wire.Version, test)
+}
+
+// atVersion begins with the shard a written to and left.
+func atVersion(t *testing.T, version uint32, test func(p passerBy)) {
+	w := New(1)
+	w.Replica.Build = &pb.Build{Oldest: wire.Oldest, Newest: version}
+	p := passerBy{story: storyIn(t, w)}
+	t.Log("at version", version)
+	p.incarnation = p.gets(&pb.RegisterRequest{Node: "n"}, 0).GetRegister().Incarnation
+	p.use("a")
+	test(p)
 }
 
 func (p passerBy) gets(request proto.Message, want pb.Reason) *pb.Answer {
@@ -149,7 +151,13 @@ func TestEveryShardOfARetirementIsJudged(t *testing.T) {
 	})
 }
 
-// keeping is the call with which --keep-metadata and --force end the grants.
+// forcing is the call with which --force ends the grants.
+func forcing(r *pb.RetireRequest) *pb.RetireRequest {
+	first := keeping(r)
+	first.BeforeDeleting = true
+	return first
+}
+
 func keeping(r *pb.RetireRequest) *pb.RetireRequest {
 	return &pb.RetireRequest{Shards: r.Shards, IfNoneSince: r.IfNoneSince, KeepMetadata: true}
 }
@@ -171,13 +179,46 @@ func TestALateRetirementUndoesNoLaterOneThatKeepsTheMetadata(t *testing.T) {
 }
 
 func TestALateRetirementUndoesNoKeepingOfItsOwnDate(t *testing.T) {
-	bug := known.Bug(t, "late-retire-of-the-same-date")
 	atEachVersion(t, func(p passerBy) {
 		late := p.retirement()
 		p.gets(keeping(p.retirement()), 0)
-		if p.ask(p.Leader(), pb.CallOf(late)).GetRefusal() == nil {
-			bug.Errorf("the metadata that was kept may be deleted")
+		p.gets(late, pb.Reason_TOO_OLD)
+		p.gets(p.retirement(), 0)
+	})
+}
+
+func TestALateRetirementUndoesNoKeepingThatIsJustAheadOfItInTheLog(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		late := p.retirement()
+		for _, server := range p.Servers {
+			server.SlowSyncs(Range{50 * time.Millisecond, 50 * time.Millisecond})
 		}
+		p.Leader().Call(pb.CallOf(keeping(late)), func(*pb.Answer) {})
+		p.Run(5 * time.Millisecond)
+		p.gets(late, pb.Reason_TOO_OLD)
+	})
+}
+
+func TestAKeepingStopsAForcedRetirementAtEitherStep(t *testing.T) {
+	atVersion(t, wire.Version, func(p passerBy) {
+		forced := p.retirement()
+		p.gets(forcing(forced), 0)
+		p.gets(keeping(forced), 0)
+		p.gets(forced, pb.Reason_TOO_OLD)
+		p.gets(forcing(forced), pb.Reason_TOO_OLD)
+		p.gets(forced, pb.Reason_TOO_OLD)
+	})
+}
+
+func TestADeletionNeedsADateThatHasPassed(t *testing.T) {
+	atEachVersion(t, func(p passerBy) {
+		p.Run(time.Minute)
+		for _, date := range []*uint64{nil, new(*p.revision() + 100)} {
+			p.gets(&pb.RetireRequest{Shards: []string{"a"}, IfNoneSince: date}, pb.Reason_INVALID)
+			p.gets(&pb.ForgetRequest{Node: "n", IfNoneSince: date}, pb.Reason_INVALID)
+		}
+		p.gets(&pb.RetireRequest{Shards: []string{"a"}, DryRun: true}, 0)
+		p.gets(&pb.ForgetRequest{Node: "n", IfNoneSince: p.revision()}, 0)
 	})
 }
 
@@ -195,12 +236,12 @@ func TestALateRetirementSparesTheLastWritesOfAShardThatIsBeingSplit(t *testing.T
 func TestAForcedRetirementSparesALeaseThatBeganAfterItsDate(t *testing.T) {
 	for name, ended := range map[string]bool{"ended": true, "running": false} {
 		t.Run(name, func(t *testing.T) {
-			atEachVersion(t, func(p passerBy) {
+			atVersion(t, wire.Version, func(p passerBy) {
 				late := p.retirement()
 				if requests := p.take("a"); ended {
 					p.all(requests)
 				}
-				p.gets(keeping(late), 0)
+				p.gets(forcing(late), 0)
 				p.gets(dry(late), pb.Reason_TOO_OLD)
 				p.gets(late, pb.Reason_TOO_OLD)
 			})
@@ -209,13 +250,15 @@ func TestAForcedRetirementSparesALeaseThatBeganAfterItsDate(t *testing.T) {
 }
 
 func TestAForcedRetirementOutlastsTheLeaseThatItFound(t *testing.T) {
-	atEachVersion(t, func(p passerBy) {
+	atVersion(t, wire.Version, func(p passerBy) {
 		requests := p.take("a")
 		forced := p.retirement()
-		p.gets(keeping(forced), 0)
+		p.gets(forcing(forced), 0)
 		p.gets(forced, pb.Reason_HELD)
+		p.gets(&pb.TransferRequest{}, 0)
+		p.await("a leader", Promptly, func() bool { return p.Leader() != nil })
 		p.all(requests)
-		p.gets(keeping(forced), 0) // A copy.
+		p.gets(forcing(forced), 0) // A copy.
 		p.gets(forced, 0)
 		p.gets(forced, 0)
 	})

@@ -132,7 +132,9 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 	case *pb.Call_Register: // Likewise.
 		return d.mayRegister(req.Register)
 	case *pb.Call_Retire:
-		return c.Kind.Is(pb.Logged) && d.office.RefuseLateRetire(req.Retire) == nil
+		return c.Kind.Is(pb.Logged) && d.office.RefuseLateRetire(req.Retire) == nil && !d.office.Keeping(req.Retire)
+	case *pb.Call_Forget:
+		return d.office.RefuseUndated(req.Forget.IfNoneSince) == nil
 	case *pb.Call_Move, *pb.Call_Revoke:
 		return false
 	}
@@ -286,6 +288,8 @@ func (d *desk) decideRetire(c *requests.Call) {
 		d.Requests.Refuse(c, refusal)
 	case c.GetRetire().DryRun:
 		d.Requests.Query(c)
+	case d.office.Keeping(c.GetRetire()):
+		d.block(c)
 	default:
 		d.propose(c)
 	}
@@ -331,6 +335,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.proposeUnless(c, d.office.Fence(req.Release))
 	case *pb.Call_Register:
 		d.register(c, req.Register)
+	case *pb.Call_Forget:
+		d.proposeUnless(c, d.office.RefuseUndated(req.Forget.IfNoneSince))
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
 	case *pb.Call_Rebalance:

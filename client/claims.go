@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -21,8 +22,10 @@ type claim struct {
 // have gone to another cluster, and a node that joined that one would be granted shards which already have holders.
 type claims struct {
 	given, discovered []string
-	behind            []string         // The addresses of the names among those.
-	of                map[string]claim // By address.
+	behind            []string                       // The addresses of the names among those.
+	of                map[string]claim               // By address.
+	former            map[string][]*pb.Configuration // Those that each address remembers.
+	resolve           func(name string) []string     // What a name was last found to stand for.
 	sourceErr         error
 }
 
@@ -112,6 +115,43 @@ func (c *claims) fits(config *pb.Configuration, addresses []string) bool {
 	return config != nil && most(addresses, func(address string) bool { return lists(config, address) || c.clusterAt(address) == config.ClusterId })
 }
 
+// meant is the rule that a node joins no cluster by chance. The operator's list, or the source's, must name the whole cluster, or
+// be mostly that cluster's. One address that has gone to a stranger then captures nobody while the others are down.
+func (c *claims) meant(config *pb.Configuration) bool {
+	return slices.ContainsFunc([][]string{c.given, c.discovered}, func(list []string) bool {
+		unlisted := func(s *pb.Server) bool { return !slices.Contains(list, s.Address) }
+		whole := len(config.Servers) > 1 && !slices.ContainsFunc(config.Servers, unlisted)
+		return whole || most(list, func(name string) bool { return c.leadsTo(config, name) })
+	})
+}
+
+// leadsTo reports whether a name stands mostly for a cluster's addresses. Servers seldom listen in both families, so one will do.
+func (c *claims) leadsTo(config *pb.Configuration, name string) bool {
+	its := func(address string) bool {
+		return c.clusterAt(address) == config.ClusterId || c.everListed(config, address)
+	}
+	addresses := c.resolve(name)
+	if c.everListed(config, name) || len(addresses) <= 1 && its(name) {
+		return true
+	}
+	families := map[bool][]string{}
+	for _, address := range addresses {
+		v6 := strings.HasPrefix(address, "[")
+		families[v6] = append(families[v6], address)
+	}
+	return most(families[false], its) || most(families[true], its)
+}
+
+// everListed reports whether an address is that of one of a cluster's servers, or was.
+func (c *claims) everListed(config *pb.Configuration, address string) bool {
+	for _, former := range c.former {
+		if slices.ContainsFunc(former, func(old *pb.Configuration) bool { return old.ClusterId == config.ClusterId && lists(old, address) }) {
+			return true
+		}
+	}
+	return lists(config, address)
+}
+
 // doubt is how long the silent are given to contradict the agreed cluster. They cannot be awaited for ever, since servers
 // that have been replaced are silent too.
 func (c *claims) doubt(config *pb.Configuration) time.Duration {
@@ -142,7 +182,7 @@ func (c *claims) trouble() error {
 	}
 	why := "no server of the cluster answers:"
 	if c.agreed() != nil {
-		why = "too few servers answer to show which cluster is meant:"
+		why = "too few servers answer to show which cluster is meant; if it is the one that answers, give its id or correct the list:"
 	} else if len(said) > 0 {
 		why = "the servers are of different clusters; leave out any address that has gone to another cluster:"
 	}

@@ -108,6 +108,7 @@ func uncertain(err error) error {
 // must lead to a server.
 type Cluster struct {
 	// Servers are addresses to start from, as host:port, or host for port 7400. Any one that runs is enough, even a retired one.
+	// A Node with no id also requires that most of them are that server's cluster's, or were.
 	Servers []string
 	// Discovery is asked for more addresses whenever no known server answers.
 	//
@@ -121,7 +122,7 @@ type Cluster struct {
 	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
 	StateFile string
 	// ID names the only cluster to talk to. Without it, that is the one in StateFile, or else the one that Servers agree on.
-	// A node should have one of the two: if a reused address is the only one to answer, nothing else tells that its cluster is another.
+	// A node should have one of the two: if most of Servers have gone to another cluster, nothing else tells that it is another.
 	// A cluster that was restored or recovered has a new id: give it here to
 	// move a node onto it, and a StateFile that names the old one is replaced.
 	//

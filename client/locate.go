@@ -377,12 +377,7 @@ func (c *Conn) awaitID(ctx context.Context, patient bool) error {
 
 // claimByCall is how a Conn polls a server.
 func (c *Cluster) claimByCall(ctx context.Context, address string) claim {
-	channel, err := c.channel(address, grpc.WithContextDialer(c.connect))
-	if err != nil {
-		return claim{err: err}
-	}
-	defer channel.Close()
-	d, err := pb.NewClusterServiceClient(channel).Describe(ctx, &pb.DescribeRequest{})
+	d, err := c.describeOnce(ctx, address, &pb.DescribeRequest{})
 	switch {
 	case err != nil:
 		return claim{err: fmt.Errorf("%s: %w", address, err)}
@@ -390,4 +385,19 @@ func (c *Cluster) claimByCall(ctx context.Context, address string) claim {
 		return claim{err: inNoCluster(address, d)}
 	}
 	return claim{config: d.Configuration, led: d.Leader != ""}
+}
+
+// configurationsAt returns those that a server remembers, or none if it does not answer.
+func (c *Cluster) configurationsAt(ctx context.Context, address string) []*pb.Configuration {
+	d, _ := c.describeOnce(ctx, address, &pb.DescribeRequest{History: true})
+	return d.GetHistory()
+}
+
+func (c *Cluster) describeOnce(ctx context.Context, address string, r *pb.DescribeRequest) (*pb.Description, error) {
+	channel, err := c.channel(address, grpc.WithContextDialer(c.connect))
+	if err != nil {
+		return nil, err
+	}
+	defer channel.Close()
+	return pb.NewClusterServiceClient(channel).Describe(ctx, r)
 }

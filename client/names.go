@@ -11,16 +11,22 @@ import (
 // which may be frozen, a spare or a stranger. A name that a configuration lists is one server, however many addresses it has.
 // It goes by the look-ups that dials have made, and so never waits.
 func (c *Cluster) behind(names []string, configs ...*pb.Configuration) (addresses []string) {
-	if c.Dialer != nil {
-		return nil
-	}
 	for _, name := range names {
 		if slices.ContainsFunc(configs, func(config *pb.Configuration) bool { return lists(config, name) }) {
 			continue
 		}
-		if found, _ := lookup.System.Last(name); len(found) > 1 { // The dial tells of a look-up that fails.
+		if found := c.resolved(name); len(found) > 1 {
 			addresses = append(addresses, found...)
 		}
 	}
 	return addresses
+}
+
+// resolved returns what the last look-up of a name has found. A Dialer looks names up for itself.
+func (c *Cluster) resolved(name string) []string {
+	if c.Dialer != nil {
+		return nil
+	}
+	found, _ := lookup.System.Last(name) // The dial tells of a look-up that fails.
+	return found
 }

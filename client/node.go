@@ -104,6 +104,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 			return nil, err
 		}
 		poll := newPoll(cfg.Cluster, (*Cluster).claimBySession)
+		poll.recall = (*Cluster).configurationsAt
 		if cfg.Cluster.ID, known = poll.run(ctx, true); cfg.Cluster.ID == "" {
 			return nil, fmt.Errorf("join as %s: %w", cfg.Name, withHint(withTrouble(whyEnded(ctx), poll.trouble()), false))
 		} else if known != nil {

@@ -18,6 +18,7 @@ import (
 type poll struct {
 	cluster Cluster
 	ask     asker
+	recall  func(c *Cluster, ctx context.Context, address string) []*pb.Configuration // Only for a node.
 	news    mailbox.Bell
 
 	began       time.Time
@@ -32,15 +33,15 @@ type asker func(c *Cluster, ctx context.Context, address string) claim
 
 func newPoll(cluster Cluster, ask asker) *poll {
 	return &poll{cluster: cluster, ask: ask, news: mailbox.NewBell(), asking: map[string]context.CancelFunc{},
-		claims: claims{given: cluster.Servers, of: map[string]claim{}}}
+		claims: claims{given: cluster.Servers, resolve: cluster.resolved, of: map[string]claim{}, former: map[string][]*pb.Configuration{}}}
 }
 
 // theSource stands among the addresses while the source's first answer is awaited.
 const theSource = ""
 
 // run returns the cluster's id, unless ctx ends first. If the given addresses are out of date, it returns a configuration too.
-// A node has no use for a cluster that is not alive, but an operator does.
-func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Configuration) {
+// A node takes only a cluster that is alive, and that its list was meant for. An operator may need the one survivor.
+func (p *poll) run(ctx context.Context, forNode bool) (id string, lead *pb.Configuration) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.began = time.Now()
@@ -50,7 +51,7 @@ func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Co
 	complain := time.After(2 * connectTimeout)
 	for {
 		var doubtEnds <-chan time.Time
-		if config, doubt, outdated := p.review(ctx, needsAlive); config == nil {
+		if config, doubt, outdated := p.review(ctx, forNode); config == nil {
 			agreed = ""
 		} else {
 			if agreed != config.ClusterId {
@@ -71,7 +72,7 @@ func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Co
 		case <-doubtEnds:
 		case <-complain:
 			complain = time.After(logEvery)
-			if needsAlive { // A Conn's calls return the trouble, but a node may wait for ever.
+			if forNode { // A Conn's calls return the trouble, but a node may wait for ever.
 				go p.cluster.log().Warn("trouble with the coordinator", "error", p.trouble())
 			}
 		case <-ctx.Done():
@@ -81,11 +82,11 @@ func (p *poll) run(ctx context.Context, needsAlive bool) (id string, lead *pb.Co
 }
 
 // review asks whom the claims call for, and returns the configuration that they agree on, if there is one.
-func (p *poll) review(ctx context.Context, needsAlive bool) (config *pb.Configuration, doubt time.Duration, outdated bool) {
+func (p *poll) review(ctx context.Context, forNode bool) (config *pb.Configuration, doubt time.Duration, outdated bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.askAll(ctx)
-	if config = p.claims.agreed(); config != nil && needsAlive && !p.claims.alive(config) {
+	if config = p.claims.agreed(); config != nil && forNode && !(p.claims.alive(config) && p.claims.meant(config)) {
 		config = nil
 	}
 	outdated = !p.claims.fits(config, p.claims.given)
@@ -148,10 +149,23 @@ func (p *poll) keepAsking(ctx context.Context, address string) {
 			c.of[address] = said
 		})
 		if said.err == nil {
+			go p.recallSoon(ctx, address)
 			pause(ctx, routing.StrangerBackoff)
 		} else {
 			pause(ctx, retryDelay(failures, nil))
 		}
+	}
+}
+
+// recallSoon finds a cluster's former configurations, unless the poll ends first. It nearly always does, which spares a fleet the handshakes.
+func (p *poll) recallSoon(ctx context.Context, address string) {
+	if pause(ctx, leaderGrace); p.recall == nil || ctx.Err() != nil {
+		return
+	}
+	attempt, cancel := context.WithTimeout(ctx, routing.OpenTimeout)
+	defer cancel()
+	if former := p.recall(&p.cluster, attempt, address); len(former) > 0 {
+		p.note(ctx, func(c *claims) { c.former[address] = former })
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/bubble"
-	"tenure/verify/known"
 )
 
 func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
@@ -44,7 +43,7 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 		"all agree":                     {servers: servers{"a": whole, "b": whole, "c": whole}, want: "ours"},
 		"a member is silent":            {servers: servers{"a": whole, "b": whole, "c": silent}, want: "ours"},
 		"a replaced server is silent":   {servers: servers{"a": swapped, "b": swapped, "c": silent}, want: "ours", takes: 300 * ms},
-		"only a retired server answers": {servers: servers{"a": leaderless(moved), "b": silent, "d": moved}, want: "ours", takes: 1200 * ms},
+		"only a retired server answers": {servers: servers{"a": leaderless(moved), "b": silent, "d": moved}, want: "ours", takes: 1500 * ms},
 		"only the source knows":         {servers: servers{"d": moved}, source: []string{"d"}, want: "ours"},
 		"a stranger answers first": {servers: servers{"a": slow(swapped, time.Second), "b": silent, "c": other},
 			trouble: "a belongs to cluster ours\nc belongs to cluster other"},
@@ -55,6 +54,9 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 		"the source contradicts a lone stranger":  {servers: servers{"c": other, "d": slow(moved, 200*ms)}, source: []string{"d"}, trouble: "different clusters"},
 		"an operator meets a stranger":            {servers: servers{"a": slow(swapped, time.Second), "c": other}, operator: true, trouble: "different clusters"},
 		"an old server answers before a restored": {servers: servers{"a": old, "b": slow(whole, 5*time.Second), "c": slow(whole, 5*time.Second)}, want: "ours", takes: 5 * time.Second},
+		"a lone stranger":                         {servers: servers{"c": other}, trouble: "give its id"},
+		"a lone stranger beside silence":          {servers: servers{"c": other, "a": silent}, trouble: "give its id"},
+		"an operator hears only a stranger":       {servers: servers{"c": other}, operator: true, want: "other"},
 		"a node hears only an old server":         {servers: servers{"a": old}, trouble: "too few"},
 		"an operator hears only one survivor":     {servers: servers{"a": old}, operator: true, want: "old"},
 	} {
@@ -70,6 +72,7 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 				}
 				return s.claim
 			})
+			p.recall = func(*Cluster, context.Context, string) []*pb.Configuration { return []*pb.Configuration{whole.config} }
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			began := time.Now()
@@ -82,7 +85,6 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 }
 
 func TestALoneStrangerDoesNotCaptureANode(t *testing.T) {
-	bug := known.Bug(t, "lone-stranger-captures-a-node")
 	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		p := newPoll(Cluster{Servers: []string{"a", "b", "c"}}, func(_ *Cluster, _ context.Context, address string) claim {
@@ -95,8 +97,8 @@ func TestALoneStrangerDoesNotCaptureANode(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if id, _ := p.run(ctx, true); id == "other" {
-			bug.Errorf("it joined the other cluster while its own was restarting")
+		if id, _ := p.run(ctx, true); id != "" {
+			t.Errorf("it joined cluster %s, though its own was only restarting, and then disputed that", id)
 		}
 	})
 }
@@ -118,4 +120,19 @@ func TestADisputeIsLoggedAndOutlastsARestartOfOneSide(t *testing.T) {
 			t.Errorf("it chose %q, and logged %q", id, log.String())
 		}
 	})
+}
+
+func TestAListIsMeantForAClusterThatHasMostOfItOrIsWhollyInIt(t *testing.T) {
+	config := &pb.Configuration{ClusterId: "ours", Servers: []*pb.Server{{Address: "a"}, {Address: "b"}, {Address: "c"}}}
+	records := map[string][]string{"all": {"a", "b", "x"}, "stale": {"a", "x", "y"}, "both": {"[a]", "a"}, "alias": {"b"}}
+	for list, want := range map[string]bool{
+		"a": true, "a x": false, "a b x": true, "a b c x y z w": true, "a b x y": false,
+		"all": true, "stale": false, "both": true, "a alias": true,
+	} {
+		c := claims{given: strings.Fields(list), of: map[string]claim{}, resolve: func(name string) []string { return records[name] }}
+		c.of[c.given[0]] = claim{config: config, led: true}
+		if got := c.meant(config); got != want {
+			t.Errorf("%s: %t", list, got)
+		}
+	}
 }

@@ -172,8 +172,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
-| [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | partly fixed |
-| [late-retire-of-the-same-date](bug-late-retire-of-the-same-date.md) | a delayed retirement undoes a `--keep-metadata` that follows it at once | open |
+| [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | fixed |
+| [late-retire-of-the-same-date](bug-late-retire-of-the-same-date.md) | a delayed retirement undoes a `--keep-metadata` that follows it at once | fixed |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | the advice for a wait on a doubt did not always work | open |
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
@@ -191,7 +191,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
 | [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | fixed |
 | [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
-| [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | open |
+| [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | fixed |
+| [clone-deposes-the-primary](bug-clone-deposes-the-primary.md) | an old image of a machine took the live primary's name | fixed |
+| [name-changes-case](bug-name-changes-case.md) | a drained host came back in capitals, undrained | fixed |
 | [lost-history-is-remembered](bug-lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [restore-promotes-by-an-old-copy](bug-restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | fixed |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | fixed where the hypervisor counts resumes; otherwise an assumption |

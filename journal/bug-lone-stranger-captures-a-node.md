@@ -1,6 +1,6 @@
 # lone-stranger-captures-a-node: a node with no id joins another cluster if no server of its own answers
 
-**Open.** Found while mending [restarted-node-joins-another-cluster](bug-restarted-node-joins-another-cluster.md), of which it is the remainder. It can make two primaries.
+**Fixed.** Found while mending [restarted-node-joins-another-cluster](bug-restarted-node-joins-another-cluster.md), of which it was the remainder. It could make two primaries.
 
 **How it shows.** A node has neither an id nor a state file. One address in its list has gone to another cluster that accepts its certificate. It starts while the rest of the list refuses it, or is silent for 1.2 s.
 
@@ -14,6 +14,16 @@ So no rule that sees only the list and the answers can be right for both. Nor ca
 | whether it knows the node's name | a stranger's node and a new node of its own are both unknown. Two fleets that both have a `db-1` are both known |
 | whether it has signed the node's certificate | it has, or the bug would not show. An authority for each cluster prevents it |
 
-**What would.** Something that the node brings: an id, or a state file. Either prevents it today. To require one would stop every program that follows the README. `hold` could keep a state file unasked, but a container has no folder that outlasts it, and after a restore such a hidden file would keep every node from the new cluster.
+**Fix.** The promise was the mistake. A node with no id now joins a cluster only if its list, or its source's, names that whole cluster, or if most of the list is or was that cluster's (`meant` in `client/claims.go` and in `discovery.py`).
+A name counts if most of its addresses in one family do, since `localhost` has two and a server listens on one. A list of one address is the operator's word.
 
-**Test.** `TestALoneStrangerDoesNotCaptureANode` in `client` is expected to fail.
+The first row of the table was too quick. Former addresses do settle the usual case, a list that was right when it was written, so one retired server is still enough. The Go client asks for them only if the poll
+has not ended after 0.3 s, which spares a fleet a second handshake with each server.
+
+**Not built: the id in the node's folder of certificates.** `certs issue` runs with no cluster, so somebody would have to give it the id, who can as well give it to the node. After a restore that hidden file would keep every node from the new cluster.
+
+**Cost.** A node whose list is mostly of addresses that were never the cluster's, or of aliases that do not answer, waits, and says that it needs the id. Commands and routers are as they were, since an operator may need the one survivor.
+
+**What is left.** If most of a list has gone to one other cluster that accepts the node's certificate, the node is exactly like one of that cluster's own. Only an id or a state file tells them apart.
+
+**Tests.** `poll_test.go` in `client`, `python_servers.py`, and `TestOneRetiredServerIsEnoughForANodeWhoseListWasItsClusters` in `verify/e2e`.

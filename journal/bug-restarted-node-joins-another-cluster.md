@@ -1,6 +1,6 @@
 # restarted-node-joins-another-cluster: a node with no id joined whoever answered first
 
-**Fixed, but for [a stranger that is the only one to answer](bug-lone-stranger-captures-a-node.md).** Found by a model that tested e5991674.
+**Fixed,** and later for [a stranger that is the only one to answer](bug-lone-stranger-captures-a-node.md) too. Found by a model that tested e5991674.
 
 **How it showed.** A swapped-out server's address went to a second cluster under the same authority. A standby whose list had that address and two right ones restarted, joined the other cluster, and was promoted there:
 two primaries, within three restarts in each of seven runs. A backup with such a list could succeed with the other cluster's data.

@@ -181,3 +181,13 @@ The spec now [judges retired shards too](bug-late-retire-undoes-keep-metadata.md
 
 The simulator's check that a shard with a candidate gets a holder was wrong for a lease that is too long to be waited out. If that ran out while the check still waited for another shard, its shard was overdue at once: in seed 402000000382, a millisecond after it fell vacant.
 Such a shard now has the same limit as any other, from the end of that lease. Nothing changes for the rest.
+
+## Names and dates
+
+| test | why it changed |
+|---|---|
+| `TestASecondProcessEndsTheFirst`, `TestASecondProcessWaitsOutTheFirstOnesLease`, `TestARestartOfEveryServerDoesNotBeginACountAgain`, `TestANodeCannotRepeatACostlyCallAtWill`, the end of Python's swap of all servers | [A live process keeps its name](bug-clone-deposes-the-primary.md), so the first is now cut off, frozen or dead before the second registers. The assertions are the same |
+| the audit's acceptors | They promise a heartbeat every 10 s, so they deregister, releasing nothing, before they register again. Only a deregistration that releases counts as a proof of death |
+| the two tests of a forced retirement | Their first step now says that a deletion follows, so they run only at version 10. One has gained an election |
+| `TestARetireThatIsRefusedHasHadNoEffect`, `TestRunningAFleetInJSON` | Their deletions have dates |
+| "only a retired server answers" in `poll_test.go` | It takes 1.5 s and not 1.2, since the former configurations are asked for after 0.3 s |

@@ -6,7 +6,7 @@ import asyncio
 import math
 from typing import Any
 
-from .addresses import Server
+from .addresses import Place, Server
 from .clock import now
 from .cluster import MIN_PAUSE, Answer, Cluster, any_done
 from .connections import TIMEOUT
@@ -48,6 +48,20 @@ class Claims:
         """Tells a cluster from a server that is left over from one."""
         claiming = self._claiming({cluster_id})
         return any("leader" in self.of[server].fields for server in claiming) or most(self._newest_members(cluster_id), claiming)
+
+    def meant(self, cluster_id: str) -> bool:
+        """The list must name the whole cluster, or be mostly that cluster's. Then one address that has gone to a stranger captures nobody."""
+        claiming, members = self._claiming({cluster_id}), self._newest_members(cluster_id)
+        history = [config for server in claiming for config in self.of[server].fields.get("history", [])]
+        its = claiming + members + [server for config in history for server in self._members({"configuration": config})]
+
+        def leads_to_it(place: Place) -> bool:
+            """Servers seldom listen in both families of addresses, so one will do."""
+            servers = self._cluster.names.servers([place])
+            return any(most([server for server in servers if (":" in server.ip) == v6], its) for v6 in (False, True))
+
+        whole = len(members) > 1 and {server.address for server in members} <= {server.address for server in self._given()}
+        return whole or 2 * sum(map(leads_to_it, self._cluster.given)) > len(self._cluster.given)
 
     def doubt(self, cluster_id: str) -> float:
         if self.complete():
@@ -94,7 +108,7 @@ async def identify(cluster: Cluster, wanted: str) -> None:
             unclaimed_at = now()
         for server in claims.worth_asking():
             if now() >= due.get(server, 0):
-                asking[cluster.send(server, "cluster/describe", b"{}")] = server
+                asking[cluster.send(server, "cluster/describe", b'{"history": true}' if server in claims.of else b"{}")] = server
                 due[server] = math.inf
         for question in await any_done(asking, MIN_PAUSE):
             server = asking.pop(question)
@@ -103,6 +117,8 @@ async def identify(cluster: Cluster, wanted: str) -> None:
                 claims.of[server] = question.result()
             except TryAgain as failure:
                 claims.failures[server] = failure
+        if not wanted and claims.of and not any(map(claims.meant, claims.clusters())):
+            cluster.last_failure = f"too few servers answer to show which cluster is meant; give cluster_id, or correct the list: {claims}"
         cluster.troubled(since=began)
     cluster.id = chosen
     for claim in claims.of.values():
@@ -124,7 +140,7 @@ def agreed(claims: Claims, waited: float) -> str | None:
         return None
     if len(rivals) > 1:
         raise Refused("WRONG_CLUSTER", f"the servers are of different clusters, so correct the list of them, or give cluster_id: {claims}")
-    return rivals[0]
+    return rivals[0] if claims.meant(rivals[0]) else None
 
 
 async def follow(cluster: Cluster) -> None:

@@ -36,6 +36,15 @@ func TestAListThatLeadsToTwoClustersIsRefused(t *testing.T) {
 	check(t, join(id, patience))
 }
 
+func TestOneRetiredServerIsEnoughForANodeWhoseListWasItsClusters(t *testing.T) {
+	c := newCluster(t).founded()
+	reach := c.reach(certs.Node, "n")
+	c.tenure(append([]string{"cluster", "reshape"}, addresses(c.spares(3))...)...).succeeds()
+	c.servers[0].kill()
+	c.servers[1].kill()
+	must(client.Join(within(t, patience), client.Config{Name: "n", Cluster: reach, Margin: client.NoMargin})).Drop()
+}
+
 func TestAReplacementThatChangesNothingFails(t *testing.T) {
 	c := newCluster(t).founded()
 	dead := c.servers[0]

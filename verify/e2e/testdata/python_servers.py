@@ -108,6 +108,13 @@ async def only_a_stranger_answers(w: World, ill: str) -> None:
     await w.keeps(node, 1)
 
 
+async def a_lone_stranger_captures_nobody(w: World, servers: str) -> None:
+    w.records, w.ills = {"all.test": [1, 2, 3]}, {1: "dead", 2: "dead", 3: "foreign"}
+    w.node(servers)
+    await asyncio.sleep(10)
+    assert not w.requests("node/register")
+
+
 async def the_servers_disagree(w: World) -> None:
     w.ills = {1: "slow", 2: "slow", 3: "foreign"}
     for cluster_id in "", "a third":
@@ -158,6 +165,8 @@ for servers in 3, 5, 7:
     play(it_has_only_a_forwarded_port, servers, "silent")
     play(it_has_only_a_forwarded_port, servers, "well")
 play(a_stranger_has_one_address_of_a_name_in_an_outage)
+for given in "all.test", "s1.test s2.test s3.test":
+    play(a_lone_stranger_captures_nobody, given)
 for host in "::1", "2001:db8::7400":
     assert places_of(f"{host},[{host}],[{host}]:7400", "http") == [Place(host, 7402)]
 for fault in "a web service", "a web service that refuses", "foreign":

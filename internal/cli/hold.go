@@ -167,11 +167,11 @@ var stopSignals = []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 func extraFile() *os.File {
 	const fd = 3
 	syscall.CloseOnExec(fd)
-	syscall.CloseOnExec(fd + 1) // The watchdog and the promoter also have a pipe between them.
+	syscall.CloseOnExec(fd + 1) // The promoter also has a pipe from the watchdog.
 	return os.NewFile(fd, "report")
 }
 
-// watchdog is what `tenure hold` runs beside each lease.
+// watchdog is what `tenure hold` runs once it has a lease.
 type watchdog struct {
 	Mark string `arg:"" help:"Only for others to find it by."`
 }
@@ -180,7 +180,7 @@ func (watchdog) Run(p *program) error {
 	withstand(stopSignals...)
 	host, closeLog := p.sidecarHost()
 	defer closeLog()
-	return sidecar.Watch(host, p.stdin, extraFile(), p.stdout)
+	return sidecar.Watch(host, extraFile())
 }
 
 // promoter is what it runs the promote hook under.

@@ -236,7 +236,7 @@ func TestAKilledHoldsLeaseIsReleasedOnceItsDatabaseCannotLead(t *testing.T) {
 // withUsers gives hold a second shard.
 const withUsers = `tenure=$1; shift 2; exec "$tenure" hold users "$@"`
 
-// Each shard has a watchdog, and all act under one incarnation. The ttl and the promote time are longer than the test's patience.
+// Each shard has a watch, and all act under one incarnation. The ttl and the promote time are longer than the test's patience.
 func TestEachShardOfAKilledHoldIsReleasedInItsOwnTime(t *testing.T) {
 	p := newPair(t)
 	proceed := p.delayPromotions()
@@ -510,16 +510,16 @@ func TestHoldBeginsNoPromotionOnceItHasBeenAskedToGo(t *testing.T) {
 		{ touch slow; until [ -e leaving ]; do sleep 0.1; done; }`
 	a := p.node("a", "--promote", "[ ! -e leaving ] || touch late; [ -e begun ] || { touch begun; sleep 600; }", "--demote", slowForTheWatchdog,
 		"--promote-time=10m", "--ttl=14s", "--demote-time=6s")
-	watchdogs := map[int]bool{}
+	promoters := map[int]bool{} // Each reign begins with one.
 	hasHad := func(count int) {
-		eventually(t, fmt.Sprint("watchdog number ", count), func() bool {
+		eventually(t, fmt.Sprint("promoter number ", count), func() bool {
 			for pid, command := range descendants(a.cmd.Process.Pid) {
 				// A hook that it has yet to exec has its name too.
-				if ofHold := fmt.Sprintf("\nPPid:\t%d\n", a.cmd.Process.Pid); strings.HasPrefix(command, "tenure watchdog") && statusHas(pid, ofHold) {
-					watchdogs[pid] = true
+				if ofHold := fmt.Sprintf("\nPPid:\t%d\n", a.cmd.Process.Pid); strings.HasPrefix(command, "tenure promoter") && statusHas(pid, ofHold) {
+					promoters[pid] = true
 				}
 			}
-			return len(watchdogs) >= count
+			return len(promoters) >= count
 		})
 	}
 	demotes := func(times int) {
@@ -990,4 +990,36 @@ func TestHoldKeepsTheLeaseUntilAStopHookWorks(t *testing.T) {
 	p.comes("b.leads")
 	a.succeeds()
 	p.neverBothLed()
+}
+
+// The first shard's watch is dismissed while the second's goes on.
+func TestOneWatchdogServesEveryShardAndTheEndOfOneReignDisturbsNoOther(t *testing.T) {
+	p := newPair(t)
+	server, pids := p.server()
+	a := p.nodeUnder(withUsers, "a", pids, "--ttl=8s", "--promote", "true")
+	a.prints("msg=leading shard=users")
+	a.prints("msg=leading shard=orders")
+	watchdogs := 0
+	for _, command := range descendants(a.cmd.Process.Pid) {
+		if strings.HasPrefix(command, "tenure watchdog") {
+			watchdogs++
+		}
+	}
+	equal(t, watchdogs, 1)
+	p.successor()
+	moved(p, a)
+	p.comes("b.leads")
+	if strings.Contains(a.stderr.String(), `"stepping down" shard=users`) {
+		t.Error("the other shard was disturbed")
+	}
+	killedWithWatchdog(p, a)
+	await(t, "the kernel to kill the server", server.Exited())
+}
+
+// With no fuse, a frozen watchdog would stop the database whenever it thawed.
+func TestAFrozenWatchdogIsReplaced(t *testing.T) {
+	a := newPair(t).node("a")
+	a.prints("msg=leading")
+	a.signalBelow(syscall.SIGSTOP, "tenure watchdog")
+	a.prints("(?s)killing the watchdog.*stepping down.*msg=leading")
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,6 +36,8 @@ type database struct {
 	host        Host
 	demotions   *demotions
 	named       *named
+	// ousted is closed when a watch has been dismissed, and must run no more hooks.
+	ousted <-chan struct{}
 }
 
 func (db database) under(token uint64) database {
@@ -47,11 +50,19 @@ const (
 	demoter Role = "demoter" // That of the shell that waits for a demote or stop hook.
 )
 
+const markPrefix = "tenure/"
+
 // mark is the name by which any process on the machine can find those that have a role for this database.
 func (db database) mark(role Role) string {
 	directory, _ := os.Getwd() // If there is none, there is none for our successor.
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{db.Node, db.Shard, db.Stop, directory}))
-	return fmt.Sprintf("tenure/%s/%x", role, sum[:16])
+	return fmt.Sprintf("%s%s/%x", markPrefix, role, sum[:16])
+}
+
+// watchdogMark is the mark of the process that watches all of the node's databases.
+func (db database) watchdogMark() string {
+	db.Shard = ""
+	return db.mark(Watchdog)
 }
 
 // identity is the same for every `tenure hold` of this database until its machine is restarted, and for no other.
@@ -148,7 +159,7 @@ func (db database) startMonitor(lease *client.Lease) (monitored context.Context,
 // tellDeadlines lets the monitor hook have the kernel stop the database, should we and the watchdog both be frozen. Each
 // line is a client.Instant: after the stop hook is due, and before the lease can end. A hook need not read them.
 func (db database) tellDeadlines(hook *os.File, lease *client.Lease) {
-	for ; ; time.Sleep(feedEvery) {
+	for ; ; awaitFeeding() {
 		// The clock is read first, so a pause between the two readings makes the time early, never late.
 		if _, err := fmt.Fprintln(hook, int64(client.Now().Add(lease.Remaining()-db.StopTime/2))); err != nil {
 			return
@@ -237,9 +248,16 @@ func (db database) shell(hook string) *exec.Cmd {
 
 // run returns as soon as ctx ends. It does not wait for the hook to die, which one that is stuck on a disk,
 // or has become another user's, may never do.
+//
+// A watch that is ousted ends here, as if its process had been killed. The keeper then finds the hook, as a stray.
 func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, kill func(pid int)) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	select {
+	case <-db.ousted:
+		runtime.Goexit()
+	default:
 	}
 	exited, err := db.host.start(cmd, db.Shard+" "+name)
 	if err != nil {
@@ -248,10 +266,12 @@ func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, kill fun
 	select {
 	case err := <-exited:
 		return err
+	case <-db.ousted:
+		runtime.Goexit()
 	case <-ctx.Done():
 		kill(cmd.Process.Pid)
-		return context.Cause(ctx)
 	}
+	return context.Cause(ctx)
 }
 
 // killHook kills a hook's process group, and those of its descendants that have left it. The group is only

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -28,12 +29,16 @@ type demotions struct {
 	mu      sync.Mutex
 	failing map[string]bool // By hook, whether it did not succeed when it was last run.
 	strays  map[int]bool    // By session.
+	// watchdogs has those strays that serve other databases too, each with a test of whether it still watches this one.
+	watchdogs map[int]func() bool
 
 	runs    map[process]uint64 // How much each of their processes had run when we last looked.
 	stirred client.Instant     // When that was last seen to change.
 }
 
-func newDemotions() *demotions { return &demotions{failing: map[string]bool{}, strays: map[int]bool{}} }
+func newDemotions() *demotions {
+	return &demotions{failing: map[string]bool{}, strays: map[int]bool{}, watchdogs: map[int]func() bool{}}
+}
 
 func (d *demotions) record(hook string, result error) {
 	d.mu.Lock()
@@ -55,6 +60,12 @@ func (d *demotions) look() (sessions []int, stirred client.Instant) {
 	defer d.mu.Unlock()
 	if len(d.strays) == 0 {
 		return nil, d.stirred
+	}
+	for session, watches := range d.watchdogs {
+		if !watches() {
+			delete(d.watchdogs, session)
+			delete(d.strays, session)
+		}
 	}
 	runs := survey(d.strays)
 	if len(runs) == 0 || !maps.Equal(runs, d.runs) {
@@ -88,12 +99,41 @@ func (d *demotions) abandon(shell int) {
 	d.addStrays(append(killAllBut(shell), shell)...)
 }
 
-// findStrays looks for what other processes have left to demote the database. It is for a keeper that has no watchdog of its own.
+// findStrays looks for what other processes have left to demote the database. It is for a keeper that has no watch of its own.
 func (db database) findStrays() {
-	for _, watchdog := range processesMarked(db.mark(Watchdog)) {
+	for _, watchdog := range processesMarked(db.mark(Watchdog)) { // An earlier release had one for each lease, and it may outlive an upgrade.
 		db.demotions.addStrays(watchdog.session)
 	}
+	for _, watchdog := range processesMarked(db.watchdogMark()) {
+		if watches := func() bool { return db.isWatchedBy(watchdog.pid) }; watches() {
+			db.demotions.addWatchdog(watchdog.session, watches)
+		}
+	}
 	db.findStrayHooks()
+}
+
+func (d *demotions) addWatchdog(session int, watches func() bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.strays[session], d.watchdogs[session] = true, watches
+}
+
+// watchPosts are those by which a watchdog shows that it watches a database. It may do so for a reign and for the one before.
+func watchPosts(pid int) []Role {
+	return []Role{Role(fmt.Sprintf("watch/%d/a", pid)), Role(fmt.Sprintf("watch/%d/b", pid))}
+}
+
+func (db database) takeWatchPost() (leave func()) {
+	for _, post := range watchPosts(os.Getpid()) {
+		if leave, taken := db.takePost(post, nil); taken {
+			return leave
+		}
+	}
+	return func() {}
+}
+
+func (db database) isWatchedBy(pid int) bool {
+	return slices.ContainsFunc(watchPosts(pid), db.postIsTaken)
 }
 
 // findStrayHooks also kills those that are late. A watchdog ends by itself, but a hook may have nobody left to do that.

@@ -39,13 +39,13 @@ func (e executor) renewUntil(ctx context.Context, enough func() bool) {
 }
 
 // withdraw deletes an intent. It names the revision, because a keeper that has thawed may have written another.
-func (e executor) withdraw(revision uint64) {
+func (e executor) withdraw(ctx context.Context, revision uint64) {
 	conn, err := e.dial()
 	if err != nil {
 		return // The next holder only waits in vain.
 	}
 	defer conn.Close()
-	call, cancel := context.WithTimeout(context.Background(), callTime)
+	call, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	_, _ = pb.NewMetaServiceClient(conn).Delete(call, &pb.DeleteRequest{ // As above. Or the keeper has done it.
 		Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation, Key: pb.IntentKey, IfRevision: &revision,

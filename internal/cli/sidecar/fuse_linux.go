@@ -57,12 +57,19 @@ func (f *fuse) set(pids []int, at client.Instant) error {
 	return f.setTimer(max(at, 1))
 }
 
-// blow kills the processes now, and spares this one.
+// blow kills the processes now.
 func (f *fuse) blow() {
-	for pid := range f.pipes {
+	for pid, ends := range f.pipes {
+		// A write sends the signal too. To close is not enough while another shard's hook, which has yet to exec, has copies of the ends.
+		_, _ = unix.Write(ends[1], []byte{0})
 		f.close(pid)
 	}
+}
+
+// discard spares the processes, and gives the timer back to the kernel.
+func (f *fuse) discard() {
 	f.defuse()
+	_, _, _ = unix.Syscall(unix.SYS_TIMER_DELETE, uintptr(f.timer), 0, 0) // It is ours.
 }
 
 // defuse spares them all.
@@ -91,19 +98,31 @@ func (f *fuse) tie(pid int) error {
 	return signalAtClose(ends, pid, syscall.SIGKILL)
 }
 
-// abortWithUs has the kernel do as promotion.abort does when this process ends, however that is. Unless spare has been called,
+// abortWithUs has the kernel do as promotion.abort does when untie is called, or this process ends, however that is. In the second case
 // it also tells the promoter of a death.
-func abortWithUs(promoter int) (spare func(), err error) {
-	var ends [2]int
-	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT, watchdogsDeath} {
-		if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-			return nil, err
+func abortWithUs(promoter int) (untie func(), err error) {
+	var pipes [][2]int
+	closePipes := func() {
+		for i, ends := range pipes {
+			if i == 0 {
+				silence(ends) // We have not died.
+			}
+			unix.Close(ends[0])
+			unix.Close(ends[1])
 		}
-		if err := signalAtClose(ends, promoter, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+	}
+	for _, signal := range []syscall.Signal{watchdogsDeath, syscall.SIGTERM, syscall.SIGCONT} {
+		var ends [2]int
+		if err = unix.Pipe2(ends[:], unix.O_CLOEXEC); err == nil {
+			pipes = append(pipes, ends)
+			err = signalAtClose(ends, promoter, signal)
+		}
+		if err != nil && !errors.Is(err, syscall.ESRCH) {
+			closePipes()
 			return nil, fmt.Errorf("tie the promoter to the watchdog: %w", err)
 		}
 	}
-	return func() { silence(ends) }, nil // The last.
+	return closePipes, nil
 }
 
 // killAtClose has the kernel kill a process when the other end of a pipe is closed.

@@ -123,8 +123,11 @@ func Run(ctx context.Context, o Options) error {
 	for _, c := range o.Candidacies {
 		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, HasSiblings: len(o.Candidacies) > 1, host: o.Host, demotions: newDemotions(), named: new(named)}, c.MaxLag != nil)
 	}
+	watchdog := &watchdogProcess{host: o.Host, mark: database{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()}
+	defer watchdog.close()
 	var starting, watching sync.WaitGroup
 	for _, k := range keepers {
+		k.watchdog = watchdog
 		starting.Add(1)
 		watching.Go(func() { k.keepWatch(ctx, starting.Done) })
 	}

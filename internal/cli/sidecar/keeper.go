@@ -16,9 +16,10 @@ import (
 
 // A keeper makes the database lead one shard while it has the lease, and at no other time.
 type keeper struct {
-	db    database
-	node  *client.Node // Set before it stands,
-	certs *certs.Store // as is this, unless calls are in plain text.
+	db       database
+	watchdog *watchdogProcess
+	node     *client.Node // Set before it stands,
+	certs    *certs.Store // as is this, unless calls are in plain text.
 	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
 	busy, serving atomic.Bool
 	// bounded means that we ask for a max_lag. Another candidate may do so too.
@@ -293,6 +294,9 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	if err := k.declare(ctx, db, lease); err != nil {
 		return err
 	}
+	if err := db.findPids(lease.Context()); err != nil {
+		return err
+	}
 	promoter, err := db.startPromoter()
 	if err != nil {
 		return fmt.Errorf("start the promoter: %w", err)
@@ -302,7 +306,7 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	if k.certs != nil {
 		c.Certs = new(k.certs.Copy())
 	}
-	dog, err := db.startWatchdog(k.node, lease, promoter, c)
+	dog, err := db.startWatchdog(k.watchdog, k.node, lease, promoter, c)
 	if err != nil {
 		return err
 	}

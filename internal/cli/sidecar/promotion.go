@@ -227,6 +227,14 @@ func followPromotion(pid int, brandValue string, report io.ReadCloser, promoteTi
 	return p
 }
 
+// close lets go of the brand once the promotion is over.
+func (p *promotion) close() {
+	go func() {
+		<-p.over
+		p.brand.close()
+	}()
+}
+
 func (p *promotion) answered() bool  { return p.reported.happened() && p.outcome.Answered }
 func (p *promotion) succeeded() bool { return p.answered() && p.outcome.Error == "" }
 
@@ -372,8 +380,5 @@ func (p *promoter) close() {
 	p.input.Close()
 	p.secondReport.Close()
 	p.lifeline.Close()
-	go func() {
-		<-p.over
-		p.brand.close()
-	}()
+	p.promotion.close()
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -112,17 +111,35 @@ func contextSwitches(pid int) (sum uint64) {
 	return sum
 }
 
-// processesMarked returns those that have the mark as an argument.
-func processesMarked(mark string) (marked []process) {
+// marks has the marked processes that were found by the last search of /proc.
+var marks struct {
+	sync.Mutex
+	began client.Instant
+	found map[string][]process
+}
+
+// processesMarked returns those that have the mark as an argument. Callers that come together share a search, but none is
+// given the result of one that began before it came.
+func processesMarked(mark string) []process {
+	asked := client.Now()
+	marks.Lock()
+	defer marks.Unlock()
+	if marks.began > asked {
+		return marks.found[mark]
+	}
+	marks.began, marks.found = client.Now(), map[string][]process{}
 	for _, p := range allProcesses() {
-		if args, _ := p.CmdLine(); !slices.Contains(args, mark) {
-			continue
-		}
-		if stat, err := p.Stat(); err == nil {
-			marked = append(marked, process{p.PID, stat.Session})
+		args, _ := p.CmdLine() // It may have ended.
+		for _, arg := range args {
+			if !strings.HasPrefix(arg, markPrefix) {
+				continue
+			}
+			if stat, err := p.Stat(); err == nil {
+				marks.found[arg] = append(marks.found[arg], process{p.PID, stat.Session})
+			}
 		}
 	}
-	return marked
+	return marks.found[mark]
 }
 
 // post names an abstract socket, which the kernel takes away with the process that listens on it.
@@ -184,12 +201,11 @@ func isOurUser(peer *net.UnixConn) (ours bool) {
 	return ours
 }
 
+// postIsTaken tries to take the post. To call at it would fill the backlog of one that never accepts.
 func (db database) postIsTaken(role Role) bool {
-	conn, err := net.Dial("unix", db.post(role))
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil || errors.Is(err, syscall.EAGAIN) // Nobody accepts, so in time the backlog is full.
+	leave, taken := db.takePost(role, nil)
+	leave()
+	return !taken
 }
 
 // machine names this boot of this machine, and the network namespace in which posts are seen.

@@ -136,7 +136,7 @@ func TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold(t *testing.T) {
 		reporting.CloseWithError(err)
 	}()
 	input := asLines(charge{Database: db, order: order{StopAt: mono.Never}, Promoter: promoter.Process.Pid})
-	_ = Watch(quietHost(), input, report, io.Discard) // It has no servers to release at.
+	_ = newWatchShares(t.Context(), quietHost()).watch(input, report, io.Discard) // It has no servers to release at.
 	if got := ran(); got[len(got)-1] != "stop" {
 		t.Errorf("no stop came after the promote hook had ended: %v", got)
 	}

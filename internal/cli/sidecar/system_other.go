@@ -56,6 +56,7 @@ func newFuse() (*fuse, error) { return nil, errors.ErrUnsupported }
 func (*fuse) set([]int, client.Instant) error { return errors.ErrUnsupported }
 func (*fuse) blow()                           {}
 func (*fuse) defuse()                         {}
+func (*fuse) discard()                        {}
 
 func checkKillable(int) error { return errors.ErrUnsupported }
 

@@ -1,15 +1,15 @@
 package sidecar
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"os"
+	"net"
+	"runtime"
+	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tenure/client"
@@ -21,13 +21,13 @@ const (
 	feedEvery = 100 * time.Millisecond
 	// MinHookTime is the least DemoteTime or StopTime.
 	MinHookTime = 2 * feedEvery
-	// The watchdog polls the lease's clock, because timers stand still while the machine is suspended.
+	// watchEvery is how often the watchdog reads the lease's clock.
 	watchEvery = 10 * time.Millisecond
 	// Stop waits this long for a promotion to be killed. If that takes longer, it is followed by demotions.
 	abortTime = 50 * time.Millisecond
 )
 
-// A charge is the first line of JSON on the watchdog's input. Orders follow.
+// A charge is the first line of JSON on a watch's input. Orders follow.
 type charge struct {
 	Database database
 	order
@@ -55,37 +55,42 @@ type order struct {
 	Dismissed bool
 }
 
-// Watch is the watchdog's process. Unless it is dismissed first, it stops the database when its time
+// watch guards one lease. Unless it is dismissed first, it stops the database when its time
 // comes or its input ends, and then keeps it down, and its lease renewed, for as long as a promotion may still take effect. After that
 // it releases the lease, if `tenure hold` is dead. It writes a line when it is ready, and another if it begins to stop.
-func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) error {
+func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Writer) error {
 	var c charge
 	lines := json.NewDecoder(input)
 	if err := lines.Decode(&c); err != nil {
-		return fmt.Errorf("read the watchdog's charge: %w", err)
+		return errors.Join(fmt.Errorf("read the watchdog's charge: %w", err), report.Close())
 	}
+	life, end := context.WithCancel(context.Background())
+	defer end()
 	db := c.Database
-	db.host = host
-	db.demotions = newDemotions()
+	db.host, db.demotions, db.named, db.ousted = s.host, newDemotions(), new(named), life.Done()
+	defer db.takeWatchPost()()
 	promotion := followPromotion(c.Promoter, c.Brand, report, db.PromoteTime)
-	orders := readOrders(lines, input)
-	sparePromotion, err := db.tiePromotion(c.Promoter)
+	defer promotion.close()
+	orders := readOrders(lines, input, func() { time.AfterFunc(db.StopTime, end) }) // A hook that is under way is left its time.
+	defer orders.enough()
+	untiePromotion, err := db.tiePromotion(c.Promoter)
 	if err != nil {
 		return err
 	}
-	defer sparePromotion()
+	defer untiePromotion()
 	setFuse, endFuse, err := db.armFuse(c.order)
 	if err != nil {
 		return err
 	}
+	due, cancelAlarm := s.setAlarm(c.StopAt)
 	fmt.Fprintln(keeper)
 	c.Will.Prepare()
-	security, stopFollowing := c.followCerts()
-	defer stopFollowing()
+	security := s.followCerts(c.Certs)
 
-	latest, keeperDead := orders.follow(c.order, setFuse)
+	latest, keeperDead := orders.follow(c.order, due, setFuse)
 	endFuse(latest)
-	db.named = new(named)
+	cancelAlarm()
+	runtime.Gosched() // Other watches may be due too, and their fuses' timers would kill this process if they waited for our hooks.
 	db.named.set(latest.Pids)
 	if latest.Dismissed {
 		return nil
@@ -108,10 +113,8 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	var stopped atomic.Bool
 	latest.Will.TLS = security
 	executor := executor{db, latest.Will}
-	renewing, enough := context.WithCancel(context.Background())
-	defer enough()
 	if !last {
-		go executor.renewUntil(renewing, func() bool { return stopped.Load() && safe() })
+		go executor.renewUntil(life, func() bool { return stopped.Load() && safe() })
 	}
 	if !latest.Demoted {
 		db.stopOrDemote(func() bool { return (!db.StopIsFinal || promotion.settled(c.DoubtUntil)) && db.isGone() })
@@ -129,7 +132,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		}
 	}
 	if c.Intent != 0 {
-		executor.withdraw(c.Intent)
+		executor.withdraw(life, c.Intent)
 	}
 	// The database does not lead, and nothing that was begun can make it. But a keeper that is only frozen may
 	// thaw, find the lease renewed, and promote it again.
@@ -143,23 +146,9 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	return nil
 }
 
-// followCerts keeps the last whole certificates, since the directory may be half replaced when they are needed. With none, that is read then.
-func (c charge) followCerts() (_ *tls.Config, stop func()) {
-	ctx, stop := context.WithCancel(context.Background())
-	if c.Certs == nil {
-		return nil, stop
-	}
-	store, err := c.Certs.Open()
-	if err != nil { // They have just expired.
-		return nil, stop
-	}
-	go store.Follow(ctx)
-	return store.ClientConfig(), stop
-}
-
-// tiePromotion has the watchdog's death end the promotion, if there is a pids hook. To kill the database is not enough: it may be
+// tiePromotion has the end of the watch, or the watchdog's death, end the promotion, if there is a pids hook. To kill the database is not enough: it may be
 // restarted, and a promotion that went on would make it lead. What a success has left is spared once the watchdog's work is done.
-func (db database) tiePromotion(promoter int) (spare func(), err error) {
+func (db database) tiePromotion(promoter int) (untie func(), err error) {
 	if db.Pids == "" {
 		return func() {}, nil
 	}
@@ -178,25 +167,41 @@ func (db database) armFuse(first order) (set func(order) error, end func(order),
 	// After a watchdog that runs has acted, and before the lease can end.
 	set = func(o order) error { return f.set(o.Pids, o.StopAt.Add(db.StopTime/2)) }
 	end = func(last order) {
-		if last.Dismissed || last.Demoted {
-			f.defuse()
-		} else {
+		if !last.Dismissed && !last.Demoted {
 			f.blow() // To wait for the stop hook would be to have the timer kill us while we have work to do.
 		}
+		f.discard()
 	}
-	return set, end, set(first)
+	if err := set(first); err != nil {
+		f.discard()
+		return nil, nil, err
+	}
+	return set, end, nil
 }
 
-// orders are those on the watchdog's input.
-type orders chan order
+// orders are those on a watch's input.
+type orders struct {
+	next             chan order
+	dismissed, ended event
+	// enough has any more orders dropped, so that a dismissal is seen behind them.
+	enough func()
+}
 
-func readOrders(lines *json.Decoder, input io.Reader) orders {
-	s := make(orders)
+func readOrders(lines *json.Decoder, input io.Reader, onDismissal func()) orders {
+	wanted, enough := context.WithCancel(context.Background())
+	s := orders{make(chan order), make(event), make(event), enough}
 	go func() {
-		defer close(s)
+		defer close(s.ended)
 		for o := (order{}); lines.Decode(&o) == nil; o = (order{}) {
+			if o.Dismissed && !s.dismissed.happened() {
+				close(s.dismissed)
+				onDismissal()
+			}
 			o.Will.Prepare()
-			s <- o
+			select {
+			case s.next <- o:
+			case <-wanted.Done():
+			}
 		}
 		_, _ = io.Copy(io.Discard, input) // A garbled order must not pass for the keeper's death.
 	}()
@@ -204,20 +209,22 @@ func readOrders(lines *json.Decoder, input io.Reader) orders {
 }
 
 // follow returns the last order once that tells of a demotion, its time has come, or the orders have ended. They end
-// only with the keeper's process, which alone has the pipe, and closes it only after we have gone. An order that the fuse cannot
+// only with the keeper's process, which alone has the socket, and closes it only after we have. An order that the fuse cannot
 // follow is not followed at all, so the time of the one before comes.
-func (s orders) follow(latest order, setFuse func(order) error) (_ order, ended bool) {
-	for tick := time.Tick(watchEvery); !latest.Dismissed && !latest.Demoted && client.Now() < latest.StopAt; {
+func (s orders) follow(latest order, due *alarm, setFuse func(order) error) (_ order, ended bool) {
+	defer s.enough()
+	for !latest.Dismissed && !latest.Demoted && client.Now() < latest.StopAt {
 		select {
-		case o, open := <-s:
-			if !open {
-				return latest, true
-			}
+		case o := <-s.next:
 			o.StopAt = max(o.StopAt, latest.StopAt)
 			if o.Dismissed || o.Demoted || setFuse(o) == nil {
 				latest = o
+				due.at.Store(int64(o.StopAt))
 			}
-		case <-tick:
+		case <-s.ended:
+			return latest, true
+		case <-due.rung:
+			return latest, false
 		}
 	}
 	return latest, false
@@ -228,77 +235,47 @@ func (s orders) follow(latest order, setFuse func(order) error) (_ order, ended 
 // at once. But a successor knows nothing of our promotion's processes, and waits for them before it registers. Nor would it
 // run a stop that is to be final: it only demotes.
 func (s orders) relieved(db database, p *promotion, doubtUntil client.Instant) bool {
-	timeout := time.After(checkEvery)
-	for {
-		select {
-		case o, open := <-s:
-			if !open {
-				<-timeout
-				return (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.handOver(max(doubtUntil, p.deadline))
-			}
-			if o.Dismissed {
-				return true
-			}
-		case <-timeout:
-			return false
-		}
+	if s.dismissed.await(checkEvery) {
+		return true
 	}
+	return s.ended.happened() && (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.handOver(max(doubtUntil, p.deadline))
 }
 
-// A watchdog is the other end of Watch.
+// A watchdog is the other end of a watch.
 type watchdog struct {
-	db      database
-	input   *os.File
-	process *os.Process
-	next    func() order
+	db     database
+	socket *net.UnixConn
+	next   func() order
 
 	ready, stopping, exited event
 }
 
 // startWatchdog returns once the watchdog is watching, with the database tied to its fuse, and keeps it told of the lease's deadline.
 // It is given the keeper's part of the charge.
-func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, c charge) (*watchdog, error) {
-	dog := &watchdog{db: db, ready: make(event), stopping: make(event), exited: make(event)}
-	if err := db.findPids(lease.Context()); err != nil {
-		return nil, err
-	}
-	theirs, ours, err := os.Pipe()
+func (db database) startWatchdog(process *watchdogProcess, node *client.Node, lease *client.Lease, p *promoter, c charge) (*watchdog, error) {
+	socket, err := process.beginWatch(p.secondReport, p.lifeline)
+	p.lifeline.Close()
 	if err != nil {
-		return nil, err
-	}
-	defer theirs.Close()
-	dog.input = ours
-	cmd := db.host.command(Watchdog)
-	cmd.Args = append(cmd.Args, db.mark(Watchdog))
-	cmd.Stdin = theirs
-	cmd.Stdout = &announcements{dog.ready, dog.stopping}
-	cmd.ExtraFiles = []*os.File{p.secondReport, p.lifeline}
-	defer p.lifeline.Close()
-	if err := cmd.Start(); err != nil {
-		ours.Close()
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}
-	dog.process = cmd.Process
-	go func() {
-		_ = cmd.Wait() // It says for itself what went wrong.
-		ours.Close()
-		close(dog.exited)
-	}()
+	dog := &watchdog{db: db, socket: socket, ready: make(event), stopping: make(event), exited: make(event)}
+	go dog.listen()
 	// The clock is read first, so a pause between the two readings makes the time early, never late.
+	stopAt := func() client.Instant { return client.Now().Add(lease.Remaining() - db.StopTime) }
 	dog.next = func() order {
 		will := node.Will()
 		will.Margin = 0 // The watchdog releases only when it has done what that is for.
-		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will, Pids: db.named.get()}
+		return order{StopAt: stopAt(), Will: will, Pids: db.named.get()}
 	}
 	c.Database, c.order, c.Promoter, c.Brand = db, dog.next(), p.pid, p.brandValue
+	dog.tell(c)
 	go func() {
-		// The hooks may be longer than the pipe, so this alone waits for room.
-		err := json.NewEncoder(ours).Encode(c)
-		for ; err == nil; err = dog.tell(dog.next()) {
-			time.Sleep(feedEvery)
+		for told := c.order; !dog.exited.happened(); awaitFeeding() {
+			if stopAt() > told.StopAt.Add(watchEvery) || !slices.Equal(db.named.get(), told.Pids) {
+				told = dog.next()
+				dog.tell(told)
+			}
 		}
-		// One that does not read is frozen, and would stop the database at some later time of its own.
-		_ = dog.process.Kill()
 	}()
 	select {
 	case <-dog.ready:
@@ -312,54 +289,36 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}
 }
 
-// announcements are events that happen in order, one for each byte that is written.
-type announcements []event
+// awaitFeeding sleeps until the next multiple of feedEvery, so that the process wakes once for all of its leases.
+func awaitFeeding() { time.Sleep(feedEvery - time.Duration(client.Now())%feedEvery) }
 
-func (a *announcements) Write(p []byte) (int, error) {
-	for range min(len(p), len(*a)) {
-		close((*a)[0])
-		*a = (*a)[1:]
+// listen takes each byte from the watch for the next event.
+func (w *watchdog) listen() {
+	defer close(w.exited)
+	defer w.socket.Close()
+	for _, announced := range []event{w.ready, w.stopping} {
+		if _, err := w.socket.Read(make([]byte, 1)); err != nil {
+			return
+		}
+		close(announced)
 	}
-	return len(p), nil
+	_, _ = io.Copy(io.Discard, w.socket) // However it ends, the watch is over.
 }
 
-// tell writes a line at once, so that lines from several goroutines do not mix. It fails if the pipe is full.
-// A deadline would not do: that also passes when it is we who have stood still.
-func (w *watchdog) tell(message any) error {
-	line, err := json.Marshal(message)
-	if err != nil {
-		return err
-	}
-	line = append(line, '\n')
-	pipe, err := w.input.SyscallConn()
-	if err != nil {
-		return err
-	}
-	written := 0
-	closed := pipe.Write(func(fd uintptr) (done bool) {
-		written, err = syscall.Write(int(fd), line)
-		return true
-	})
-	if written < len(line) {
-		return cmp.Or(closed, err, io.ErrShortWrite)
-	}
-	return nil
-}
+// tell fails only if the watch is over. It waits only for a watchdog that is frozen, which is soon killed.
+func (w *watchdog) tell(message any) { _ = json.NewEncoder(w.socket).Encode(message) }
 
 // standGuard is for when the database has been demoted, and a promotion is still in doubt.
 func (w *watchdog) standGuard() {
 	o := w.next()
 	o.Demoted = true
-	_ = w.tell(o) // If it does not hear, it has ended, or stops the database in its own time.
+	w.tell(o)
 }
 
-// dismiss returns once the watchdog has gone, and any hook that it has left running is known as a stray.
+// dismiss returns once the watch is over, and any hook that it has left running is known as a stray.
 func (w *watchdog) dismiss() {
-	go w.tell(order{Dismissed: true}) // If this fails, or waits behind the charge, it has ended or is killed below.
-	if !w.exited.await(w.db.StopTime) {
-		_ = w.process.Kill()
-		<-w.exited
-	}
+	w.tell(order{Dismissed: true})
+	<-w.exited
 	if w.stopping.happened() {
 		w.db.findStrayHooks()
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -25,7 +24,7 @@ func TestAHookHasAnsweredOnceItHasEnded(t *testing.T) {
 	}
 }
 
-// The keeper is dead from the start, and its will names no servers. So Watch returns, with an error, at the moment when it
+// The keeper is dead from the start, and its will names no servers. So the watch returns, with an error, at the moment when it
 // would have released the lease. A slow machine can only make that later.
 func TestAWatchdogOutwaitsEveryPromotionThatIsOutOfSight(t *testing.T) {
 	const doubt = time.Second
@@ -54,7 +53,7 @@ func TestAWatchdogOutwaitsEveryPromotionThatIsOutOfSight(t *testing.T) {
 				Promoter: promoter.Process.Pid, DoubtUntil: began.Add(test.earlierDoubt),
 			})
 			host := Host{Log: slog.New(slog.DiscardHandler), Command: func(Role) *exec.Cmd { return exec.Command("cat") }}
-			err := Watch(host, input, io.NopCloser(asLines(test.report...)), io.Discard)
+			err := newWatchShares(t.Context(), host).watch(input, io.NopCloser(asLines(test.report...)), io.Discard)
 			if err == nil || !strings.HasPrefix(err.Error(), "release shard") {
 				t.Fatalf("it did not try to release: %v", err)
 			}
@@ -62,32 +61,6 @@ func TestAWatchdogOutwaitsEveryPromotionThatIsOutOfSight(t *testing.T) {
 				t.Errorf("it released after %v, and the promotion may take %v", waited, doubt)
 			}
 		})
-	}
-}
-
-// A lateOrder stands for a pause of the keeper between its decision to write and the write.
-type lateOrder struct{}
-
-func (lateOrder) MarshalJSON() ([]byte, error) {
-	time.Sleep(2 * feedEvery)
-	return json.Marshal(order{})
-}
-
-func TestOnlyAFullPipeMakesAWatchdogSeemFrozen(t *testing.T) {
-	unread, input, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer unread.Close()
-	defer input.Close()
-	dog := &watchdog{input: input}
-	if err := dog.tell(lateOrder{}); err != nil {
-		t.Fatalf("the pipe is empty, and yet: %v", err)
-	}
-	for told := 0; dog.tell(order{}) == nil; told++ {
-		if told > 1<<20 {
-			t.Fatal("orders that nobody reads never fail")
-		}
 	}
 }
 

@@ -23,12 +23,13 @@ import (
 )
 
 type holdCommand struct {
-	Shards   []string      `arg:"" name:"shard" help:"The shards that this node has a replica of."`
-	Node     string        `required:"" placeholder:"NAME" help:"The node's name, as in its certificate."`
-	Address  string        `placeholder:"ADDR" help:"Where routers reach the database."`
-	Zone     string        `help:"Where it runs."`
-	Priority int32         `help:"Among candidates at the same position, the highest wins."`
-	TTL      time.Duration `default:"10s" help:"How long a shard goes unled if this machine dies (default: ${default})."`
+	Shards     []string      `arg:"" optional:"" name:"shard" help:"The shards that this node has a replica of."`
+	ShardsFile string        `placeholder:"FILE" help:"Has those in place of the arguments, one on a line, each with its own priority=N, max-lag=N, copies=K and members=A,B,C if it needs them. It is read again at SIGHUP."`
+	Node       string        `required:"" placeholder:"NAME" help:"The node's name, as in its certificate."`
+	Address    string        `placeholder:"ADDR" help:"Where routers reach the database."`
+	Zone       string        `help:"Where it runs."`
+	Priority   int32         `help:"Among candidates at the same position, the highest wins."`
+	TTL        time.Duration `default:"10s" help:"How long a shard goes unled if this machine dies (default: ${default})."`
 	// It gains a way back after a restart, if the servers have been replaced since --servers was written; that was not measured. It is off
 	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
 	StateFile string `placeholder:"PATH" help:"Keeps the newest list of servers across restarts, and a stamp by which to notice a cluster that has lost history."`
@@ -37,8 +38,11 @@ type holdCommand struct {
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
 	// One of these two is required. Without a position any replica is promoted, however far behind, and only the user can say that this is safe.
-	Position   string `placeholder:"COMMAND" help:"Prints how far the replica has got. The furthest is promoted, so one that is slow is waited for. This or --no-position is required."`
+	Position   string `placeholder:"COMMAND" help:"Prints how far the replica has got, as EPOCH OFFSET or as one number. The furthest is promoted, so one that is slow is waited for. This or --no-position is required."`
 	NoPosition bool   `help:"Any replica may be promoted, as when all share their storage."`
+	// Ordered gains failovers that never wait for a former primary to be declared rebuilt. It is off because it loses writes if the
+	// numbers do fork, as a log's offsets do. Turn it on only if they cannot. See journal/choosing.md.
+	Ordered bool `help:"The one number that --position prints never forks: a replica with a higher one has every write that is worth keeping."`
 	// MaxLag gains a bound on the writes that a failover loses. It is off because the shard may then stay unled, and only whoever knows the
 	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
 	MaxLag  *uint64 `placeholder:"N" help:"Promote no replica whose --position is more than this behind the last one known. --position is then also run each second while leading."`
@@ -76,6 +80,12 @@ func (c *holdCommand) Validate(parsed *kong.Context) error {
 		}
 	}
 	switch {
+	case len(c.Shards) == 0 && c.ShardsFile == "":
+		return errors.New("name the shards that this node has a replica of, or give --shards-file")
+	case len(c.Shards) > 0 && c.ShardsFile != "":
+		return fmt.Errorf("%s is named beside --shards-file; put every shard in the file", c.Shards[0])
+	case c.Ordered && c.Position == "":
+		return errors.New("--ordered needs --position, whose number it describes")
 	case min(c.PromoteTime, c.CheckTime, c.DemoteTime, c.StopTime) < sidecar.MinHookTime:
 		return fmt.Errorf("--promote-time, --check-time, --demote-time and --stop-time must each be at least %v", sidecar.MinHookTime)
 	case c.DemoteTime+c.StopTime > c.TTL/2:
@@ -111,11 +121,15 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	}
 	host, closeLog := p.sidecarHost()
 	defer closeLog()
-	p.reloadAtSIGHUP(ctx, host.Log)
+	shards := &shardList{command: c, log: host.Log}
+	if err := shards.load(); err != nil {
+		return err
+	}
+	p.reloadAtSIGHUP(ctx, host.Log, shards.reload)
 	o := sidecar.Options{
-		Host: host,
+		Host: host, Shards: shards.get, Changed: shards.changed,
 		Hooks: sidecar.Hooks{
-			Position: c.Position, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Pids: c.Pids, Demote: c.Demote, Stop: c.Stop,
+			Position: c.Position, Ordered: c.Ordered, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Pids: c.Pids, Demote: c.Demote, Stop: c.Stop,
 			PromoteTime: c.PromoteTime, CheckTime: c.CheckTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime, StopIsFinal: c.StopIsFinal,
 		},
 		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
@@ -126,12 +140,6 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 			cluster.Log = host.Log
 			return cluster, err
 		},
-	}
-	for _, shard := range c.Shards {
-		if strings.Contains(shard, ",") {
-			host.Log.Warn("this is one shard, with a comma in its name; put spaces between several", "shard", shard)
-		}
-		o.Candidacies = append(o.Candidacies, client.Candidacy{Shard: shard, Priority: c.Priority, MaxLag: c.MaxLag})
 	}
 	for {
 		if err := sidecar.Run(ctx, o); !errors.Is(err, client.ErrHistoryLost) || ctx.Err() != nil {

@@ -297,7 +297,6 @@ func TestHoldWinsNoLeaseWhileItsHooksFail(t *testing.T) {
 	a.prints("standing")
 	p.node("c").prints("standing")
 	p.touch("down")
-	a.prints("the stop hook failed")
 	terminated(p, first)
 	p.comes("c.leads")
 	if strings.Contains(a.stderr.String(), "token=") {

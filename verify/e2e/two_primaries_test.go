@@ -585,9 +585,11 @@ func TestAWatchdogKillsWhatAPromotionHasLeftBeforeItsFirstStop(t *testing.T) {
 
 func TestHoldGoesOnDemotingThoughItsStopHookFails(t *testing.T) {
 	p := newPair(t)
-	p.node("b").prints("msg=leading")
 	a := p.node("a", "--demote", "[ ! -e restarting ] && ./db demote a", "--stop", "false")
-	a.prints("standing")
+	a.prints("msg=leading")
+	p.successor()
+	moved(p, a)
+	p.comes("b.leads")
 	p.touch("restarting")
 	a.prints("the stop hook failed")
 	check(t, os.Remove(p.path("restarting")))

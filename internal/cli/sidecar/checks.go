@@ -26,9 +26,10 @@ func (db database) check(ctx context.Context) error {
 	if err := db.findPids(ctx); err != nil || db.Check == "" {
 		return err
 	}
+	place := db.queue.enter(ctx, nil)
 	ctx, cancel := withPatience(ctx, db.CheckTime)
 	defer cancel()
-	if err := db.run(ctx, "check", db.shell(db.Check), killHook); err != nil {
+	if err := db.run(ctx, "check", db.shell(db.Check), place, killHook); err != nil {
 		return fmt.Errorf("the check hook: %w", err)
 	}
 	return nil

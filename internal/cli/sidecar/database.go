@@ -8,8 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -36,12 +34,20 @@ type database struct {
 	host        Host
 	demotions   *demotions
 	named       *named
+	queue       queue
+	// hurry, if set, has the demote hook queue until it is ready. Otherwise that hook has a deadline to keep, and begins at once.
+	hurry <-chan struct{}
 	// ousted is closed when a watch has been dismissed, and must run no more hooks.
 	ousted <-chan struct{}
 }
 
 func (db database) under(token uint64) database {
 	db.Token = token
+	return db
+}
+
+func (db database) queueingUntil(hurry <-chan struct{}) database {
+	db.hurry = hurry
 	return db
 }
 
@@ -75,32 +81,13 @@ func (db database) log() *slog.Logger {
 	return db.host.Log.With("shard", db.Shard, "token", db.Token)
 }
 
-// position fails for a database that would not be promoted for want of a process to kill, so that another is chosen at once.
-// A failover waits for both hooks, so they run side by side.
-func (db database) position(ctx context.Context) (uint64, error) {
-	unkillable := make(chan error, 1)
-	go func() { unkillable <- db.findPids(ctx) }()
-	position, err := db.askPosition(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("the position hook failed: %w", err)
-	}
-	return position, <-unkillable
-}
-
-func (db database) askPosition(ctx context.Context) (uint64, error) {
-	if db.Position == "" {
-		return 0, nil
-	}
-	printed, err := db.ask(ctx, "position", db.Position)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.ParseUint(strings.TrimSpace(printed), 10, 64)
-}
-
 // ask returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the end of the
 // pipe, which something that the hook has left may hold. A deadline for that would also pass when it is we who have stood still.
-func (db database) ask(ctx context.Context, name, hook string) (string, error) {
+func (db database) ask(ctx context.Context, name, hook string, patience time.Duration) (string, error) {
+	place := db.queue.enter(ctx, nil)
+	defer place()
+	ctx, cancel := withPatience(ctx, patience)
+	defer cancel()
 	ours, theirs, err := os.Pipe()
 	if err != nil {
 		return "", err
@@ -109,15 +96,21 @@ func (db database) ask(ctx context.Context, name, hook string) (string, error) {
 	defer theirs.Close()
 	cmd := db.shell(hook)
 	cmd.Stdout = theirs
-	if err := db.run(ctx, name, cmd, killHook); err != nil {
+	if client.ForVacancy(ctx) {
+		cmd.Env = append(cmd.Env, "TENURE_VACANT=1")
+	}
+	if err := db.run(ctx, name, cmd, place, killHook); err != nil {
 		return "", err
 	}
 	pipe, err := ours.SyscallConn()
 	if err != nil {
 		return "", err
 	}
-	printed, n := make([]byte, 64<<10), 0
+	printed, n := make([]byte, maxRecord), 0
 	err = pipe.Control(func(fd uintptr) { n, _ = syscall.Read(int(fd), printed) }) // It does not block, and fails if there is nothing.
+	if n == len(printed) {
+		return "", fmt.Errorf("it has printed %d bytes or more", n)
+	}
 	return string(printed[:max(n, 0)]), err
 }
 
@@ -137,7 +130,7 @@ func (db database) monitor(ctx context.Context, lease *client.Lease) error {
 	go db.tellDeadlines(ours, lease)
 	cmd := db.shell(db.Monitor)
 	cmd.ExtraFiles = []*os.File{theirs}
-	if err := db.run(ctx, "monitor", cmd, killHook); err != nil {
+	if err := db.run(ctx, "monitor", cmd, noPlace, killHook); err != nil {
 		return fmt.Errorf("%w: %w", errMonitor, err)
 	}
 	return errMonitor
@@ -167,9 +160,20 @@ func (db database) tellDeadlines(hook *os.File, lease *client.Lease) {
 	}
 }
 
+// tryDemote runs the demote hook once. It asks for the patience only when the hook is about to begin.
+func (db database) tryDemote(patience func() time.Duration) error {
+	place := place(noPlace)
+	if db.hurry != nil {
+		place = db.queue.enter(context.Background(), db.hurry)
+	}
+	return db.attempt("demote", db.Demote, place, patience())
+}
+
+func (db database) demoteTime() time.Duration { return db.DemoteTime }
+
 // demote returns once the database does not lead.
-func (db database) demote(patience time.Duration) {
-	if err := db.attempt("demote", db.Demote, patience); err != nil {
+func (db database) demote(patience func() time.Duration) {
+	if err := db.tryDemote(patience); err != nil {
 		db.log().Warn("stopping the database: it was not demoted", "error", err)
 		db.stop()
 	}
@@ -178,7 +182,7 @@ func (db database) demote(patience time.Duration) {
 // keepDown is demote for a database that is thought not to lead. One slow answer does not get that stopped.
 func (db database) keepDown() {
 	var err error
-	demote := func() { err = db.attempt("demote", db.Demote, db.DemoteTime) }
+	demote := func() { err = db.tryDemote(db.demoteTime) }
 	for range checkTries {
 		if demote(); err == nil {
 			return
@@ -198,14 +202,14 @@ func (db database) stopOrDemote(needless func() bool) {
 	var demoting sync.WaitGroup
 	defer demoting.Wait()
 	db.stopTelling(sync.OnceFunc(func() {
-		demoting.Go(func() { _ = db.attempt("demote", db.Demote, db.DemoteTime) }) // Only a stop is believed.
+		demoting.Go(func() { _ = db.tryDemote(db.demoteTime) }) // Only a stop is believed.
 	}), needless)
 }
 
 func (db database) stopTelling(failed func(), needless func() bool) {
 	for patience := db.StopTime; ; time.Sleep(retryEvery) {
 		began := time.Now()
-		err := db.attempt("stop", db.Stop, patience)
+		err := db.attempt("stop", db.Stop, noPlace, patience)
 		if err == nil {
 			return
 		}
@@ -221,12 +225,12 @@ func (db database) stopTelling(failed func(), needless func() bool) {
 }
 
 // attempt runs the demote or stop hook, which nothing but its own lateness may interrupt.
-func (db database) attempt(name, hook string, patience time.Duration) error {
+func (db database) attempt(name, hook string, place place, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	cmd := db.shell(`/bin/sh -c "$1"; exit`) // This shell keeps the mark in its command line, even if the hook execs.
 	cmd.Args = append(cmd.Args, db.mark(demoter), hook)
-	err := db.run(ctx, name, cmd, db.demotions.abandon)
+	err := db.run(ctx, name, cmd, place, db.demotions.abandon)
 	// At the end of a reign there may be no time to demote, which says nothing against the hook. It is soon run with no lease.
 	if name == "stop" || db.Token == 0 {
 		db.demotions.record(name, err)
@@ -250,9 +254,10 @@ func (db database) shell(hook string) *exec.Cmd {
 // or has become another user's, may never do.
 //
 // A watch that is ousted ends here, as if its process had been killed. The keeper then finds the hook, as a stray.
-func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, kill func(pid int)) error {
-	if err := ctx.Err(); err != nil {
-		return err
+func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, place place, kill func(pid int)) error {
+	defer place()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
 	select {
 	case <-db.ousted:
@@ -263,6 +268,9 @@ func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, kill fun
 	if err != nil {
 		return err
 	}
+	running, ended := context.WithCancel(ctx)
+	defer ended()
+	go place.keepWhileBusy(running, cmd.Process.Pid)
 	select {
 	case err := <-exited:
 		return err

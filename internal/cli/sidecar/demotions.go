@@ -84,12 +84,22 @@ func (d *demotions) obstacle() error {
 	if strays, stirred := d.look(); len(strays) > 0 && client.Now().Sub(stirred) < checkEvery {
 		return fmt.Errorf("an abandoned demotion is at work, in the sessions %v", strays)
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.failing["demote"] || d.failing["stop"] {
+	if d.isFailing() {
 		return errors.New("the demote or stop hook is failing")
 	}
 	return nil
+}
+
+func (d *demotions) isFailing() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.failing["demote"] || d.failing["stop"]
+}
+
+// isCalm reports whether the hooks work, and no stray is left to follow.
+func (d *demotions) isCalm() bool {
+	strays, _ := d.look()
+	return len(strays) == 0 && !d.isFailing()
 }
 
 // abandon kills a demote or stop hook, but for the shell that waits for it, which is left stopped. That has the

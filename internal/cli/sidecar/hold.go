@@ -8,14 +8,14 @@
 //
 // Six rules make that enough.
 //
-//   - The schedule is kept twice, because a process can be killed or frozen. For as long as the database
+//   - The schedule is kept twice, because a process can be killed or frozen. For as long as a database
 //     may be leading, a second process has the time at which Stop must start (watchdog.go).
 //   - A demotion proves nothing while a promotion may still take effect, so a lease is released only after
 //     a demotion that began later than that (promotion.go, brand_linux.go, and keeper.doubtUntil).
 //   - A node that is cut off cannot keep its lease, so it records each promotion in Tenure beforehand, and the next
 //     holder waits out one that was not seen to its end (intent.go).
-//   - Without the lease the database is demoted again and again, in case something that we cannot see
-//     has promoted it (keeper.keepWatch).
+//   - A database that has led is demoted again and again without the lease, in case something that we cannot see
+//     has promoted it. Any other is demoted at the start, and whenever it is read (keeper.keepWatch).
 //   - A promotion proves nothing once an abandoned demotion has run, so that ends the reign. While one is at work, or
 //     the hooks fail, the node declines the shard and gives back a lease that comes all the same (demotions.go).
 //   - No hook's fate depends on the log (output.go).
@@ -26,18 +26,13 @@
 package sidecar
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
-	"sync"
 	"syscall"
 	"time"
 
 	"tenure/client"
-	"tenure/internal/certs"
 )
 
 // Hooks are shell commands. Each has TENURE_SHARD in its environment, and TENURE_TOKEN if it is run
@@ -46,8 +41,10 @@ import (
 // The optional ones and StopIsFinal are off by default. Their flags, in internal/cli/hold.go, say what each gains, why it is off and when
 // to turn it on, and name its journal entry.
 type Hooks struct {
-	// Position prints how far the replica has got, as a decimal number. Optional.
+	// Position prints how far the replica has got, as an epoch and an offset or as one number. Optional.
 	Position string
+	// Ordered says that a single number never forks.
+	Ordered bool
 	// Promote makes the database lead. It may be run again with the same token, after a Demote. What it
 	// leaves running is killed unless it succeeds.
 	Promote string
@@ -98,6 +95,13 @@ func (h Host) command(role Role) *exec.Cmd {
 	return cmd
 }
 
+// A Shard is one that the node stands for.
+type Shard struct {
+	client.Candidacy
+	// Quorum, unless it is zero, is told to the cluster whenever this node leads the shard.
+	Quorum client.Quorum
+}
+
 // Options say what to hold, and how.
 type Options struct {
 	Host
@@ -105,120 +109,8 @@ type Options struct {
 	// Node must have a TTL. Run fills in its cluster, margin and callbacks.
 	Node client.Config
 	// Cluster is called once the database has been demoted, which a bad certificate must not prevent.
-	Cluster     func() (client.Cluster, error)
-	Candidacies []client.Candidacy
-}
-
-// Run stands for the shards until ctx ends, and then demotes and releases whatever it holds.
-func Run(ctx context.Context, o Options) error {
-	ctx, leave := context.WithCancel(ctx)
-	defer leave()
-	if o.StopIsFinal {
-		if err := checkIndelible(); err != nil {
-			o.Log.Warn("doing without --stop-is-final: a promotion could not be killed if its promoter died", "because", err)
-			o.StopIsFinal = false
-		}
-	}
-	keepers := map[string]*keeper{}
-	for _, c := range o.Candidacies {
-		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, HasSiblings: len(o.Candidacies) > 1, host: o.Host, demotions: newDemotions(), named: new(named)}, c.MaxLag != nil)
-	}
-	watchdog := &watchdogProcess{host: o.Host, mark: database{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()}
-	defer watchdog.close()
-	var starting, watching sync.WaitGroup
-	for _, k := range keepers {
-		k.watchdog = watchdog
-		starting.Add(1)
-		watching.Go(func() { k.keepWatch(ctx, starting.Done) })
-	}
-	starting.Wait()
-	for _, k := range keepers {
-		k.db.awaitPromotions(ctx)
-		watching.Go(func() { // Otherwise a mistake in the hook would show only in a failover.
-			_ = pause(ctx, settleTime) // The database may have been started together with us.
-			if err := k.db.findPids(ctx); err != nil && ctx.Err() == nil {
-				k.db.log().Warn("the database will not be promoted until it can be killed", "because", err)
-			}
-		})
-	}
-
-	o.Node.Margin = o.DemoteTime + o.StopTime
-	o.Node.Work = client.MayOutliveProcess // The watchdog releases in a coroner's place, once it has stopped the database.
-	o.Node.Tuning.CallTimeout = max(o.Node.TTL, longestCommit)
-	o.Node.OnLease = func(lease *client.Lease) { keepers[lease.Shard()].lead(ctx, lease) }
-	o.Node.Position = func(canvass context.Context, shard string) (uint64, error) {
-		if led, last := canvass.Value(hasLed{}).(bool); !led && (last || ctx.Err() != nil) {
-			return 0, errLeaving
-		}
-		return keepers[shard].position(canvass)
-	}
-	o.Node.Leading = func(shard string) bool { return keepers[shard].serving.Load() }
-	node, store, err := join(ctx, o)
-	if err == nil {
-		for _, k := range keepers {
-			k.node = node
-			k.certs = store
-		}
-		err = stand(ctx, node, o)
-	}
-	leave()
-	watching.Wait() // Close releases, so it has to come after this. Until then the leases are renewed.
-	if node == nil {
-		return err
-	}
-	closing, cancel := context.WithTimeout(context.Background(), o.Node.TTL)
-	defer cancel()
-	if ended := node.Err(); errors.Is(ended, client.ErrSuperseded) && !errors.Is(ended, client.ErrHistoryLost) {
-		// To run this command again would end the other process in its turn, so the error must not pass for one that can be retried.
-		return fmt.Errorf("%v; its databases have been demoted. If another tenure hold now has the name %s, leave that running: "+
-			"one process serves all of a node's shards", ended, node.Name())
-	}
-	return errors.Join(err, untilAnswered(closing, func() error { return node.Close(closing) }))
-}
-
-// untilAnswered waits out an outage. It needs no pause, since the call has waited for 2 s, and goes on by itself.
-func untilAnswered(ctx context.Context, call func() error) error {
-	for {
-		if err := call(); !errors.Is(err, client.ErrNoAnswer) || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-// awaitPromotions waits for one that an earlier `tenure hold` has begun, and could not have killed. Its watchdog is renewing
-// the lease meanwhile, which it could not do once we had registered.
-func (db database) awaitPromotions(ctx context.Context) {
-	warn := sync.OnceFunc(func() { db.log().Warn("waiting for the promotion that an earlier tenure hold has begun") })
-	for db.postIsTaken(Promoter) && pause(ctx, retryEvery) == nil {
-		warn()
-	}
-}
-
-func join(ctx context.Context, o Options) (node *client.Node, store *certs.Store, err error) {
-	if o.Node.Cluster, err = o.Cluster(); err != nil {
-		return nil, nil, err
-	}
-	if dir := o.Node.Cluster.Certs; dir != "" {
-		if store, err = certs.Load(dir); err != nil {
-			return nil, nil, err
-		}
-		store.Log = o.Log
-		o.Node.Cluster.TLS = store.ClientConfig()
-		go store.Follow(ctx)
-	}
-	node, err = client.Join(ctx, o.Node)
-	return node, store, err
-}
-
-// stand returns when it is time to leave.
-func stand(ctx context.Context, node *client.Node, o Options) error {
-	if err := untilAnswered(ctx, func() error { return node.Stand(ctx, o.Candidacies...) }); err != nil {
-		return err
-	}
-	o.Log.Info("standing", "node", node.Name(), "shards", len(o.Candidacies))
-	select {
-	case <-ctx.Done():
-	case <-node.Done():
-	}
-	return nil
+	Cluster func() (client.Cluster, error)
+	// Shards is called at the start, and whenever Changed is ready. That is nil if they never change.
+	Shards  func() []Shard
+	Changed <-chan struct{}
 }

@@ -13,7 +13,7 @@ import (
 	"syscall"
 )
 
-// At 8 bytes each, this many leave an order well within the 4 KiB that a pipe takes whole.
+// Each process takes two of the watchdog's descriptors.
 const maxPids = 128
 
 var errNoProcess = errors.New("none of the processes that it names is running; start the database, and give their ids as tenure hold sees them")
@@ -27,9 +27,7 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 	if db.Pids == "" {
 		return nil, nil
 	}
-	ctx, cancel := withPatience(ctx, db.CheckTime)
-	defer cancel()
-	printed, err := db.ask(ctx, "pids", db.Pids)
+	printed, err := db.ask(ctx, "pids", db.Pids, db.CheckTime)
 	if err == nil {
 		pids, err = db.sift(printed)
 	}
@@ -107,6 +105,7 @@ func (db database) isGone() bool {
 	if _, err := running(last); len(last) == 0 || !errors.Is(err, errNoProcess) {
 		return false
 	}
+	db.queue = nil // A lease may be running out.
 	err := db.findPids(context.Background())
 	var exit *exec.ExitError
 	failed := errors.As(err, &exit) && exit.Exited()

@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -217,3 +218,45 @@ var machine = sync.OnceValue(func() string {
 	}
 	return strings.TrimSpace(string(boot)) + "/" + network
 })
+
+// wantsCPU reports whether any thread of a process or of its descendants is running, or waiting for a core.
+func wantsCPU(pid int) bool {
+	id := strconv.Itoa(pid)
+	threads, _ := os.ReadDir("/proc/" + id + "/task") // It may have ended.
+	for _, thread := range threads {
+		task := "task/" + thread.Name()
+		if stat := readProc(id, task+"/stat"); strings.HasPrefix(stat[strings.LastIndexByte(stat, ')')+1:], " R") {
+			return true
+		}
+		for _, word := range strings.Fields(readProc(id, task+"/children")) {
+			if child, err := strconv.Atoi(word); err == nil && wantsCPU(child) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// instanceOf returns the zero instance if the process has ended.
+func instanceOf(pid int) instance {
+	stat, _, err := inspect(pid)
+	if isDead(stat, err) {
+		return instance{}
+	}
+	return instance{pid, stat.Starttime}
+}
+
+// awaitEnd returns when the process or ctx has ended, and costs nothing meanwhile. Before Linux 5.3 it returns at once.
+func (i instance) awaitEnd(ctx context.Context) {
+	fd, err := unix.PidfdOpen(i.pid, 0)
+	if err != nil {
+		return
+	}
+	_ = unix.SetNonblock(fd, true) // It is open, and ours.
+	handle := os.NewFile(uintptr(fd), "process")
+	defer handle.Close()
+	defer context.AfterFunc(ctx, func() { handle.Close() })()
+	if raw, err := handle.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) bool { return !i.runs() }) // It is readable once the process has ended.
+	}
+}

@@ -72,7 +72,7 @@ func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
 	} {
 		t.Run(want, func(t *testing.T) {
 			db := database{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: fmt.Sprint("echo ", pid(t))}}
-			if _, err := db.position(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+			if _, err := db.read(t.Context(), patience); !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("the error is %v", err)
 			}
 		})

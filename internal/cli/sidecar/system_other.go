@@ -3,6 +3,7 @@
 package sidecar
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"os/exec"
@@ -63,3 +64,9 @@ func checkKillable(int) error { return errors.ErrUnsupported }
 func abortWithUs(int) (func(), error) { return func() {}, nil } // Only a fuse needs it.
 
 func killAtClose(int, int) (spare func()) { return func() {} }
+
+func wantsCPU(int) bool { return false }
+
+func instanceOf(int) instance { return instance{} }
+
+func (instance) awaitEnd(context.Context) {}

@@ -101,7 +101,7 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 		go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
 	}
 	promotion.abort(abortTime)
-	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
+	// The rule of reign.stepDown: the last demotion begins when no promotion can take effect any more.
 	stopSuffices := func() bool { return db.StopIsFinal && promotion.hookHasEnded() && client.Now() >= c.DoubtUntil }
 	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil) }
 	leftovers := stopSuffices() && promotion.hasLeftovers()

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"tenure/client"
+	"tenure/internal/cli/sidecar"
+)
+
+func TestAShardsFileIsReadAsPeopleSaveIt(t *testing.T) {
+	const clean = "# Ours.\norders priority=-2 max-lag=100 copies=2 members=a,b,c\n\nusers # The flags apply.\n"
+	want := []sidecar.Shard{
+		{Candidacy: client.Candidacy{Shard: "orders", Priority: -2, MaxLag: new(uint64(100))}, Quorum: client.Quorum{Members: []string{"a", "b", "c"}, Copies: 2}},
+		{Candidacy: client.Candidacy{Shard: "users", Priority: 5}},
+	}
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	if err != nil {
+		t.Fatal(err)
+	}
+	with := func(old, replacement string) string { return strings.ReplaceAll(clean, old, replacement) }
+	for _, text := range []string{clean, wide, "\ufeff" + clean, with("\n", "\r\n"), with("\n", "\r"), with(" ", "\t "), with(" ", "\u00a0"), with("max-lag", "max_lag"), strings.TrimSpace(clean)} {
+		if got, err := (&holdCommand{Position: "true", Priority: 5}).parseShards(strings.NewReader(text)); !reflect.DeepEqual(got, want) {
+			t.Errorf("%q gives %+v, %v", text, got, err)
+		}
+	}
+}
+
+func TestAMistakeInAShardsFileIsNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		"# None yet.\n":                 "names no shard",
+		"orders\n\norders":              "line 3: orders is on line 1 too",
+		"orders users":                  `"users": a line has one shard`,
+		"orders,users":                  "no quotes or punctuation",
+		`"orders"`:                      "no quotes or punctuation",
+		"orders:\n  priority: 1":        "no quotes or punctuation",
+		"priority=1":                    "no quotes or punctuation",
+		"orders\u200b":                  "unprintable",
+		"orders maxlag=1":               "max-lag=N",
+		"orders max-lag=1,000":          "whole number",
+		"orders priority=1 priority=2":  "twice",
+		"orders copies=2":               "needs both",
+		"orders copies=3 members=a,b":   "2 members and 3 copies",
+		"orders copies=1 members=a, b":  "no spaces",
+		"orders address=db.local:65432": "--address",
+	} {
+		if _, err := (&holdCommand{Position: "true"}).parseShards(strings.NewReader(text)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gives %v, want %q", text, err, want)
+		}
+	}
+}

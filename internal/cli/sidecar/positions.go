@@ -1,0 +1,188 @@
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// printedPosition matches one number or two, as psql, mysql and redis-cli print them.
+var printedPosition = regexp.MustCompile(`^\x{FEFF}?\s*(?:(\d+)(?:\s*\|\s*|\s+))?(\d+)\s*$`)
+
+func parsePosition(printed string) (position client.Position, err error) {
+	numbers := printedPosition.FindStringSubmatch(printed)
+	if numbers == nil {
+		return position, fmt.Errorf("it must print EPOCH OFFSET, or one number, in decimal and with nothing else, and has printed %.60q", printed)
+	}
+	position.Bare = numbers[1] == ""
+	if position.Offset, err = strconv.ParseUint(numbers[2], 10, 64); err == nil && !position.Bare {
+		position.Epoch, err = strconv.ParseUint(numbers[1], 10, 64)
+	}
+	if err != nil {
+		return client.Position{}, fmt.Errorf("it has printed %.60q, and no number can be above %d", printed, uint64(math.MaxUint64))
+	}
+	return position, nil
+}
+
+func (db database) askPosition(ctx context.Context, patience time.Duration) (position client.Position, err error) {
+	if db.Position == "" {
+		return client.Position{Bare: true}, nil
+	}
+	printed, err := db.ask(ctx, "position", db.Position, patience)
+	if err == nil {
+		position, err = parsePosition(printed)
+	}
+	if err != nil {
+		return position, fmt.Errorf("the position hook failed: %w", err)
+	}
+	return position, nil
+}
+
+// read fails for a database that would not be promoted for want of a process to kill, so that another is chosen at once.
+// A failover waits for both hooks, so they run side by side.
+func (db database) read(ctx context.Context, patience time.Duration) (client.Position, error) {
+	unkillable := make(chan error, 1)
+	go func() { unkillable <- db.findPids(ctx) }()
+	position, err := db.askPosition(ctx, patience)
+	if err != nil {
+		return position, err
+	}
+	return position, <-unkillable
+}
+
+// position answers the cluster's question about the replica.
+func (k *keeper) position(ctx context.Context) (position client.Position, err error) {
+	led, last := ctx.Value(hasLed{}).(bool)
+	switch r := k.serving.Load(); {
+	case !led && (last || k.life.Err() != nil):
+		return position, errLeaving
+	case r != nil:
+		position, err = r.position(ctx)
+	case k.busy.Load():
+		return position, errors.New("the database is being promoted or demoted")
+	default:
+		if position, err = k.standbysPosition(ctx); err != nil {
+			k.db.log().Warn("declining", "because", err)
+		}
+	}
+	if err == nil && k.db.Position == "" {
+		return position, client.ErrNoPosition
+	}
+	return position, err
+}
+
+// standbysPosition also tries the demote hook, which nothing else runs on a standby at rest. A database that could not be
+// demoted must not be chosen.
+func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) {
+	var trying sync.WaitGroup
+	defer trying.Wait()
+	select {
+	case k.turn <- struct{}{}:
+		trying.Go(func() {
+			defer k.endTurn()
+			k.tryDemoteAfter(checkEvery)
+		})
+	default: // A demotion is under way.
+	}
+	for {
+		known := k.instance.known()
+		position, err := k.db.read(ctx, math.MaxInt64) // The client gives up on a hook that hangs.
+		if err == nil {
+			err = k.noteInstance(ctx)
+		}
+		if err == nil && k.instance.known() != known {
+			continue // The position may be that of the database before its restart.
+		}
+		trying.Wait()
+		if err = errors.Join(k.obstacle(), err); err == nil {
+			k.instance.wasRead(known)
+		}
+		return position, err
+	}
+}
+
+// position is that of a database that leads.
+func (r *reign) position(ctx context.Context) (client.Position, error) {
+	position, err := r.measure(ctx)
+	switch {
+	case err == nil:
+		r.unmeasured.Store(0)
+		return position, nil
+	case errors.Is(err, errLate):
+		r.unmeasured.Store(checkTries)
+	default:
+		r.unmeasured.Add(1)
+	}
+	if r.keeper.wish().MaxLag != nil {
+		r.db.log().Warn("--max-lag is measured from an older position", "because", err)
+	}
+	return position, err
+}
+
+// measure ends the reign if the database's epoch is not its token, since its next failover could lose any write. A reign whose first
+// position was a bare number is spared: its hooks have been replaced since, and the old promote hook stored no token.
+func (r *reign) measure(ctx context.Context) (client.Position, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.over, cancel)() // A hook that has hung would keep the cluster from hearing that the database leads no more.
+	position, err := r.db.askPosition(ctx, r.db.CheckTime)
+	if err != nil {
+		return position, err
+	}
+	r.firstPosition.CompareAndSwap(nil, &position)
+	if !position.Bare && !r.firstPosition.Load().Bare && position.Epoch != r.db.Token {
+		err = fmt.Errorf("the position hook gives the epoch %d, and the token is %d: the promote hook must store TENURE_TOKEN "+
+			"in the replicated data, and the position hook must print that", position.Epoch, r.db.Token)
+		r.end(failedPromotion{err})
+	}
+	return position, err
+}
+
+// breaksBound reports whether the database keeps failing to give its position while a max_lag applies. Rebalancing and drains ask
+// for that too, and are no reason to depose it.
+func (r *reign) breaksBound(ctx context.Context) bool {
+	if r.unmeasured.Load() < checkTries {
+		return false
+	}
+	if r.keeper.wish().MaxLag != nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	answer, err := r.keeper.node.Do(ctx, pb.CallOf(&pb.GetLeaseRequest{Shard: r.db.Shard, Explain: true}))
+	if err != nil {
+		return false
+	}
+	r.unmeasured.Store(0)
+	return answer.GetLease().MaxLag != nil // Another candidate may have asked for one.
+}
+
+// tellPosition comes before a planned demotion, after which the database may give no position for long. The cluster then
+// knows at least which replicas are behind. The database still takes writes, so this is not its last position.
+func (r *reign) tellPosition(ctx context.Context) {
+	position, err := r.db.askPosition(ctx, settleTime)
+	if err != nil || position.Offset == 0 {
+		return
+	}
+	bid := &pb.BidRequest_Bid{Position: position.Offset, Ordered: position.Bare && r.db.Ordered}
+	if !position.Bare {
+		bid.Epoch = &position.Epoch
+	}
+	r.keeper.bid(ctx, r.lease, bid)
+}
+
+// bid tells the cluster about a shard that we hold, unasked. If that fails, the cluster only knows less.
+func (k *keeper) bid(ctx context.Context, lease *client.Lease, bid *pb.BidRequest_Bid) {
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	bid.Shard, bid.CanvassedAt = k.db.Shard, lease.Token()
+	_, _ = k.node.Do(ctx, pb.CallOf(&pb.BidRequest{Node: k.db.Node, Incarnation: k.node.Incarnation(), Bids: []*pb.BidRequest_Bid{bid}}))
+}

@@ -1,0 +1,217 @@
+package sidecar
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// A reign is one promotion of the database, and its demotion. A lease that lapses and resumes has several. It has the keeper's turn.
+type reign struct {
+	keeper *keeper
+	db     database
+	lease  *client.Lease
+
+	// These are set once the database leads. over ends, with the reason, when it has to be demoted.
+	over context.Context
+	end  context.CancelCauseFunc
+	// unmeasured counts the failures in a row to give a position. A hook that is late counts as checkTries.
+	unmeasured    atomic.Int32
+	firstPosition atomic.Pointer[client.Position]
+	// sound has the database's processes at the last check that it passed. It has died if they had all ended before its demotion.
+	sound named
+	died  bool
+}
+
+// run promotes the database and in the end demotes it. It returns the reason for that.
+func (r *reign) run() error {
+	k, db, lease := r.keeper, r.db, r.lease
+	if err := k.declare(k.life, db, lease); err != nil {
+		return err
+	}
+	if err := db.findPids(lease.Context()); err != nil {
+		return err
+	}
+	place := db.queue.enter(lease.Context(), nil)
+	defer place()
+	promoter, err := db.startPromoter()
+	if err != nil {
+		return fmt.Errorf("start the promoter: %w", err)
+	}
+	defer promoter.close()
+	go place.keepWhileBusy(lease.Context(), promoter.pid)
+	c := charge{DoubtUntil: client.Instant(k.doubtUntil.Load()), Intent: k.intents.ours}
+	if k.certs != nil {
+		c.Certs = new(k.certs.Copy())
+	}
+	dog, err := db.startWatchdog(k.watchdog, k.node, lease, promoter, c)
+	if err != nil {
+		return err
+	}
+	k.dismissRearguard()
+	k.outwaitObstacle(lease) // It may have left a demotion running.
+	defer func() {
+		if k.inDoubt() {
+			dog.standGuard()
+			k.rearguard = dog
+		} else {
+			dog.dismiss()
+		}
+	}()
+	// Only now that the watchdog could abort it may the hook begin. Otherwise, were we frozen, it could
+	// promote the database after the watchdog had stopped it. The declaration or the wait may have taken long.
+	if err := cmp.Or(db.checkFuse(), k.instance.checkUnchanged(), k.obstacle(), lease.Err(), askedToGo(k.life, lease)); err != nil {
+		return err
+	}
+	k.notePromotion()
+	defer k.notePromotion()
+	_, stirred := db.demotions.look()
+	enoughPids := db.keepFindingPids(lease.Context())
+	why := promoter.promote(lease.Context())
+	enoughPids()
+	if why == nil {
+		why = db.findPids(lease.Context())
+	}
+	if why == nil {
+		db.log().Info("leading")
+		monitored, killMonitor := db.startMonitor(lease)
+		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
+		k.ledUnder = lease.Token()
+		why = r.serve(monitored, promoter, dog, stirred)
+	} else if k.ledUnder != lease.Token() { // Otherwise the lease has resumed after a lapse.
+		why = failedPromotion{why}
+	}
+	db.log().Info("stepping down", "because", why)
+	k.notePromotion()
+	r.stepDown(promoter)
+	k.demotedAt = client.Now()
+	// The hooks may have restarted it in good order, and that is no reason to withhold its last position or to refuse a lease that resumes.
+	if len(r.sound.get()) > 0 && !r.died && db.findPids(lease.Context()) == nil {
+		k.instance.wasRead(db.presentInstance())
+		_ = k.noteInstance(lease.Context()) // If this fails, the next reading tries again.
+	}
+	return why
+}
+
+// serve returns when the database has to be demoted, with the reason. It is told when a stray last stirred before the promotion.
+func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, stirred client.Instant) error {
+	k, db := r.keeper, r.db
+	r.over, r.end = context.WithCancelCause(monitored)
+	r.sound.set(db.named.get())
+	k.serving.Store(r)
+	defer k.serving.Store(nil)
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	settling, enough := context.WithCancel(r.lease.Context())
+	defer enough()
+	chores.Go(func() { k.withdrawWhenSettled(settling, r.lease, p) })
+	chores.Go(func() { _, _ = r.measure(r.over) }) // It shows at once whether the token has been stored.
+	chores.Go(r.keepQuorum)
+	chores.Go(func() { r.end(r.awaitOrderToGo(dog)) })
+	defer repeat(r.over, checkEvery, func(ctx context.Context) {
+		if _, latest := db.demotions.look(); latest != stirred {
+			r.end(errStray)
+		} else if r.breaksBound(ctx) {
+			r.end(errUnbounded)
+		}
+	})()
+	r.end(keepChecking(r.over, db.CheckTime, r.check))
+	why := context.Cause(r.over)
+	if r.noteDeath(); !r.died && releaseReason(why) == client.Planned {
+		r.tellPosition(monitored)
+		r.noteDeath()
+	}
+	return why
+}
+
+func (r *reign) check(ctx context.Context) error {
+	err := r.db.check(ctx)
+	if err == nil {
+		r.sound.set(r.db.named.get())
+	}
+	return err
+}
+
+// noteDeath keeps a database that has crashed, and may have come back with less, from giving the reign's last position.
+func (r *reign) noteDeath() {
+	pids := r.sound.get()
+	r.died = len(pids) > 0 && oldest(pids) == instance{}
+}
+
+func (r *reign) awaitOrderToGo(dog *watchdog) error {
+	select {
+	case <-r.lease.Yield():
+		return errYield
+	case <-r.keeper.life.Done():
+		return errLeaving
+	case <-dog.exited:
+	case <-dog.stopping:
+	case <-r.over.Done():
+	}
+	return errWatchdog
+}
+
+// keepQuorum tells the cluster the quorum that the shard is to have, and again whenever that changes.
+func (r *reign) keepQuorum() {
+	k := r.keeper
+	var told client.Quorum
+	var warning sync.Once
+	for r.over.Err() == nil {
+		wanted := k.wish().Quorum
+		if reflect.DeepEqual(wanted, told) && (wanted.Copies > 0 || !k.dropQuorum.Load()) {
+			select {
+			case <-k.requorum:
+			case <-r.over.Done():
+			}
+		} else if err := r.lease.SetQuorum(r.over, wanted); err == nil {
+			told = wanted
+			k.dropQuorum.Store(wanted.Copies > 0)
+			r.db.log().Info("the quorum is set", "copies", wanted.Copies, "members", wanted.Members)
+		} else if pause(r.over, time.Second) == nil {
+			warning.Do(func() { r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err) })
+		}
+	}
+}
+
+// stepDown returns once the database does not lead, and either no promotion can change that or the lease has ended.
+func (r *reign) stepDown(p *promoter) {
+	k, db, lease := r.keeper, r.db, r.lease
+	// The shard would otherwise count as led for as long as this takes. It is said again and again, since a new leader has not heard.
+	defer repeat(lease.Context(), db.DemoteTime, func(ctx context.Context) {
+		k.bid(ctx, lease, &pb.BidRequest_Bid{Following: true, Decline: true})
+	})()
+	timeToSpare := func() time.Duration { return min(db.DemoteTime, lease.Remaining()-db.StopTime) }
+	p.abort(timeToSpare())
+	over := p.over.happened() // Only a demotion that begins after this is the last word.
+	if p.answered() {
+		db.queueingUntil(lease.Context().Done()).demote(timeToSpare)
+	} else {
+		db.stop() // Demote would find nothing to do, and leave the database to finish what it was asked.
+	}
+	if !over {
+		db.log().Info("waiting for the processes that the promote hook has left")
+	}
+	// Were we to wait for those of a success without the lease, the watchdog would stop a database that only follows.
+	for !over && (lease.Held() || !p.succeeded()) {
+		over = p.over.await(checkEvery)
+		k.db.keepDown()
+		if db.StopIsFinal && p.hookHasEnded() {
+			break // They are about to be killed. They have had a moment to end, so that is seldom needed.
+		}
+	}
+	switch doubtful := !over || p.outOfSight(); {
+	case doubtful && db.StopIsFinal && p.hookHasEnded():
+		db.finalStop(p.promotion)
+	case doubtful:
+		k.doubt(p.deadline)
+		db.log().Warn("the promotion may yet take effect, so the lease is not released", "for", max(0, p.deadline.Sub(client.Now())))
+	}
+	k.resolveDoubt(lease.Held)
+}

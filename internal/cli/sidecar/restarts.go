@@ -1,0 +1,142 @@
+package sidecar
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// An instance is one run of a database. It is known by the oldest process that the pids hook names, since workers come and go.
+// A database that has restarted may have lost writes, so what was read of one instance says nothing of the next.
+type instance struct {
+	pid   int
+	began uint64 // In the kernel's ticks since the boot.
+}
+
+func oldest(pids []int) (first instance) {
+	for _, pid := range slices.Sorted(slices.Values(pids)) {
+		if i := instanceOf(pid); i.pid != 0 && (first.pid == 0 || i.began < first.began) {
+			first = i
+		}
+	}
+	return first
+}
+
+func (i instance) runs() bool { return i.pid != 0 && instanceOf(i.pid) == i }
+
+// instances is what a keeper knows of its database's restarts. It stays zero without both a pids hook and a position hook.
+type instances struct {
+	telling sync.Mutex // It is held while the cluster is told of a restart, so that this is done once.
+
+	mu sync.Mutex
+	// told is the instance that the cluster has heard of, and read is the one that last gave a position as a standby.
+	told, read instance
+}
+
+func (s *instances) known() instance {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.told
+}
+
+func (s *instances) isKnown(i instance) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.told = i
+}
+
+func (s *instances) wasRead(i instance) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.read = i
+}
+
+// checkUnchanged fails if the cluster's choice of this database rests on the position of an instance that has ended.
+func (s *instances) checkUnchanged() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.read.pid != 0 && !s.read.runs() {
+		return errors.New("the database has restarted since it gave its position")
+	}
+	return nil
+}
+
+// presentInstance is that of the processes that were last named.
+func (db database) presentInstance() instance {
+	if db.Position == "" {
+		return instance{}
+	}
+	return oldest(db.named.get())
+}
+
+// noteInstance returns once the cluster has heard of the instance that the pids hook has last named.
+func (k *keeper) noteInstance(ctx context.Context) error {
+	if k.db.Pids == "" || k.db.Position == "" {
+		return nil
+	}
+	k.instance.telling.Lock()
+	defer k.instance.telling.Unlock()
+	switch present := k.db.presentInstance(); present {
+	case instance{}:
+		return fmt.Errorf("the pids hook: %w", errNoProcess)
+	case k.instance.known():
+	default:
+		k.db.log().Info("the database has restarted", "pid", present.pid)
+		if err := k.tellRestart(ctx); err != nil {
+			return fmt.Errorf("tell the cluster that the database has restarted: %w", err)
+		}
+		k.instance.isKnown(present)
+	}
+	return nil
+}
+
+func (k *keeper) tellRestart(ctx context.Context) error {
+	if err := k.node.Restarted(ctx, k.db.Shard); !isUnsupported(err) { // A cluster at version 9 has no quorum that it could bear on.
+		return err
+	}
+	return nil
+}
+
+func isUnsupported(err error) bool { return pb.RefusalOf(err).GetReason() == pb.Reason_UNSUPPORTED }
+
+// followInstances tells of each restart as soon as it can. One that was noticed only in a failover would make a quorum wait.
+// It also warns of a pids hook that has never worked, since a mistake in that would otherwise show only then.
+func (k *keeper) followInstances() {
+	warnAt := client.Now().Add(settleTime) // The database may have been started together with us.
+	var warning sync.Once
+	for k.db.Pids != "" && (k.db.Position != "" || len(k.db.named.get()) == 0) {
+		if known := k.instance.known(); known.runs() {
+			known.awaitEnd(k.life)
+		}
+		if !k.awaitRound(nil) {
+			return
+		}
+		if err := k.db.findPids(k.life); err == nil {
+			_ = k.noteInstance(k.life) // It is tried again, and a reading says why it fails.
+		} else if len(k.db.named.get()) == 0 && client.Now() > warnAt {
+			warning.Do(func() { k.db.log().Warn("the database will not be promoted until it can be killed", "because", err) })
+		}
+	}
+}
+
+// generation changes whenever the machine or any of the databases has restarted. It is zero if that could not be seen.
+func generation(keepers []*keeper) uint64 {
+	var all []string
+	for _, k := range keepers {
+		i := k.instance.known()
+		if i.pid == 0 {
+			return 0
+		}
+		all = append(all, fmt.Sprint(k.db.Shard, i))
+	}
+	slices.Sort(all)
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", machine(), all))
+	return binary.BigEndian.Uint64(sum[:])
+}

@@ -1,0 +1,278 @@
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/certs"
+	"tenure/internal/mailbox"
+)
+
+// roundEvery bounds the hooks that have no deadline and no event behind them to ten a second, however many shards there are.
+const roundEvery = 100 * time.Millisecond
+
+// A sidecar is what the keepers of a node's shards have in common.
+type sidecar struct {
+	options  Options
+	running  context.Context
+	watchdog *watchdogProcess
+	queue    queue
+	rounds   <-chan time.Time
+	node     *client.Node // Set before any keeper stands,
+	certs    *certs.Store // as is this, unless calls are in plain text.
+
+	// keepers has, by shard, the keeper that answers the cluster. One that has left stays until another takes its place.
+	keepers sync.Map
+	// newest has the keeper that was made last for each shard. Only Run uses it.
+	newest   map[string]*keeper
+	watching sync.WaitGroup
+	// standing lets one change of candidacy be under way at a time. In an outage, the client sees a repeat only of its last.
+	standing sync.Mutex
+}
+
+// Run stands for the shards until ctx ends, and then demotes and releases whatever it holds.
+func Run(ctx context.Context, o Options) error {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	if o.StopIsFinal {
+		if err := checkIndelible(); err != nil {
+			o.Log.Warn("doing without --stop-is-final: a promotion could not be killed if its promoter died", "because", err)
+			o.StopIsFinal = false
+		}
+	}
+	s := &sidecar{
+		options: o, running: ctx, queue: newQueue(), rounds: time.Tick(roundEvery), newest: map[string]*keeper{},
+		watchdog: &watchdogProcess{host: o.Host, mark: database{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()},
+	}
+	defer s.watchdog.close()
+	shards := o.Shards()
+	var starting sync.WaitGroup
+	for _, shard := range shards {
+		k := s.newKeeper(shard, len(shards) > 1 || o.Changed != nil)
+		starting.Go(k.start)
+	}
+	starting.Wait()
+	err := s.join()
+	if err == nil {
+		err = s.stand()
+	}
+	leave()
+	s.watching.Wait() // Close releases, so it has to come after this. Until then the leases are renewed.
+	if s.node == nil {
+		return err
+	}
+	if ended := s.node.Err(); errors.Is(ended, client.ErrSuperseded) && !errors.Is(ended, client.ErrHistoryLost) {
+		// To run this command again would end the other process in its turn, so the error must not pass for one that can be retried.
+		return fmt.Errorf("%v; its databases have been demoted. If another tenure hold now has the name %s, leave that running: "+
+			"one process serves all of a node's shards, and --shards-file can add to them", ended, s.node.Name())
+	}
+	closing, cancel := context.WithTimeout(context.Background(), o.Node.TTL)
+	defer cancel()
+	return errors.Join(err, untilAnswered(closing, func() error { return s.node.Close(closing) }))
+}
+
+// newKeeper returns one that must be started.
+func (s *sidecar) newKeeper(shard Shard, hasSiblings bool) *keeper {
+	o := s.options
+	k := &keeper{
+		sidecar: s, watched: make(event), done: make(event), turn: make(chan struct{}, 1), hurry: make(chan struct{}),
+		restand: mailbox.NewBell(), requorum: mailbox.NewBell(), stirred: mailbox.NewBell(),
+		db: database{
+			Hooks: o.Hooks, Node: o.Node.Name, Shard: shard.Shard, HasSiblings: hasSiblings,
+			host: o.Host, demotions: newDemotions(), named: new(named), queue: s.queue,
+		},
+	}
+	k.life, k.leave = context.WithCancel(s.running)
+	k.wished.Store(&shard)
+	s.newest[shard.Shard] = k
+	return k
+}
+
+// start returns once the keeper may stand.
+func (k *keeper) start() {
+	started := make(event)
+	k.watching.Go(func() {
+		defer close(k.watched)
+		k.keepWatch(func() { close(started) })
+	})
+	<-started
+	k.db.awaitPromotions(k.life)
+	k.keepers.Store(k.db.Shard, k)
+}
+
+// awaitPromotions waits for one that an earlier `tenure hold` has begun, and could not have killed. Its watchdog is renewing
+// the lease meanwhile, which it could not do once we had registered.
+func (db database) awaitPromotions(ctx context.Context) {
+	warn := sync.OnceFunc(func() { db.log().Warn("waiting for the promotion that an earlier tenure hold has begun") })
+	for db.postIsTaken(Promoter) && pause(ctx, retryEvery) == nil {
+		warn()
+	}
+}
+
+// keeperOf returns nil for a shard that the node has never had.
+func (s *sidecar) keeperOf(shard string) *keeper {
+	found, _ := s.keepers.Load(shard)
+	k, _ := found.(*keeper)
+	return k
+}
+
+func (s *sidecar) join() (err error) {
+	o := s.options
+	c := o.Node
+	c.Margin = o.DemoteTime + o.StopTime
+	c.Work = client.MayOutliveProcess // The watchdog releases in a coroner's place, once it has stopped the database.
+	c.Tuning.CallTimeout = max(c.TTL, longestCommit)
+	c.Ordered = o.Ordered
+	c.Generation = generation(slices.Collect(maps.Values(s.newest)))
+	c.OnLease = func(lease *client.Lease) {
+		if k := s.keeperOf(lease.Shard()); k != nil {
+			k.lead(lease)
+		} else {
+			_ = lease.ReleaseAs(s.running, client.NeverLed) // It goes on by itself.
+		}
+	}
+	c.Progress = func(ctx context.Context, shard string) (client.Position, error) {
+		if k := s.keeperOf(shard); k != nil {
+			return k.position(ctx)
+		}
+		return client.Position{}, errors.New("the node has no replica of the shard")
+	}
+	c.Leading = func(shard string) bool {
+		k := s.keeperOf(shard)
+		return k != nil && k.serving.Load() != nil
+	}
+	if c.Cluster, err = o.Cluster(); err != nil {
+		return err
+	}
+	if dir := c.Cluster.Certs; dir != "" {
+		if s.certs, err = certs.Load(dir); err != nil {
+			return err
+		}
+		s.certs.Log = o.Log
+		c.Cluster.TLS = s.certs.ClientConfig()
+		go s.certs.Follow(s.running)
+	}
+	if s.node, err = client.Join(s.running, c); isUnsupported(err) && c.Generation != 0 { // The cluster is at version 9.
+		c.Generation = 0
+		s.node, err = client.Join(s.running, c)
+	}
+	return err
+}
+
+// stand returns when it is time to leave.
+func (s *sidecar) stand() error {
+	var all []client.Candidacy
+	for _, shard := range slices.Sorted(maps.Keys(s.newest)) {
+		all = append(all, s.newest[shard].wish().Candidacy)
+	}
+	if err := s.change(func() error { return s.node.Stand(s.running, all...) }); err != nil {
+		return err
+	}
+	s.options.Log.Info("standing", "node", s.node.Name(), "shards", len(all))
+	for _, candidacy := range all {
+		k := s.newest[candidacy.Shard]
+		s.watching.Go(func() { k.keepStanding(candidacy) })
+	}
+	for {
+		select {
+		case <-s.running.Done():
+			return nil
+		case <-s.node.Done():
+			return nil
+		case <-s.options.Changed:
+			s.takeUp(s.options.Shards())
+		}
+	}
+}
+
+// takeUp waits for nothing, so that one shard's trouble holds up no other.
+func (s *sidecar) takeUp(shards []Shard) {
+	unwanted := maps.Clone(s.newest)
+	for _, shard := range shards {
+		delete(unwanted, shard.Shard)
+		former := s.newest[shard.Shard]
+		if former != nil && former.life.Err() == nil {
+			former.wished.Store(&shard)
+			former.restand.Ring()
+			former.requorum.Ring()
+			continue
+		}
+		k := s.newKeeper(shard, true)
+		k.restand.Ring()
+		s.watching.Go(func() {
+			if former != nil {
+				<-former.done
+			}
+			k.start()
+			k.keepStanding(client.Candidacy{})
+		})
+	}
+	for _, k := range unwanted {
+		k.leave()
+	}
+}
+
+// keepStanding keeps the candidacy as it is wished, and withdraws it if the shard is taken away. It is told how the node stands already.
+func (k *keeper) keepStanding(stood client.Candidacy) {
+	defer close(k.done)
+	var following sync.WaitGroup
+	following.Go(k.followInstances)
+	for k.life.Err() == nil {
+		select {
+		case <-k.restand:
+			stood = k.standAsWished(stood)
+		case <-k.life.Done():
+		}
+	}
+	if k.running.Err() == nil { // Otherwise Close withdraws them all.
+		if err := k.change(func() error { return k.node.Withdraw(k.running, k.db.Shard) }); err != nil {
+			k.db.log().Error("the candidacy is not withdrawn, so the shard is declined", "error", err)
+		}
+		defer k.db.log().Info("no longer standing")
+	}
+	following.Wait()
+	<-k.watched
+}
+
+// standAsWished returns how the node stands afterwards.
+func (k *keeper) standAsWished(stood client.Candidacy) client.Candidacy {
+	wished := k.wish().Candidacy
+	if reflect.DeepEqual(wished, stood) {
+		return stood
+	}
+	var err error
+	if stood.Shard == "" && k.db.Position != "" { // The node's generation says nothing of a database that has come since.
+		err = k.change(func() error { return k.tellRestart(k.running) })
+	}
+	if err == nil {
+		err = k.change(func() error { return k.node.Stand(k.running, wished) })
+	}
+	if err != nil {
+		k.db.log().Error("the change to the shard is not made, and the next SIGHUP tries again", "error", err)
+		return stood
+	}
+	k.db.log().Info("standing")
+	return wished
+}
+
+func (s *sidecar) change(call func() error) error {
+	s.standing.Lock()
+	defer s.standing.Unlock()
+	return untilAnswered(s.running, call)
+}
+
+// untilAnswered waits out an outage. It needs no pause, since the call has waited for 2 s, and goes on by itself.
+func untilAnswered(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, client.ErrNoAnswer) || ctx.Err() != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,129 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// withShardsFile gives hold the file "shards" in place of its argument.
+const withShardsFile = `tenure=$1; shift 3; exec "$tenure" hold --shards-file shards "$@"`
+
+func (p pair) write(name, text string) { check(p.t, os.WriteFile(p.path(name), []byte(text), 0o600)) }
+
+func (p pair) count(name string) int {
+	text, _ := os.ReadFile(p.path(name)) // Nothing may have been written yet.
+	return strings.Count(string(text), "\n")
+}
+
+func neverPrinted(t *testing.T, p *process, text string) {
+	t.Helper()
+	if strings.Contains(p.stderr.String(), text) {
+		t.Errorf("it has printed %q", text)
+	}
+}
+
+func TestShardsAreAddedAndRemovedAtSIGHUPWithoutDisturbingOthers(t *testing.T) {
+	p := newPair(t)
+	p.write("shards", "orders\nusers\n")
+	a := p.nodeUnder(withShardsFile, "a", "--ttl=60s", "--promote", "true")
+	a.prints("msg=leading shard=orders")
+	a.prints("msg=leading shard=users")
+	p.node("b").prints("standing")
+	reload := func(text string) {
+		p.write("shards", text)
+		a.signal(syscall.SIGHUP)
+	}
+	reload("carts\nusers priorty=1\n")
+	a.prints(`keeping the shards in use.*line 2: .*priorty`)
+	neverPrinted(t, a, "shard=carts")
+
+	reload("carts\nusers priority=7\n")
+	a.prints("msg=leading shard=carts")
+	a.prints("msg=standing shard=users")
+	a.prints(`"no longer standing" shard=orders`)
+	p.comes("b.leads")
+	p.tenure("lease", "move", "orders", "a").fails("does not stand")
+
+	reload("carts\nusers priority=7\norders\n")
+	a.prints("msg=standing shard=orders")
+	p.tenure("lease", "move", "orders", "a").succeeds()
+	neverPrinted(t, a, `"stepping down" shard=users`)
+	neverPrinted(t, a, `"stepping down" shard=carts`)
+}
+
+// The leader's checks are the clock: a standby that was polled would be demoted as often.
+func TestAStandbyThatHasNotLedIsNeitherPolledNorStopped(t *testing.T) {
+	p := newPair(t)
+	b := p.node("b", "--check", "echo >>checks", "--position", "echo 1")
+	b.prints("msg=leading")
+	_, pids := p.server()
+	a := p.node("a", pids+"; echo >>hooks", "--position", "echo >>hooks; echo 1", "--demote", "echo >>hooks; [ ! -e busy ]", "--stop", "touch stopped")
+	a.prints("standing")
+	checks := func(more int) {
+		more += p.count("checks")
+		eventually(t, "more checks", func() bool { return p.count("checks") >= more })
+	}
+	checks(2)
+	before := p.count("hooks")
+	checks(4)
+	equal(t, p.count("hooks"), before)
+
+	p.touch("busy")
+	terminated(p, b)
+	a.prints("declining.*the demote or stop hook is failing")
+	before = p.count("hooks")
+	eventually(t, "more tries", func() bool { return p.count("hooks") > before+12 })
+	check(t, os.Remove(p.path("busy")))
+	if a.prints("msg=leading"); p.has("stopped") {
+		t.Error("it was stopped")
+	}
+}
+
+func TestAHolderWhoseEpochIsNotItsTokenStepsDown(t *testing.T) {
+	newPair(t).node("a", "--position", "echo 0 5").prints("stepping down.*must store TENURE_TOKEN")
+}
+
+// The new script prints the epoch 0, since the promote hook of its time stored no token.
+func TestAHolderWhosePositionHookIsUpgradedUnderItLeadsOn(t *testing.T) {
+	p := newPair(t)
+	p.write("position", "5")
+	a := p.node("a", "--max-lag=10", "--position", `cat position; [ -z "$TENURE_TOKEN" ] || echo >>readings`)
+	eventually(t, "its first readings", func() bool { return p.count("readings") >= 2 })
+	p.write("next", "0 5")
+	check(t, os.Rename(p.path("next"), p.path("position")))
+	before := p.count("readings")
+	eventually(t, "more readings", func() bool { return p.count("readings") >= before+3 })
+	neverPrinted(t, a, "stepping down")
+}
+
+func TestAStandbysRestartIsNoticedWhileItsShardIsLed(t *testing.T) {
+	p := newPair(t)
+	p.node("b", "--position", "echo 1").prints("msg=leading")
+	server, pids := p.server()
+	a := p.node("a", pids, "--position", "echo 1")
+	a.prints("standing")
+	server.kill()
+	restarted, _ := p.server()
+	a.prints(fmt.Sprintf(`the database has restarted.* pid=%d`, restarted.cmd.Process.Pid))
+}
+
+// The database restarts, with nothing, while hold is asking for its processes just before the promotion.
+func TestADatabaseThatHasRestartedSinceItsReadingIsNotPromoted(t *testing.T) {
+	p := newPair(t)
+	server, _ := p.server()
+	proceed := p.delayPromotions()
+	a := p.node("a", "--position", "[ ! -e emptied ] && echo 9",
+		"--pids", `[ -z "$TENURE_TOKEN" ] || { touch granted; while [ -e waiting ]; do sleep 0.05; done; }; cat a.pid`)
+	p.comes("granted")
+	p.touch("emptied")
+	server.kill()
+	p.server()
+	proceed()
+	a.prints("msg=leading|not leading.*restarted since it gave its position")
+	neverPrinted(t, a, "msg=leading")
+}

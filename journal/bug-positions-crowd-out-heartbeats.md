@@ -38,3 +38,20 @@ With 10,000 shards and four loops all were led in 2 s. The runs that stalled mad
 
 We ran the last row again, in eight alternating pairs with and without the shared turn. All were led in a median of 7.3 s with it and 5.4 s without, and one run of each did not finish in 20 s. So the fix may cost time there:
 an answer that waited for the lock used to keep a repeated question from starting another reading. We kept it for the lapses that it spares, and for `Close`, whose longest gap went from 1.3 to 1.6 s to between 0.7 and 1.0 s.
+
+## The first names filled every call
+
+We traced those stalls later. The runs that stalled had led about 4,096 shards, which is one call's worth. Bids left in order of name, and the leader asked again about shards that it had yet to hear of, or held. So the first names were
+read again and sent again, and the later ones never left the node. Now the bids for which a call had no room go first, and a shard whose bid is among those is not read again.
+
+One node shared two cores with eight busy loops, and its readings took up to 50 ms. The servers were f716d47a's, on a third core. The two builds of the node ran alternately, for 20 s each, on a machine that others were using.
+
+| shards and ttl | f716d47a | with the change |
+|---|---|---|
+| 20,000, 3 s, with a `max_lag` | None was led at the end of any of three runs. They had 4,422, 28,793 and 13,809 lapses. | All were led in 3.7, 5.1 and 3.7 s, with no lapse. |
+| 50,000, 10 s | 7,426, 2,048 and 3,856 were led. | 7,097 and 20,480 were led in two runs, and all in 9.3 s in the third. |
+
+The rest of the change to readings, which gave them one timer in place of one each, did not help by itself: in one run of each row, 10,672 and 4,468 were led.
+
+**It is still open** for a node that cannot make its readings as fast as they are asked for. With a `max_lag`, one run of 50,000 shards lost all of its leases, and so did one of 20,000 beside sixteen busy loops.
+The test of the part that is fixed is `TestADenseNodeBidsForEveryShardThoughItIsAskedAgainAndAgain`.

@@ -208,6 +208,7 @@ func (c *Candidate) Canvassed(notice *pb.Notice, holds func(shard string) bool) 
 		switch asked, finding := c.canvassed[shard]; {
 		case !stands && !question.held, !fit && !c.positions, c.restarting(shard):
 			c.decline(shard, notice.Revision)
+		case c.bids.findOverdue(shard) != nil: // To read it again would only put the node further behind. The notice will be repeated if need be.
 		case !c.positions:
 			c.gather(shard, bid{})
 		case !finding:
@@ -324,7 +325,7 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		return
 	}
 	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: uint64(c.calls.Incarnation())}
-	all := make([]pb.BidRequest_Bid, min(len(c.bids.items), pb.MaxShards))
+	all := make([]pb.BidRequest_Bid, min(c.bids.len(), pb.MaxShards))
 	request.Bids = make([]*pb.BidRequest_Bid, 0, len(all))
 	c.telling = len(c.toTell) > 0
 	for shard, b := range c.bids.take {

@@ -1,6 +1,7 @@
 package candidacy
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 
@@ -46,5 +47,37 @@ func TestNothingTakesThePlaceOfALastPositionThatWaitsToBeSent(t *testing.T) {
 		if got := maps.Collect(c.bids.take)["a"]; got != (bid{reading: Reading{Position: 9}, canvassedAt: 7, last: true}) {
 			t.Errorf("after %s the bid is %+v", name, got)
 		}
+	}
+}
+
+// The leader asks about every shard between any two calls, as it does of a node that is short of CPU.
+func TestADenseNodeBidsForEveryShardThoughItIsAskedAgainAndAgain(t *testing.T) {
+	const calls = 5
+	var wanted []string
+	c, notice := New(true, nil, nil, &wanted), &pb.Notice{Revision: 1}
+	for i := range calls * pb.MaxShards {
+		notice.Canvass = append(notice.Canvass, fmt.Sprint(i))
+		c.fit[fmt.Sprint(i)] = true
+	}
+	readings, sent := 0, map[string]bool{}
+	for range calls {
+		c.Canvassed(notice, func(string) bool { return false })
+		for _, shard := range wanted {
+			c.Answer(shard, Reading{Position: 1})
+		}
+		readings, wanted = readings+len(wanted), nil
+		room := pb.MaxShards
+		for shard := range c.bids.take {
+			sent[shard] = true
+			if room--; room == 0 {
+				break
+			}
+		}
+	}
+	if len(sent) != len(notice.Canvass) {
+		t.Errorf("%d calls had bids for %d of %d shards", calls, len(sent), len(notice.Canvass))
+	}
+	if most := len(notice.Canvass) + calls*(calls-1)/2*pb.MaxShards; readings > most {
+		t.Errorf("it made %d readings, where %d answer all that had been sent", readings, most)
 	}
 }

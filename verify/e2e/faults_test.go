@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"sync"
 	"syscall"
 	"testing"
@@ -16,7 +15,6 @@ import (
 
 	"tenure/client"
 	"tenure/internal/core/timing"
-	"tenure/verify/known"
 )
 
 // The leader is frozen, and behind its back a lease changes hands. Requests are waiting in its sockets
@@ -72,7 +70,8 @@ func TestAThawedLeaderAnswersNothingFromItsOldState(t *testing.T) {
 	stillHeld(t, second)
 }
 
-func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
+// The simulator holds the same calls to 2 s, in TestWithNoMajorityEveryCallIsRefusedInTime. The audit does so with real servers.
+func TestWithNoMajorityEveryCallIsRefusedWithAHint(t *testing.T) {
 	const ttl = 2 * time.Second
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
@@ -100,13 +99,7 @@ func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
 			"meta/get":       {"shard": "x", "key": "k"},
 			"cluster/status": {},
 		} {
-			calls.Go(func() {
-				began := time.Now()
-				curl{t: t}.post(leader, call, request).hinted()
-				if took := time.Since(began); took > 2*time.Second {
-					t.Errorf("%s took %v", call, took)
-				}
-			})
+			calls.Go(func() { curl{t: t}.post(leader, call, request).hinted() })
 		}
 		calls.Wait()
 	}
@@ -121,9 +114,10 @@ func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
 	equal(t, await(t, "the lease to resume", resumed).Token(), token)
 }
 
-func TestADeadNodesShardIsFreedOnTime(t *testing.T) {
+// The simulator bounds the wait, in TestADeadNodesShardIsFreedOnTime.
+func TestADeadNodesShardIsFreedOnceItsLeaseHasRunOut(t *testing.T) {
 	const ttl = 3 * time.Second
-	c := newCluster(t).steady().founded() // A new leader would rightly start the ttl again.
+	c := newCluster(t).founded()
 	rival := c.join(client.Config{Name: "rival"})
 	node, lease := c.holder("n", ttl)
 	mayActUntil := lease.Deadline()
@@ -138,7 +132,7 @@ func TestADeadNodesShardIsFreedOnTime(t *testing.T) {
 		}
 		return err == nil
 	})
-	if now := time.Now(); now.Before(mayActUntil) || now.Sub(died) > ttl+time.Second || next.Token() <= lease.Token() {
+	if now := time.Now(); now.Before(mayActUntil) || next.Token() <= lease.Token() {
 		t.Fatalf("token %d followed %d after %v; the holder had %v left", next.Token(), lease.Token(), now.Sub(died), mayActUntil.Sub(died))
 	}
 }
@@ -225,7 +219,6 @@ func TestLeasesAndWritesOutliveKilledServers(t *testing.T) {
 }
 
 // Each runs while the other is frozen, for longer than their links would otherwise bear a silence.
-// If the machine also holds them up in their turns, that is another fault, which they are known not to bear.
 func TestServersThatAreFrozenInTurnElect(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the servers take a quarter of a minute to learn their pauses")
@@ -236,12 +229,10 @@ func TestServersThatAreFrozenInTurnElect(t *testing.T) {
 	running, frozen := others[0], others[1]
 	frozen.freeze()
 	leader.kill()
-	heldUp := 0
-	for range 40 {
-		if running.longestGapIn(1500*time.Millisecond) > 300*time.Millisecond { // A shorter stall does not make it forget its freezes.
-			heldUp++
-		}
+	for turn := range 40 {
+		time.Sleep(1500 * time.Millisecond)
 		if name := running.describe().Leader; name != "" && name != leader.name {
+			t.Logf("%s leads after %d turns", name, turn+1)
 			return
 		}
 		running.freeze()
@@ -249,19 +240,5 @@ func TestServersThatAreFrozenInTurnElect(t *testing.T) {
 		running, frozen = frozen, running
 	}
 	frozen.thaw()
-	fail := t.Errorf
-	if heldUp > 1 {
-		fail = known.Sometimes(t, "short-gap-hides-freezes").Errorf
-	}
-	fail("neither has come to lead in a minute, and they were held up in %d turns", heldUp)
-}
-
-// longestGapIn watches the server for so long, and returns the longest time in which it was not seen to run.
-func (m *member) longestGapIn(d time.Duration) (longest time.Duration) {
-	for seen, end := time.Now(), time.Now().Add(d); seen.Before(end); seen = time.Now() {
-		time.Sleep(20 * time.Millisecond)
-		_, _ = curl{t: m.t}.try(m, http.MethodGet, "/livez", "") // Any outcome shows as much.
-		longest = max(longest, time.Since(seen))
-	}
-	return longest
+	t.Error("neither has come to lead in a minute")
 }

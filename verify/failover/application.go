@@ -128,7 +128,8 @@ func (a *application) isWholeAt(ctx context.Context, n *node) error {
 		return err
 	}
 	for _, c := range commits {
-		if _, found := slices.BinarySearch(rows, c.id); !found {
+		mayBeLost := c.node != n && c.node.asynchronous
+		if _, found := slices.BinarySearch(rows, c.id); !found && !mayBeLost {
 			return fmt.Errorf("a row that %s committed at %v is lost", c.node.name, c.acked)
 		}
 	}
@@ -153,7 +154,10 @@ func (n *node) column(ctx context.Context, query string) ([]int64, error) {
 
 // hasTwoStandbys is false of a primary that has yet to wait for one.
 func (n *node) hasTwoStandbys(ctx context.Context) bool {
-	pids, _ := n.column(ctx, `select pid from pg_stat_replication where state = 'streaming' and replay_lsn is not null
-		and exists (select from pg_stat_replication where sync_state in ('sync', 'quorum'))`)
+	query := "select pid from pg_stat_replication where state = 'streaming' and replay_lsn is not null"
+	if !n.asynchronous {
+		query += " and exists (select from pg_stat_replication where sync_state in ('sync', 'quorum'))"
+	}
+	pids, _ := n.column(ctx, query)
 	return len(pids) == 2
 }

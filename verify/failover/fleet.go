@@ -33,6 +33,8 @@ type fleet struct {
 type fleetFlags struct {
 	PatroniSource string `placeholder:"DIR" help:"Run the Patroni in this directory, and not the one that is installed."`
 	Keep          bool   `help:"Keep the directory, with its logs."`
+
+	asynchronous bool
 }
 
 // fleetTimes are Patroni's defaults, but that it asks ten times as often, and so meets every outage.
@@ -98,6 +100,7 @@ func (o *fleetFlags) run(ctx context.Context, onEtcd bool, times patroniTimes, s
 		return err
 	}
 	for _, n := range s.nodes {
+		n.asynchronous = o.asynchronous
 		if err := f.patroni.start(n); err != nil {
 			return err
 		}

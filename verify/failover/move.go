@@ -18,6 +18,8 @@ type move struct {
 	*fleet
 	on   []*node // The machines that have not been switched off.
 	slow bool    // More than a ttl passes between one machine and the next in step 4.
+	// A careless operator tags no standby, and switches no machine off.
+	careless bool
 }
 
 // An operator gives up on a machine after this long.
@@ -28,13 +30,13 @@ func (m *move) steps() []func(context.Context) error {
 	return []func(context.Context) error{m.pause, m.account, m.stop, m.copyKeys, m.start, m.resume, m.untag}
 }
 
-const firstStep, stoppingStep, lastStep = 2, 4, 8
+const firstStep, stoppingStep, resumingStep, lastStep = 2, 4, 7, 8
 
 // require switches a machine off unless it is seen to be as the step says.
 func (m *move) require(ctx context.Context, n *node, seen func(context.Context) bool) {
 	ctx, cancel := context.WithTimeout(ctx, operatorsPatience)
 	defer cancel()
-	if slices.Contains(m.on, n) && eventually(ctx, "", func() bool { return seen(ctx) }) != nil {
+	if slices.Contains(m.on, n) && eventually(ctx, "", func() bool { return seen(ctx) }) != nil && !m.careless {
 		m.switchOff(n)
 	}
 }
@@ -99,7 +101,7 @@ func (m *move) stop(ctx context.Context) (err error) {
 		}
 	}
 	for _, n := range m.on {
-		err = errors.Join(err, m.patroni.configure(n, n != m.primary))
+		err = errors.Join(err, m.patroni.configure(n, n != m.primary && !m.careless))
 	}
 	return err
 }
@@ -134,8 +136,12 @@ func (m *move) start(ctx context.Context) error {
 			return role != "" && (role == "Leader") == (n == m.primary)
 		})
 	}
+	return m.awaitSynchronousStandby(ctx)
+}
+
+func (m *move) awaitSynchronousStandby(ctx context.Context) error {
 	return eventually(ctx, "a synchronous standby", func() bool {
-		return !slices.Contains(m.on, m.primary) || m.patroni.ready(ctx, m.primary) != nil
+		return !slices.Contains(m.on, m.primary) || m.primary.asynchronous || m.patroni.ready(ctx, m.primary) != nil
 	})
 }
 

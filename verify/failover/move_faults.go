@@ -17,11 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// patroniMove makes one move for each fault and each step before which it can come.
+// patroniMove makes one move for each kind of replication, each fault and each step before which it can come.
 type patroniMove struct {
-	Fleet  fleetFlags `embed:""`
-	Fault  string     `default:"" enum:",election,primary-dies,primary-sleeps,patroni-hangs,primary-cut-off,standby-then-primary,slow-then-primary" help:"Only this one: ${enum}."`
-	Before int        `placeholder:"STEP" help:"Only before this step of the page."`
+	Fleet       fleetFlags `embed:""`
+	Replication string     `default:"" enum:",synchronous,asynchronous" help:"Only this kind: ${enum}."`
+	Fault       string     `default:"" enum:",control,election,primary-dies,primary-sleeps,patroni-hangs,primary-cut-off,cut-off-and-election,standby-then-primary,slow-then-primary" help:"Only this one: ${enum}."`
+	Before      int        `placeholder:"STEP" help:"Only before this step of the page."`
 }
 
 // moveTimes have the least ttl that Patroni 4 takes, since every move waits for leases to end.
@@ -34,17 +35,22 @@ type moveFault struct {
 	harmless    bool // The primary must stay as it is.
 	// Outside the pause only Patroni's watchdog saves a cluster from it, move or no move, and these machines have none.
 	needsWatchdog bool
-	onlyBefore    int // The one step that it bears on, if there is one.
+	onlyBefore    int  // The one step that it bears on, if there is one.
+	synchronous   bool // It bears only on a cluster with a synchronous standby.
+	// A control leaves out the page's safeguards. It must end with two primaries, or else no run could show them.
+	control bool
 }
 
 var moveFaults = []moveFault{
+	{name: "control", first: (*move).cutOffPrimary, onlyBefore: resumingStep, control: true},
 	{name: "election", first: (*move).restartLeader, harmless: true},
 	{name: "primary-dies", first: (*move).killPrimary},
 	{name: "primary-sleeps", first: (*move).freezePrimary},
 	{name: "patroni-hangs", first: (*move).freezePatroni, needsWatchdog: true},
 	{name: "primary-cut-off", first: (*move).cutOffPrimary},
-	{name: "standby-then-primary", first: (*move).loseSynchronousStandby, then: (*move).tradePrimaryForStandby},
-	{name: "slow-then-primary", first: (*move).slowDown, then: (*move).killPrimary, onlyBefore: stoppingStep},
+	{name: "cut-off-and-election", first: (*move).cutOffAndElect},
+	{name: "standby-then-primary", first: (*move).loseSynchronousStandby, then: (*move).tradePrimaryForStandby, synchronous: true},
+	{name: "slow-then-primary", first: (*move).slowDown, then: (*move).killPrimary, onlyBefore: stoppingStep, synchronous: true},
 }
 
 func (o *patroniMove) Run(ctx context.Context) error {
@@ -53,34 +59,79 @@ func (o *patroniMove) Run(ctx context.Context) error {
 	if o.Before != 0 && (o.Before < firstStep || o.Before > lastStep) {
 		return fmt.Errorf("--before must be from %d to %d", firstStep, lastStep)
 	}
-	for _, fault := range moveFaults {
-		for step := firstStep; step <= lastStep; step++ {
-			switch {
-			case o.Fault != "" && o.Fault != fault.name, o.Before != 0 && o.Before != step:
-			case fault.needsWatchdog && (step == firstStep || step == lastStep):
-			case fault.onlyBefore != 0 && fault.onlyBefore != step:
-			case os.Getenv(isolated) == "":
-				moves.Go(func() error { return isolate(ctx, "--fault="+fault.name, fmt.Sprint("--before=", step)) })
-			default:
-				err := o.Fleet.run(ctx, true, moveTimes, func(ctx context.Context, f *fleet) error { return fault.play(ctx, f, step) })
-				if err != nil {
-					return fmt.Errorf("%s before step %d: %w", fault.name, step, err)
-				}
-			}
-		}
+	chosen := o.cases()
+	if len(chosen) == 0 {
+		return errors.New("no move has that fault before that step, with that kind of replication")
+	}
+	if os.Getenv(isolated) != "" {
+		return chosen[0].run(ctx, o.Fleet)
+	}
+	for _, c := range chosen {
+		moves.Go(func() error {
+			return isolate(ctx, "--replication="+c.replication, "--fault="+c.name, fmt.Sprint("--before=", c.before))
+		})
 	}
 	return moves.Wait()
 }
 
-func (fault moveFault) play(ctx context.Context, f *fleet, before int) error {
-	m, began := &move{fleet: f, on: f.nodes}, time.Now()
-	if err := eventually(ctx, "a synchronous standby", func() bool { return f.patroni.ready(ctx, f.primary) != nil }); err != nil {
+// A moveCase is one move.
+type moveCase struct {
+	moveFault
+	before      int
+	replication string
+}
+
+func (c moveCase) String() string {
+	return fmt.Sprintf("%s, %s before step %d", c.replication, c.name, c.before)
+}
+
+func (o *patroniMove) cases() (chosen []moveCase) {
+	for _, fault := range moveFaults {
+		for step := firstStep; step <= lastStep; step++ {
+			for _, replication := range []string{"synchronous", "asynchronous"} {
+				switch {
+				case o.Fault != "" && o.Fault != fault.name, o.Before != 0 && o.Before != step, o.Replication != "" && o.Replication != replication:
+				case fault.needsWatchdog && (step == firstStep || step == lastStep):
+				case fault.onlyBefore != 0 && fault.onlyBefore != step:
+				case fault.synchronous && replication != "synchronous":
+				default:
+					chosen = append(chosen, moveCase{fault, step, replication})
+				}
+			}
+		}
+	}
+	return chosen
+}
+
+func (c moveCase) run(ctx context.Context, flags fleetFlags) error {
+	flags.asynchronous = c.replication == "asynchronous"
+	err := flags.run(ctx, true, moveTimes, func(ctx context.Context, f *fleet) error {
+		err := withOnePrimary(ctx, f.nodes, func(ctx context.Context) error { return c.play(ctx, f) })
+		switch {
+		case !c.control:
+			return err
+		case errors.Is(err, errTwoPrimaries):
+			fmt.Printf("%v: %v, as they must be without the page's safeguards.\n", c, err)
+			return nil
+		}
+		return errors.Join(errors.New("two primaries were expected, and not seen"), err)
+	})
+	if err != nil {
+		return fmt.Errorf("%v: %w", c, err)
+	}
+	return nil
+}
+
+func (c moveCase) play(ctx context.Context, f *fleet) error {
+	m, began := &move{fleet: f, on: f.nodes, careless: c.control}, time.Now()
+	if err := m.awaitSynchronousStandby(ctx); err != nil {
 		return err
 	}
-	parts := map[int]func(*move, context.Context) error{before: fault.first, before + 1: fault.then}
+	parts := map[int]func(*move, context.Context) error{c.before: c.first, c.before + 1: c.then}
 	for i, step := range append(m.steps(), m.aftermath) {
 		if strike := parts[firstStep+i]; strike != nil {
-			if err := errors.Join(strike(m, ctx), outlastTTL(ctx)); err != nil {
+			struck := time.Now()
+			if err := errors.Join(strike(m, ctx), pause(ctx, time.Until(struck.Add(overATTL)))); err != nil {
 				return err
 			}
 		}
@@ -89,11 +140,11 @@ func (fault moveFault) play(ctx context.Context, f *fleet, before int) error {
 		}
 	}
 	var reigns []string
-	for _, c := range m.app.committed() {
-		if fault.harmless && (c.serverStarted.After(began) || c.node != m.app.primary()) {
+	for _, row := range m.app.committed() {
+		if c.harmless && (row.serverStarted.After(began) || row.node != m.app.primary()) {
 			return errors.New("the primary was replaced or restarted")
 		}
-		reigns = slices.Compact(append(reigns, c.node.name))
+		reigns = slices.Compact(append(reigns, row.node.name))
 	}
 	if len(reigns) > 2 {
 		return fmt.Errorf("two primaries committed: %v", reigns[:3])
@@ -101,14 +152,14 @@ func (fault moveFault) play(ctx context.Context, f *fleet, before int) error {
 	if err := m.app.noRowIsLost(ctx); err != nil {
 		return err
 	}
-	fmt.Printf("%s before step %d: the primaries were %v, and none of %d rows was lost.\n", fault.name, before, reigns, len(m.app.committed()))
+	fmt.Printf("%v: the primaries were %v, one at a time. Of %d rows, none that had to be kept was lost.\n", c, reigns, len(m.app.committed()))
 	return nil
 }
 
-// outlastTTL gives Patroni time to do its worst.
-func outlastTTL(ctx context.Context) error {
-	return pause(ctx, time.Duration(moveTimes.TTL+5)*time.Second)
-}
+// overATTL gives Patroni time to do its worst.
+var overATTL = time.Duration(moveTimes.TTL+5) * time.Second
+
+func outlastTTL(ctx context.Context) error { return pause(ctx, overATTL) }
 
 // aftermath wakes whatever sleeps, switches the machines on as they were left, and repeats the import when it should not be.
 func (m *move) aftermath(ctx context.Context) error {
@@ -166,6 +217,16 @@ func (m *move) freezePatroni(context.Context) error {
 func (m *move) cutOffPrimary(context.Context) error {
 	return complete(exec.Command("nft", fmt.Sprintf("table ip faults { chain out { type filter hook output priority 0; meta skgid %d tcp dport %s drop; }; }",
 		m.patroni.group(m.app.primary()), etcdPort)))
+}
+
+// cutOffAndElect restarts Tenure's leader when the primary's lease has nearly run out. The next leader counts that lease afresh,
+// so the primary is still listed at the next step, over a ttl after it was last heard.
+func (m *move) cutOffAndElect(ctx context.Context) error {
+	return inOrder(
+		func() error { return m.cutOffPrimary(ctx) },
+		func() error { return pause(ctx, time.Duration(moveTimes.TTL-5)*time.Second) },
+		func() error { return m.restartLeader(ctx) },
+	)
 }
 
 func (m *move) loseSynchronousStandby(ctx context.Context) error {

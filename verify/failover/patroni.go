@@ -23,7 +23,7 @@ type patroniTimes struct {
 	StartTimeout int `default:"300" help:"Its primary_start_timeout. With 0 it fails over after a crash, and does not restart."`
 }
 
-// patroni is Patroni on etcd, in its strict synchronous mode, which loses no committed row either.
+// patroni is Patroni on etcd. Unless its nodes are asynchronous, it is in its strict synchronous mode, which loses no committed row either.
 type patroni struct {
 	*site
 	times patroniTimes
@@ -42,8 +42,8 @@ bootstrap:
   pg_hba: ["host all,replication all 127.0.0.0/8 trust"]
   dcs:
     {times}
-    synchronous_mode: true
-    synchronous_mode_strict: true
+    synchronous_mode: {synchronous}
+    synchronous_mode_strict: {synchronous}
     postgresql:
       use_pg_rewind: true
       parameters: {wal_keep_size: 1GB, wal_retrieve_retry_interval: 200ms}
@@ -98,7 +98,7 @@ func (p *patroni) configure(n *node, noFailover bool) error {
 	times := fmt.Sprintf("ttl: %d\n    loop_wait: %d\n    retry_timeout: %d\n    primary_start_timeout: %d",
 		p.times.TTL, p.times.LoopWait, p.times.RetryTimeout, p.times.StartTimeout)
 	config := strings.NewReplacer("{name}", n.name, "{host}", n.host, "{dir}", n.dir, "{bin}", postgresBin,
-		"{store}", p.store, "{times}", times, "{nofailover}", fmt.Sprint(noFailover)).Replace(patroniConfig)
+		"{store}", p.store, "{times}", times, "{nofailover}", fmt.Sprint(noFailover), "{synchronous}", fmt.Sprint(!n.asynchronous)).Replace(patroniConfig)
 	return os.WriteFile(filepath.Join(n.dir, "patroni.yml"), []byte(config), 0o644)
 }
 

@@ -30,7 +30,10 @@ type site struct {
 }
 
 // A node is a database and what steers it. Its processes are those that work in its directory.
-type node struct{ name, host, dir string }
+type node struct {
+	name, host, dir string
+	asynchronous    bool // As a primary it waits for no standby.
+}
 
 func (n *node) address() string { return n.host + ":15432" }
 

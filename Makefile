@@ -71,7 +71,7 @@ compat: compat-short
 	verify/compat/run.sh patroni
 	for story in patroni-swap patroni-sick 'patroni-sick --last cut-off' patroni-move; do $(MAKE) failover FLAGS="$$story" || exit; done
 
-# Every package's tests. The slowest are left out, unless LONG=yes. The two halves take turns, and `go list` compiles first,
+# Every package's tests. The slow ones (verify/slow.txt) are left out, unless LONG=yes. The two halves take turns, and `go list` compiles first,
 # so that nothing competes with a test that is held to the real clock.
 HALVES ?= simulated timed
 test:
@@ -82,9 +82,9 @@ test-all:
 	$(MAKE) --no-print-directory test LONG=yes
 
 # No test of the simulated packages is held to the real clock, so no crowding can fail one. All others count as timed, the longest first.
-SIMULATED := ./internal/core/... ./internal/storage/datadir ./verify/models/... ./verify/sim/...
+SIMULATED := ./internal/core/... ./internal/storage/datadir ./verify/models/... ./verify/mutants ./verify/sim/...
 TIMED = $$(go list ./verify/e2e ./verify/lab ./client ./... | grep -vxF "$$(go list $(SIMULATED))")
-SHORT = $(if $(filter yes,$(LONG)),,-short)
+SHORT = $(if $(filter yes,$(LONG)),,-short -skip "^($$(grep ^Test verify/slow.txt | paste -sd '|' -))$$")
 
 # Simulated worlds make much garbage and keep little, so the collector would run all the time.
 test-simulated:

@@ -91,7 +91,7 @@ func (a *acceptor) bid(n *pb.Notice, shards []string, decline bool) {
 	time.Sleep(rand.N(20 * time.Millisecond))
 	a.once(&pb.BidRequest{Node: a.name, Incarnation: a.incarnation.Load(), Bids: each(shards, func(shard string) *pb.BidRequest_Bid {
 		b := &pb.BidRequest_Bid{Shard: shard, Position: rand.Uint64N(1000), Decline: decline, CanvassedAt: n.Revision}
-		if shard == handedShard || slices.Contains(offeredShards, shard) || slices.Contains(postedShards, shard) {
+		if shard == handedShard || isBereft(shard) || slices.Contains(offeredShards, shard) || slices.Contains(postedShards, shard) {
 			b.Position = truePosition(shard, a.name)
 		}
 		return b
@@ -224,8 +224,16 @@ func (a *acceptor) sweep(ctx context.Context) {
 	}
 }
 
-// declinedShards have a candidate that always declines.
-var declinedShards = offeredShards[len(offeredShards)/2:]
+// falter is the work of a replica that is down. A shard may wait 5 s for one that declines, which would hide a vacancy of any other cause.
+// So it does as the manual says, and soon stands as unfit. Then it tries again.
+func (a *acceptor) falter(ctx context.Context) {
+	for ctx.Err() == nil {
+		a.standFor(offeredShards, false)
+		time.Sleep(rand.N(500 * time.Millisecond))
+		a.standFor(offeredShards, true)
+		time.Sleep(250 * time.Millisecond)
+	}
+}
 
 // intruders returns the work of nodes that keep asking for shards, and must never win, each for its own reason.
 func intruders(operator caller) []func(context.Context) {
@@ -233,12 +241,11 @@ func intruders(operator caller) []func(context.Context) {
 	stranger, unfit, declining, drained, ahead := named("stranger"), named("unfit"), named("declining"), named("drained"), named("ahead")
 	unfit.standFor(offeredShards, true)
 	declining.heard = func(n *pb.Notice) { go declining.bid(n, slices.Concat(n.Canvass, n.Invite), true) }
-	declining.standFor(declinedShards, false)
 	operator.persist(&pb.DrainRequest{Node: drained.name})
 	drained.standFor(offeredShards, false)
 	ahead.seenRevision = 1 << 60
 	return []func(context.Context){unfit.beat, declining.beat, drained.beat, stranger.intrude(offeredShards), unfit.intrude(offeredShards),
-		declining.intrude(declinedShards), drained.intrude(slices.Concat(offeredShards, openShards)), ahead.intrude(aheadShards)}
+		declining.falter, declining.intrude(offeredShards), drained.intrude(slices.Concat(offeredShards, openShards)), ahead.intrude(aheadShards)}
 }
 
 func (a *acceptor) intrude(shards []string) func(context.Context) {

@@ -11,7 +11,7 @@ import (
 )
 
 // onlyInvitedWin: a shard with live candidates never goes to a node that does not stand, is unfit or declines.
-// No shard goes to one that is drained, or has seen a revision that the cluster has not reached. An Accept wins
+// No shard goes to one that is drained and behind, or has seen a revision that the cluster has not reached. An Accept wins
 // no shard that has no candidates.
 func onlyInvitedWin(e *evidence, t *tally) {
 	intrudes := func(node string) bool { return strings.HasPrefix(node, intruder) }
@@ -42,7 +42,6 @@ type vacancy struct {
 	next    *grant   // Nil for the last.
 	failing []string // The nodes that may have had their tries: none is known to have released any of its last three leases of the shard.
 	since   uint64   // The revision at which the last lease ended, or zero.
-	ledAt   instant  // When that lease was last known to be live.
 }
 
 func (e *evidence) vacancies(shards []string) []vacancy {
@@ -56,11 +55,11 @@ func (e *evidence) successions(shards []string) (all []vacancy) {
 		released[claimOf(c.request).token] = true
 	}
 	for _, shard := range shards {
-		v := vacancy{span{start: e.loaded.start}, shard, nil, nil, 0, 0}
+		v := vacancy{span{start: e.loaded.start}, shard, nil, nil, 0}
 		unreleased := map[string]int{}
 		for _, g := range e.shards[shard] {
-			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.failing, v.since, v.ledAt})
-			v.start, v.since, v.ledAt = g.dead.at, g.to, g.lastLive
+			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.failing, v.since})
+			v.start, v.since = g.dead.at, g.to
 			unreleased[g.node]++
 			if released[g.token] {
 				unreleased[g.node] = 0
@@ -73,27 +72,16 @@ func (e *evidence) successions(shards []string) (all []vacancy) {
 	return all
 }
 
-// vacanciesFilled: candidates that stood once, at the start, are given each vacancy. No document gives a bound,
-// so this allows a ttl and the time limit.
+// No document bounds a vacancy, so this allows a ttl and the time limit.
+const vacancyLimit = shortTTL + timeLimit
+
+// vacanciesFilled: candidates that stood once, at the start, are given each vacancy.
 func vacanciesFilled(e *evidence, t *tally) { e.expectFilled(offeredShards, t) }
-
-// declinerWait is how long docs/operate/choosing.md has a shard wait for a candidate that declines it.
-const declinerWait = 5 * time.Second
-
-// mayAwaitDecliner reports whether the leader may not have known that the best offer had every write. It does if the last holder made one, and has not had its tries.
-// But there is none at first, and a server that has restarted or joined does not know who that was.
-func (e *evidence) mayAwaitDecliner(v vacancy) bool {
-	return slices.Contains(declinedShards, v.shard) && (v.ledAt == 0 || len(v.failing) > 0 || !e.undisturbed(span{v.ledAt, v.end}))
-}
 
 func (e *evidence) expectFilled(shards []string, t *tally) {
 	var longest time.Duration
 	for _, v := range e.vacancies(shards) {
-		limit := shortTTL + timeLimit
-		if e.charged(v.span) > limit && e.mayAwaitDecliner(v) {
-			limit += declinerWait
-		}
-		t.expect(e.charged(v.span) <= limit, v.shard, "was vacant", v.span)
+		t.expect(e.charged(v.span) <= vacancyLimit, v.shard, "was vacant", v.span)
 		longest = max(longest, e.charged(v.span))
 	}
 	t.remark = fmt.Sprint("longest ", longest.Round(time.Millisecond))

@@ -56,6 +56,7 @@ var checks = []check{
 	newCheck("only-invited-win", onlyInvitedWin, forgeIntrusion, forgeUninvitedAccept),
 	newCheck("furthest-chosen", furthestChosen, forgeBetterBids, forgeNoBids),
 	newCheck("no-laggard-chosen", noLaggardChosen, forgeLaggards),
+	newCheck("drained-furthest-wins", drainedFurthestWins, forgeDrainedIsFurthest),
 	newCheck("plans-lose-nothing", plannedWorkLosesNothing, forgeLaggards),
 	newCheck("vacancies-filled", vacanciesFilled, forgeLongVacancy),
 	newCheck("pollers-served", pollersServed, forgeLongVacancy, forgeOthersYield),

@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -30,6 +31,7 @@ var (
 	// A next build gains servers of mixed builds in every fault, and then healing and an upgrade. It is off because CI has no time to make
 	// that build. Give one after a change to versions or to healing. See journal/audit-of-upkeep.md.
 	next = flag.String("next", "", "a program of the next version, as from verify/next/build; adds healing and an upgrade")
+	keep = flag.Bool("keep", false, "leave the record of a run that passes too")
 	out  = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
 )
 
@@ -44,11 +46,14 @@ func main() {
 	must(os.RemoveAll(dir))
 	must(os.MkdirAll(dir, 0o755))
 	r := play(dir)
-	must(r.save(filepath.Join(dir, "record.txt")))
 	if *next != "" {
 		checks = append(checks, upkeepChecks...)
 	}
-	if !judge(r) {
+	passed := judge(r)
+	if !passed || *keep { // It is some hundreds of megabytes, and writing those would hold up the syncs of whatever runs beside us.
+		must(r.save(filepath.Join(dir, "record.txt")))
+	}
+	if !passed {
 		log.Fatalf("FAIL: seed %d; the record and the logs are in %s", *seed, dir)
 	}
 	log.Printf("PASS: seed %d", *seed)
@@ -140,7 +145,7 @@ func workers(ctx context.Context, operator caller, s scribe) []func(context.Cont
 	for _, name := range replicaNames {
 		all = append(all, newReplica(c, name)...)
 	}
-	return append(all, intruders(operator)...)
+	return slices.Concat(all, bereave(ctx, operator), intruders(operator))
 }
 
 func must(err error) {

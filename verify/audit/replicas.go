@@ -49,13 +49,20 @@ func truePosition(shard, node string) uint64 {
 	return latestReigns.of[shard].positionOf(node, now())
 }
 
+func wasWrittenTo(shard string) bool {
+	latestReigns.Lock()
+	defer latestReigns.Unlock()
+	return latestReigns.of[shard].token != 0
+}
+
+const writesInAReign = 1000
+
 // newReign leaves about half of the other replicas behind, each until its time.
 func newReign(c claim, replicas []string, catchesUp func() instant) reign {
-	const writes = 1000
-	r := reign{claim: c, position: c.token * writes, lags: map[string]lag{}}
+	r := reign{claim: c, position: c.token * writesInAReign, lags: map[string]lag{}}
 	for _, node := range replicas {
 		if node != c.node && rand.IntN(2) == 0 {
-			r.lags[node] = lag{r.position - 1 - rand.Uint64N(writes-1), catchesUp()}
+			r.lags[node] = lag{r.position - 1 - rand.Uint64N(writesInAReign-1), catchesUp()}
 		}
 	}
 	return r
@@ -75,6 +82,7 @@ func (r reign) write(deadline instant) bool {
 func within(d time.Duration) func() instant { return func() instant { return now() + rand.N(d) } }
 
 // writeOffered takes a lease that was asked for at some moment. No replica catches up, and the drained intruder has what the hindmost has.
+// drained.go has a drained replica that is the furthest.
 func (a *acceptor) writeOffered(c claim, asked instant) {
 	r := newReign(c, bidderNames, func() instant { return never })
 	hindmost := lag{r.position - 1, never} // As an equal it would rightly win if the others' invitations were lost.

@@ -14,7 +14,12 @@ import (
 // judge it. So every check of acquires is one of Accepts too.
 func splitAccepts(calls []call) (parts []call) {
 	notGranted := &pb.Refusal{Message: "not granted"}
-	for request, all := range copies(where(calls, is[*pb.AcceptRequest])) {
+	accepts, shards := where(calls, is[*pb.AcceptRequest]), 0
+	for _, c := range accepts {
+		shards += len(c.request.(*pb.AcceptRequest).Shards)
+	}
+	parts = make([]call, 0, shards)
+	for request, all := range copies(accepts) {
 		request := request.(*pb.AcceptRequest)
 		acquires := map[string]proto.Message{}
 		for _, shard := range request.Shards {

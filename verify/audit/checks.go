@@ -175,13 +175,15 @@ func replies[Reply proto.Message](calls []call) iter.Seq2[call, Reply] {
 	}
 }
 
-func where[T any](items []T, keep func(T) bool) (kept []T) {
-	for _, item := range items {
-		if keep(item) {
-			kept = append(kept, item)
+// where returns nil if it keeps nothing. It counts first, since to grow a list of calls was an eighth of the judging.
+func where[T any](items []T, keep func(T) bool) []T {
+	var places []int
+	for i := range items {
+		if keep(items[i]) {
+			places = append(places, i)
 		}
 	}
-	return kept
+	return each(places, func(i int) T { return items[i] })
 }
 
 func groupBy[T any, K comparable](items []T, key func(T) K) map[K][]T {

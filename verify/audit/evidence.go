@@ -94,6 +94,7 @@ func weigh(r *record) *evidence {
 	e.stewarded = where(e.acquires, isStewarded)
 	e.renewals = groupBy(where(r.calls, mayRenew), func(c call) string { return c.who })
 	e.statuses = where(r.calls, func(c call) bool { _, ok := c.reply.(*pb.StatusResponse); return ok })
+	e.facts = make([]fact, 0, len(r.calls)+len(parts)+len(e.writes))
 	for _, calls := range [][]call{r.calls, parts} {
 		for i := range calls {
 			e.facts = append(e.facts, factsOf(&calls[i])...)
@@ -149,7 +150,13 @@ func outcome(c call) bool {
 }
 
 func (e *evidence) mergeWrites() {
-	for _, all := range copies(where(e.calls, isWrite)) {
+	requests := copies(where(e.calls, isWrite))
+	e.writes = make([]call, 0, len(requests))
+	for _, all := range requests {
+		if len(all) == 1 {
+			e.writes = append(e.writes, all[0])
+			continue
+		}
 		w := all[0]
 		if mattered := where(all, func(c call) bool { return outcome(c) || c.unknown() }); mattered != nil {
 			w = mattered[0]

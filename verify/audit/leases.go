@@ -66,9 +66,11 @@ func (e *evidence) lastHeard(node string, s span) instant {
 // lastRenewed is the latest at which a lease can have been granted or renewed, before it was last found live.
 func (e *evidence) lastRenewed(g *grant) instant {
 	last := g.seen.at
-	for _, c := range e.renewals[g.node] {
+	renewals := e.renewals[g.node]
+	for i := range renewals {
+		c := &renewals[i]
 		if c.end > last && c.start <= g.lastLive &&
-			(claimOf(c.request).shard == g.shard || keepsAll(c) && g.ownedBy(claimOf(c.request)) || slices.ContainsFunc(factsOf(&c), func(f fact) bool { return f.token == g.token })) {
+			(claimOf(c.request).shard == g.shard || keepsAll(*c) && g.ownedBy(claimOf(c.request)) || slices.ContainsFunc(factsOf(c), func(f fact) bool { return f.token == g.token })) {
 			last = c.end
 		}
 	}

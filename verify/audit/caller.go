@@ -101,7 +101,7 @@ func (c caller) try(to *server, request proto.Message) call {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 
-	k := call{who: c.name, server: to.name, request: request, span: span{start: now()}}
+	k := call{who: c.name, server: to.Name, request: request, span: span{start: now()}}
 	if c.way == byJSON {
 		k.err = k.post(ctx, c.web, to, method, reply)
 	} else {
@@ -129,7 +129,7 @@ func (k *call) post(ctx context.Context, web *http.Transport, to *server, method
 	path := strings.TrimSuffix(string(method.Parent().Name()), "Service") + "/" + string(method.Name())
 	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(k.request)
 	must(err)
-	request, err := http.NewRequestWithContext(ctx, "POST", "https://"+to.ip+":7402/v1/"+strings.ToLower(path), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, "POST", "https://"+to.HTTPAddress()+"/v1/"+strings.ToLower(path), bytes.NewReader(body))
 	must(err)
 	response, err := web.RoundTrip(request)
 	if err != nil {

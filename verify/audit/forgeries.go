@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/rig"
 )
 
 // forged returns the evidence of a copy of the record that has been tampered with. A forgery changes only the
@@ -251,7 +252,7 @@ func forgeLostNode(e *evidence) { e.add(e.afterwards(), "", &pb.RegisterRequest{
 
 func forgeStaleStateFile(e *evidence) {
 	last := &e.listings[len(e.listings)-1]
-	last.servers = addresses([]*server{{ip: "127.0.1.1"}, {ip: "127.0.1.2"}, {ip: "127.0.1.3"}})
+	last.servers = each(numbered(serverSubnet, 4)[1:], func(host string) string { return rig.Server{Host: host}.Address() })
 }
 
 // forger is a node that only forgeries know, and forgedToken a token that no real grant reaches.

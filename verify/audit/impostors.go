@@ -30,7 +30,7 @@ func trespass(ctx context.Context, s scribe) {
 	asReader := []proto.Message{&pb.GetLeaseRequest{Shard: ledger}, &pb.StatusRequest{}}
 
 	foreign := s.authority() + "-foreign"
-	run("", *program, "certs", "init", "--dir", foreign)
+	run(*program, "certs", "init", "--dir", foreign)
 	impostors := []struct {
 		caller
 		barred []proto.Message // Besides the scribe's calls.

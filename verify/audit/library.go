@@ -89,7 +89,7 @@ func (l libraryNode) join(cluster client.Cluster) (node *client.Node) {
 func (l libraryNode) joinByStateFile(path string) {
 	cluster := l.finder(l.ip(), issue(l.authority(), "node", l.name()))
 	cluster.Servers, cluster.Discovery, cluster.StateFile = nil, nil, path+".copy"
-	run("", "cp", path, cluster.StateFile)
+	run("cp", path, cluster.StateFile)
 	if node := l.join(cluster); node != nil {
 		node.Drop()
 	}
@@ -185,7 +185,7 @@ func (c *cluster) stateFile(number int) string {
 
 // readStateFiles records which addresses each steady node has on disk. The format is not documented.
 func (c *cluster) readStateFiles(ctx context.Context) {
-	address := regexp.MustCompile(`127\.0\.1\.\d+:7400`)
+	address := regexp.MustCompile(`127\.0\.1\.\d+:17400`)
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		for number := range steadyNodes {
 			at := now()

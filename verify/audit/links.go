@@ -24,7 +24,7 @@ func issue(authority, role, name string) *tls.Config {
 	if name == aheadIntruder {
 		shards = "--prefix=" + aheadPrefix
 	}
-	run("", *program, "certs", "issue", role, name, "--dir", authority, shards)
+	run(*program, "certs", "issue", role, name, "--dir", authority, shards)
 	config, err := client.LoadTLS(filepath.Join(authority, role+"-"+name))
 	must(err)
 	return config
@@ -52,7 +52,7 @@ func (l *links) conn(to *server) *grpc.ClientConn {
 	defer l.linking.Unlock()
 	if l.conns[to] == nil {
 		redial := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond}
-		conn, err := grpc.NewClient(to.address(), grpc.WithTransportCredentials(credentials.NewTLS(l.tls)), grpc.WithNoProxy(),
+		conn, err := grpc.NewClient(to.Address(), grpc.WithTransportCredentials(credentials.NewTLS(l.tls)), grpc.WithNoProxy(),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: patience}),
 			grpc.WithIdleTimeout(2*patience)) // Or it would dial a server that is gone for ever.
 		must(err)

@@ -1,5 +1,5 @@
 // Audit checks Tenure's promises from outside. It was written from the contract and the documents alone,
-// and shares no code with the lab or the judge, so that a misreading in one is not repeated in the other.
+// and shares no code with the lab or the judge but what starts a process, so that a misreading in one is not repeated in the other.
 //
 // It runs real servers in a network namespace of its own (cluster.go), breaks and reshapes them (script.go)
 // while nodes work and misbehave (nodes.go, library.go, scribe.go, acceptors.go, impostors.go and others), and records
@@ -20,6 +20,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"tenure/verify/rig"
 )
 
 var (
@@ -41,7 +43,7 @@ func main() {
 	if os.Getpid() != 1 {
 		os.Exit(isolate())
 	}
-	run("", "ip", "link", "set", "lo", "up")
+	must(rig.LoopbackUp())
 	dir := filepath.Join(*out, fmt.Sprint(*seed))
 	must(os.RemoveAll(dir))
 	must(os.MkdirAll(dir, 0o755))

@@ -131,7 +131,7 @@ func (s *script) restart(servers ...*server) {
 }
 
 func (s *script) describe(one *server) (d *pb.Description) {
-	s.await(one.name+" to listen", func() bool {
+	s.await(one.Name+" to listen", func() bool {
 		d, _ = s.operator.send(one, &pb.DescribeRequest{History: true}).reply.(*pb.Description)
 		return d != nil
 	})
@@ -222,11 +222,11 @@ func (s *script) transfer() {
 
 // replaceDisk gives a stopped server an empty directory, or an old copy of its own, and starts it.
 func (s *script) replaceDisk(victim *server, id uint64, oldCopy string) {
-	must(os.RemoveAll(victim.dir))
+	must(os.RemoveAll(victim.Dir))
 	if oldCopy != "" {
-		must(os.Rename(oldCopy, victim.dir))
+		must(os.Rename(oldCopy, victim.Dir))
 	}
-	note(s.recorder, &s.faults, fault{span: span{now(), never}, name: "lost disk", wiped: victim.name, deadID: id})
+	note(s.recorder, &s.faults, fault{span: span{now(), never}, name: "lost disk", wiped: victim.Name, deadID: id})
 	s.restart(victim)
 }
 
@@ -252,9 +252,9 @@ func (s *script) rollBack() {
 	s.settle()
 	a, followers := s.roles()
 	b, c := followers[0], followers[1]
-	id, old := s.describe(a).GetServer().GetId(), a.dir+".old"
+	id, old := s.describe(a).GetServer().GetId(), a.Dir+".old"
 	s.during(fault{name: "copy the leader's directory", absent: names(a)}, 0,
-		func() { a.signal(syscall.SIGSTOP); time.Sleep(100 * time.Millisecond); run("", "cp", "-a", a.dir, old) },
+		func() { a.signal(syscall.SIGSTOP); time.Sleep(100 * time.Millisecond); run("cp", "-a", a.Dir, old) },
 		func() { a.signal(syscall.SIGCONT) })
 	s.during(fault{name: "cut off a follower", silent: names(c)}, calmTime, func() { cut(ips(c), ips(a, b)) }, func() {})
 	s.during(fault{name: "roll back one of the two that know", outage: true, absent: names(b), silent: names(a, c)}, faultTime,
@@ -326,7 +326,7 @@ func (s *script) reshape(voters []*server, t trap) {
 	if t.step != "" {
 		select {
 		case leader := <-a.caught:
-			log.Printf("%6.1f s  %s proposes %s", now().Seconds(), leader.name, t.step)
+			log.Printf("%6.1f s  %s proposes %s", now().Seconds(), leader.Name, t.step)
 			t.strike(leader, without(voters, s.voters...))
 		case <-time.After(persisting):
 			s.trouble("no leader proposed %s", t.step)

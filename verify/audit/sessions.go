@@ -101,7 +101,7 @@ func (c caller) exchange(to *server, requests ...proto.Message) (calls []call) {
 	case <-ctx.Done():
 	}
 	for i, request := range requests {
-		k := call{who: c.name, server: to.name, session: true, request: request, span: span{start: start}}
+		k := call{who: c.name, server: to.Name, session: true, request: request, span: span{start: start}}
 		k.await(ctx, arrivals[i])
 		calls = append(calls, k)
 	}

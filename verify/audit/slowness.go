@@ -71,7 +71,7 @@ func (s *script) outrunVoter() {
 	laggard := followers[0]
 	s.during(fault{name: "write 12 MB while a follower is down", absent: names(laggard)}, 0,
 		func() { s.kill(laggard); s.scribe.ballast(12 << 20) },
-		func() { narrow(laggard.ip, "24mbit"); s.restart(laggard) })
+		func() { narrow(laggard.Host, "24mbit"); s.restart(laggard) })
 	time.Sleep(500 * time.Millisecond)
 	s.during(fault{name: farBehind, outage: true, absent: names(leader), renewing: true}, faultTime,
 		func() { s.kill(leader) }, func() { widen(); s.restart(leader); s.settle() })

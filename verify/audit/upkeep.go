@@ -44,9 +44,9 @@ func (s *script) lose(victim *server, spares []*server) {
 		s.await("a dead voter to be replaced", func() bool {
 			members := each(s.status().GetServers(), (*pb.Server).GetName)
 			s.voters = where(s.all(), func(one *server) bool {
-				return slices.Contains(members, one.name) && (slices.Contains(s.voters, one) || slices.Contains(spares, one))
+				return slices.Contains(members, one.Name) && (slices.Contains(s.voters, one) || slices.Contains(spares, one))
 			})
-			return !slices.Contains(members, victim.name)
+			return !slices.Contains(members, victim.Name)
 		})
 		s.settle()
 	})

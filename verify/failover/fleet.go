@@ -16,6 +16,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"tenure/verify/rig"
 )
 
 // A fleet is one database under Patroni, with an application writing, and a Tenure for it to use in place of etcd.
@@ -59,7 +61,7 @@ func isolate(ctx context.Context, flags ...string) error {
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	return inOrder(func() error { return complete(exec.CommandContext(ctx, "go", "mod", "download")) }, cmd.Run)
+	return inOrder(func() error { return rig.Run(exec.CommandContext(ctx, "go", "mod", "download")) }, cmd.Run)
 }
 
 // inOrder stops at the first step that fails.
@@ -77,7 +79,7 @@ func (o *fleetFlags) run(ctx context.Context, onEtcd bool, times patroniTimes, s
 	if os.Getenv(isolated) == "" {
 		return isolate(ctx)
 	}
-	if err := complete(exec.Command("ip", "link", "set", "lo", "up")); err != nil {
+	if err := rig.LoopbackUp(); err != nil {
 		return err
 	}
 	s, err := newSite()
@@ -172,7 +174,7 @@ func (f *fleet) foundTenure(ctx context.Context) error {
 		hosts = append(hosts, f.host(i+1))
 	}
 	return inOrder(
-		func() error { return complete(exec.CommandContext(ctx, "go", "build", "-o", f.dir, "./cmd/tenure")) },
+		func() error { return rig.Run(exec.CommandContext(ctx, "go", "build", "-o", f.dir, "./cmd/tenure")) },
 		func() error { return f.run(ctx, f.dir+"/tenure", "certs", "init", "--hosts", strings.Join(hosts, ",")) },
 		func() error {
 			return f.run(ctx, f.dir+"/tenure", "certs", "issue", "etcd", "postgres", "--prefix", fleetPrefix)
@@ -189,17 +191,14 @@ func (f *fleet) foundTenure(ctx context.Context) error {
 	)
 }
 
-func (f *fleet) host(i int) string      { return fmt.Sprint(f.subnet, i) }
-func (f *fleet) serverDir(i int) string { return filepath.Join(f.dir, fmt.Sprint("s", i)) }
-
 // reshape makes three new servers the voters, and destroys the old ones.
 func (f *fleet) reshape(ctx context.Context, verb string) error {
 	old, last := f.voters, slices.Max(append(f.voters, 0))
 	f.voters = []int{last + 1, last + 2, last + 3}
 	var addresses []string
 	for _, i := range f.voters {
-		addresses = append(addresses, f.host(i)+":17400")
-		if err := f.startServer(ctx, i, f.host(i)+":17400"); err != nil {
+		addresses = append(addresses, f.server(i).Address())
+		if err := f.startServer(ctx, i); err != nil {
 			return err
 		}
 	}
@@ -213,21 +212,9 @@ func (f *fleet) reshape(ctx context.Context, verb string) error {
 	return nil
 }
 
-func (f *fleet) startServer(ctx context.Context, i int, address string) error {
-	name := fmt.Sprint("s", i)
-	listens := func() bool {
-		conn, err := net.Dial("tcp", address)
-		return err == nil && conn.Close() == nil
-	}
-	return inOrder(
-		func() error { return f.run(ctx, "mkdir", "-p", name) },
-		func() error {
-			return f.spawn(name, f.serverDir(i), f.dir+"/tenure", "serve", "--name", name, "--data-dir", "data", "--listen", address,
-				"--certs", f.dir+"/certs/server", "--etcd-listen", net.JoinHostPort(f.host(i), etcdPort),
-				"--etcd-advertise", net.JoinHostPort(tenureNames[slices.Index(f.voters, i)], etcdPort))
-		},
-		func() error { return eventually(ctx, name+" to listen", listens) },
-	)
+func (f *fleet) startServer(ctx context.Context, i int) error {
+	return f.serve(ctx, i, "--certs", f.dir+"/certs/server", "--etcd-listen", net.JoinHostPort(f.host(i), etcdPort),
+		"--etcd-advertise", net.JoinHostPort(tenureNames[slices.Index(f.voters, i)], etcdPort))
 }
 
 // publish points the DNS names at the voters.
@@ -308,7 +295,7 @@ func (f *fleet) cutLeadersPower(ctx context.Context) error {
 	}
 	fmt.Fprintf(os.Stderr, "s%d loses power\n", i)
 	defer killAllIn(f.serverDir(i))
-	return errors.Join(drop("ip saddr "+f.host(i)), drop("ip daddr "+f.host(i)))
+	return errors.Join(rig.Drop("ip saddr "+f.host(i)), rig.Drop("ip daddr "+f.host(i)))
 }
 
 func (f *fleet) leader(ctx context.Context) (i int, err error) {
@@ -323,11 +310,6 @@ func (f *fleet) leader(ctx context.Context) (i int, err error) {
 	return i, nil
 }
 
-// drop loses the packets that match, as they arrive.
-func drop(match string) error {
-	return complete(exec.Command("nft", "table ip faults { chain in { type filter hook input priority 0; "+match+" drop; }; }"))
-}
-
 // patroniSick has the server that Patroni uses cut off from its peers, and then the next frozen. Beside that one the primary is lost.
 type patroniSick struct {
 	Fleet fleetFlags `embed:""`
@@ -338,7 +320,7 @@ func (o *patroniSick) Run(ctx context.Context) error {
 	return o.Fleet.run(ctx, false, fleetTimes, func(ctx context.Context, f *fleet) error {
 		freeze := func(i int) error { signalAll(processesIn(f.serverDir(i)), syscall.SIGSTOP); return nil }
 		cutOff := func(i int) error {
-			return errors.Join(drop("ip saddr "+f.host(i)+" tcp sport != "+etcdPort), drop("ip daddr "+f.host(i)+" tcp dport != "+etcdPort))
+			return errors.Join(rig.Drop("ip saddr "+f.host(i)+" tcp sport != "+etcdPort), rig.Drop("ip daddr "+f.host(i)+" tcp dport != "+etcdPort))
 		}
 		first, last := cutOff, freeze
 		if o.Last != "frozen" {
@@ -346,7 +328,7 @@ func (o *patroniSick) Run(ctx context.Context) error {
 		}
 		mend := func() error {
 			signalAll(processesIn(f.serverDir(1)), syscall.SIGCONT)
-			return errors.Join(complete(exec.Command("nft", "flush", "ruleset")),
+			return errors.Join(rig.Heal(),
 				eventually(ctx, "three sound servers", func() bool { return f.run(ctx, f.dir+"/tenure", "health", "--strict") == nil }))
 		}
 		err := f.keepsItsPrimary(ctx, func(ctx context.Context) error {

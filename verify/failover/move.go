@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"tenure/verify/rig"
 )
 
 // A move is an operator who follows docs/operate/patroni.md. It knows of a fault only what the page's checks show.
@@ -67,7 +69,7 @@ func (n *node) says(ctx context.Context) (s patroniStatus) {
 }
 
 func (m *move) pause(ctx context.Context) error {
-	return complete(m.patronictl(ctx, m.on[0], "pause", "--wait"))
+	return rig.Run(m.patronictl(ctx, m.on[0], "pause", "--wait"))
 }
 
 func (m *move) account(ctx context.Context) error {
@@ -115,7 +117,7 @@ func (m *move) copyKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return complete(m.importing(ctx))
+	return rig.Run(m.importing(ctx))
 }
 
 func (m *move) importing(ctx context.Context, flags ...string) *exec.Cmd {
@@ -146,7 +148,7 @@ func (m *move) awaitSynchronousStandby(ctx context.Context) error {
 }
 
 func (m *move) resume(ctx context.Context) error {
-	if err := complete(m.patronictl(ctx, m.on[0], "resume", "--wait")); err != nil {
+	if err := rig.Run(m.patronictl(ctx, m.on[0], "resume", "--wait")); err != nil {
 		return err
 	}
 	m.require(ctx, m.primary, func(ctx context.Context) bool {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
@@ -15,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"tenure/verify/rig"
 )
 
 // patroniMove makes one move for each kind of replication, each fault and each step before which it can come.
@@ -176,7 +177,7 @@ func (m *move) aftermath(ctx context.Context) error {
 		return err
 	}
 	return inOrder(commits, wake, func() error { return outlastTTL(ctx) }, commits, func() error {
-		if err := complete(m.importing(ctx, "--overwrite")); !strings.Contains(fmt.Sprint(err), "a client of Tenure holds") {
+		if err := rig.Run(m.importing(ctx, "--overwrite")); !strings.Contains(fmt.Sprint(err), "a client of Tenure holds") {
 			return fmt.Errorf("an import over the live cluster was not refused: %v", err)
 		}
 		return nil
@@ -189,7 +190,7 @@ func (m *move) restartLeader(ctx context.Context) error {
 		return err
 	}
 	killAllIn(m.serverDir(i))
-	return m.startServer(ctx, i, m.host(i)+":17400")
+	return m.startServer(ctx, i)
 }
 
 func (m *move) slowDown(context.Context) error {
@@ -215,8 +216,7 @@ func (m *move) freezePatroni(context.Context) error {
 
 // cutOffPrimary keeps it from Tenure alone, as a slip in its configuration would.
 func (m *move) cutOffPrimary(context.Context) error {
-	return complete(exec.Command("nft", fmt.Sprintf("table ip faults { chain out { type filter hook output priority 0; meta skgid %d tcp dport %s drop; }; }",
-		m.patroni.group(m.app.primary()), etcdPort)))
+	return rig.DropSent(fmt.Sprintf("meta skgid %d tcp dport %s", m.patroni.group(m.app.primary()), etcdPort))
 }
 
 // cutOffAndElect restarts Tenure's leader when the primary's lease has nearly run out. The next leader counts that lease afresh,

@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/user"
@@ -17,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tenure/verify/rig"
 )
 
 const postgresBin = "/usr/lib/postgresql/15/bin"
@@ -44,7 +45,7 @@ func newSite() (*site, error) {
 	}
 	uid, _ := strconv.Atoi(owner.Uid) // On Linux they are numbers.
 	gid, _ := strconv.Atoi(owner.Gid)
-	s := &site{subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256)), owner: syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}}
+	s := &site{subnet: rig.Subnet(), owner: syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}}
 	if s.dir, err = os.MkdirTemp("", "tenure-failover-"); err != nil {
 		return nil, err
 	}
@@ -74,6 +75,28 @@ func (s *site) others(n *node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(other *node) bool { return other == n })
 }
 
+// server is one of Tenure's, by its number from 1. Its processes work in the folder above its data.
+func (s *site) server(i int) rig.Server {
+	return rig.Server{Name: fmt.Sprint("s", i), Host: s.host(i), Dir: filepath.Join(s.serverDir(i), "data")}
+}
+
+func (s *site) host(i int) string      { return fmt.Sprint(s.subnet, i) }
+func (s *site) serverDir(i int) string { return filepath.Join(s.dir, fmt.Sprint("s", i)) }
+
+// serve starts that server, and returns once it listens.
+func (s *site) serve(ctx context.Context, i int, flags ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	server := s.server(i)
+	return inOrder(
+		func() error { return s.run(ctx, "mkdir", "-p", server.Name) },
+		func() error {
+			return s.spawn(server.Name, s.serverDir(i), server.Command(s.dir+"/tenure", flags...).Args...)
+		},
+		func() error { return server.AwaitListening(ctx) },
+	)
+}
+
 // coordinators are the addresses of the three, at a port.
 func (s *site) coordinators(port int) (all []string) {
 	for i := range 3 {
@@ -91,14 +114,7 @@ func (s *site) command(ctx context.Context, dir string, args []string) *exec.Cmd
 }
 
 func (s *site) run(ctx context.Context, args ...string) error {
-	return complete(s.command(ctx, s.dir, args))
-}
-
-func complete(cmd *exec.Cmd) error {
-	if output, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("%v: %w: %s", cmd, err, output)
-	}
-	return nil
+	return rig.Run(s.command(ctx, s.dir, args))
 }
 
 // spawn leaves a program running in a directory, and keeps what it prints under a name.

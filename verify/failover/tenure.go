@@ -4,12 +4,13 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"tenure/verify/rig"
 )
 
 // tenure is examples/postgres.
@@ -18,23 +19,24 @@ type tenure struct {
 	ttl time.Duration
 }
 
-func (t *tenure) program() string   { return filepath.Join(t.dir, "tenure") }
-func (t *tenure) sidecar() string   { return filepath.Join(t.dir, "tenure-postgres") }
-func (t *tenure) servers() []string { return t.coordinators(17400) }
+func (t *tenure) program() string { return filepath.Join(t.dir, "tenure") }
+func (t *tenure) sidecar() string { return filepath.Join(t.dir, "tenure-postgres") }
+func (t *tenure) servers() []string {
+	return []string{t.server(1).Address(), t.server(2).Address(), t.server(3).Address()}
+}
 
 func (t *tenure) found(ctx context.Context) error {
 	for path, source := range map[string]string{t.program(): "./cmd/tenure", t.sidecar(): "./examples/postgres"} {
-		if err := complete(exec.CommandContext(ctx, "go", "build", "-o", path, source)); err != nil {
+		if err := rig.Run(exec.CommandContext(ctx, "go", "build", "-o", path, source)); err != nil {
 			return err
 		}
 	}
-	for i, address := range t.servers() {
-		name := fmt.Sprint("s", i+1)
-		if err := t.spawn(name, t.dir, t.program(), "serve", "--name", name, "--data-dir", name, "--listen", address); err != nil {
+	for i := range t.servers() {
+		if err := t.serve(ctx, i+1); err != nil {
 			return err
 		}
 	}
-	if err := t.run(ctx, append([]string{t.program(), "cluster", "init", "--timeout=30s"}, t.servers()...)...); err != nil {
+	if err := t.run(ctx, rig.Init(t.program(), t.servers()).Args...); err != nil {
 		return err
 	}
 	return t.run(ctx, "sh", "-c", "tenure-postgres init --dir pg1 && cp -a pg1/. pg2 && cp -a pg1/. pg3")

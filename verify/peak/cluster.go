@@ -4,11 +4,9 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -20,82 +18,39 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/lab/process"
+	"tenure/verify/rig"
 )
 
 type cluster struct {
 	tenure  string
-	servers []*server
+	servers rig.Cluster
 	founded *pb.StatusResponse
 }
 
-type server struct {
-	*process.Process
-	name, host, log string
-}
-
-func (s *server) address() string { return s.host + ":17400" }
-
 // startCluster returns a cluster to stop even if it fails.
-func startCluster(o *options, dir string) (*cluster, error) {
-	c := &cluster{tenure: o.Tenure}
+func startCluster(o *options, dir string) (c *cluster, err error) {
+	c = &cluster{tenure: o.Tenure}
+	plan := rig.Plan{Program: o.Tenure, Servers: o.Servers, Dir: dir, Logs: o.Profiles}
+	plan.Flags = func(s rig.Server) []string { return []string{"--zone", s.Name} }
 	cores := process.Cores()
-	confine := o.ServerCores > 0 && len(cores) > o.Servers*o.ServerCores
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256))
-	found := []string{"cluster", "init"}
-	for i := 1; i <= o.Servers; i++ {
-		s := &server{name: fmt.Sprint("s", i), host: fmt.Sprint(subnet, i)}
-		s.log = filepath.Join(cmp.Or(o.Profiles, dir), s.name+".log")
-		var own []int
-		if confine {
+	if o.ServerCores > 0 && len(cores) > o.Servers*o.ServerCores {
+		plan.Cores = func() (own []int) {
 			own, cores = cores[:o.ServerCores], cores[o.ServerCores:]
+			return own
 		}
-		c.servers = append(c.servers, s)
-		if err := s.start(o.Tenure, dir, own); err != nil {
-			return c, err
-		}
-		found = append(found, s.address())
+	}
+	if c.servers, err = plan.Found(); err != nil {
+		return c, err
 	}
 	process.ConfineSelf(cores)
-	_, err := c.command(found...)
-	if err == nil {
-		c.founded, err = c.status()
-	}
+	c.founded, err = c.status()
 	return c, err
-}
-
-func (s *server) start(tenure, dir string, cores []int) error {
-	log, err := os.Create(s.log)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	cmd := exec.Command(tenure, "serve", "--name", s.name, "--zone", s.name, "--data-dir", filepath.Join(dir, s.name), "--listen", s.address())
-	cmd.Stderr = log
-	if s.Process, err = process.Start(cmd, cores); err != nil {
-		return err
-	}
-	for began := time.Now(); s.Running() && time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
-		if _, err := s.get("/metrics"); err == nil {
-			return nil
-		}
-	}
-	said, _ := os.ReadFile(s.log)
-	return fmt.Errorf("server %s did not start: %s", s.name, said)
-}
-
-func (c *cluster) stop() {
-	for _, s := range c.servers {
-		if s.Running() {
-			s.Signal(os.Kill)
-			<-s.Exited()
-		}
-	}
 }
 
 func (c *cluster) command(args ...string) ([]byte, error) {
 	var said bytes.Buffer
 	cmd := exec.Command(c.tenure, args...)
-	cmd.Env, cmd.Stderr = []string{"TENURE_SERVERS=" + c.servers[0].address()}, &said
+	cmd.Env, cmd.Stderr = []string{"TENURE_SERVERS=" + c.servers[0].Address()}, &said
 	out, err := cmd.Output()
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w: %s", cmd, err, &said)
@@ -116,8 +71,8 @@ func (c *cluster) status() (*pb.StatusResponse, error) {
 func (c *cluster) follower(n int) string {
 	var followers []string
 	for _, s := range c.servers {
-		if s.name != c.founded.Leader {
-			followers = append(followers, s.address())
+		if s.Name != c.founded.Leader {
+			followers = append(followers, s.Address())
 		}
 	}
 	return followers[n%len(followers)]
@@ -130,7 +85,7 @@ func (c *cluster) keptItsLeader() error {
 	}
 	var accusations strings.Builder
 	for _, s := range c.servers {
-		said, _ := os.ReadFile(s.log)
+		said, _ := os.ReadFile(s.Log)
 		for line := range bytes.Lines(said) {
 			if bytes.Contains(line, []byte("accused")) {
 				accusations.Write(line)
@@ -140,14 +95,14 @@ func (c *cluster) keptItsLeader() error {
 	return fmt.Errorf("the term went from %d to %d\n%s", c.founded.Term, now.Term, &accusations)
 }
 
-func (s *server) get(path string) ([]byte, error) {
-	response, err := http.Get("http://" + s.host + ":17402" + path)
+func get(s *rig.Member, path string) ([]byte, error) {
+	response, err := http.Get("http://" + s.HTTPAddress() + path)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s of %s: %s", path, s.name, response.Status)
+		return nil, fmt.Errorf("%s of %s: %s", path, s.Name, response.Status)
 	}
 	return io.ReadAll(response.Body)
 }
@@ -158,8 +113,8 @@ type cost struct {
 	rises  map[string]float64
 }
 
-func (c cost) add(s *server, sign float64) error {
-	text, err := s.get("/metrics")
+func (c cost) add(s *rig.Member, sign float64) error {
+	text, err := get(s, "/metrics")
 	for line := range strings.Lines(string(text)) {
 		var name string
 		var value float64
@@ -181,8 +136,8 @@ func (c *cluster) measure(d time.Duration, profiles string) ([]cost, error) {
 	costs := make([]cost, len(c.servers))
 	return costs, forEach(c.servers, func(i int) error {
 		s := c.servers[i]
-		costs[i] = cost{s.name, map[string]float64{}}
-		if s.name == c.founded.Leader {
+		costs[i] = cost{s.Name, map[string]float64{}}
+		if s.Name == c.founded.Leader {
 			costs[i].server = "leader"
 		}
 		err := costs[i].add(s, -1)
@@ -190,13 +145,13 @@ func (c *cluster) measure(d time.Duration, profiles string) ([]cost, error) {
 			time.Sleep(d)
 		} else {
 			to := filepath.Join(profiles, costs[i].server)
-			err = errors.Join(err, s.profile(fmt.Sprint("profile?seconds=", int(d.Seconds())), to+".cpu"), s.profile("allocs", to+".allocs"))
+			err = errors.Join(err, saveProfile(s, fmt.Sprint("profile?seconds=", int(d.Seconds())), to+".cpu"), saveProfile(s, "allocs", to+".allocs"))
 		}
 		return errors.Join(err, costs[i].add(s, +1))
 	})
 }
 
-func (s *server) profile(kind, path string) error {
-	profile, err := s.get("/debug/pprof/" + kind)
+func saveProfile(s *rig.Member, kind, path string) error {
+	profile, err := get(s, "/debug/pprof/"+kind)
 	return errors.Join(err, os.WriteFile(path, profile, 0o644))
 }

@@ -56,7 +56,7 @@ func (o *options) run() error {
 	}
 	defer os.RemoveAll(dir)
 	c, err := startCluster(o, dir)
-	defer c.stop()
+	defer c.servers.Stop()
 	if err != nil {
 		return err
 	}

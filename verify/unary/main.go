@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command unary times the ways in that have no session: gRPC's unary calls, and JSON. It starts three servers on loopback, and has
 // each caller wait for its answer before it calls again. See journal/turns.md.
 package main
@@ -11,8 +13,6 @@ import (
 	"log"
 	"net/http"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -26,11 +26,11 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/rig"
 )
 
 var (
 	program = flag.String("program", "bin/tenure", "the servers' program")
-	port    = flag.Int("port", 17400, "the first of nine ports on 127.0.0.1")
 	each    = flag.Duration("each", time.Second, "how long to time each row")
 )
 
@@ -43,29 +43,20 @@ func main() {
 	}
 }
 
-func address(server, offset int) string { return fmt.Sprint("127.0.0.1:", *port+3*server+offset) }
-
 func run() error {
 	dir, err := os.MkdirTemp("", "unary")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	for i := range 3 {
-		name := fmt.Sprint("s", i)
-		server := exec.Command(*program, "serve", "--name", name, "--data-dir", filepath.Join(dir, name), "--listen", address(i, 0))
-		if err := server.Start(); err != nil {
-			return err
-		}
-		defer server.Wait()
-		defer server.Process.Kill()
+	servers, err := rig.Plan{Program: *program, Servers: 3, Dir: dir}.Found()
+	if err != nil {
+		return err
 	}
-	if out, err := exec.Command(*program, "cluster", "init", address(0, 0), address(1, 0), address(2, 0)).CombinedOutput(); err != nil {
-		return fmt.Errorf("found a cluster: %w: %s", err, out)
-	}
+	defer servers.Stop()
 	for i := 0; i < 100; i++ {
 		var l *leader
-		if l, err = enrol(i % 3); err == nil {
+		if l, err = enrol(servers[i%len(servers)].Server); err == nil {
 			return l.timeAll()
 		}
 		time.Sleep(50 * time.Millisecond)
@@ -82,12 +73,12 @@ type leader struct {
 }
 
 // enrol fails at a server that does not lead.
-func enrol(server int) (*leader, error) {
-	conn, err := grpc.NewClient(address(server, 0), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+func enrol(server rig.Server) (*leader, error) {
+	conn, err := grpc.NewClient(server.Address(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	if err != nil {
 		return nil, err
 	}
-	l := &leader{conn: conn, url: "http://" + address(server, 2), client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: mostCallers}}}
+	l := &leader{conn: conn, url: "http://" + server.HTTPAddress(), client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: mostCallers}}}
 	for i := range mostCallers {
 		name := fmt.Sprint("n", i)
 		node, err := pb.NewNodeServiceClient(conn).Register(context.Background(), &pb.RegisterRequest{Node: name})

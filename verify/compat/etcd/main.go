@@ -11,17 +11,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"flag"
-	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"net"
 	"net/url"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime"
-	"syscall"
+
+	"tenure/verify/rig"
 )
 
 var (
@@ -42,7 +38,6 @@ func main() {
 	flag.Bool("enable-v2", false, "ignored")
 	flag.Bool("client-cert-auth", false, "implied by https")
 	flag.Parse()
-	runtime.LockOSThread() // A child dies with the thread that started it.
 	log.Fatal(run())
 }
 
@@ -70,26 +65,16 @@ func run() error {
 
 // found returns the addresses at which a new cluster serves etcd's API.
 func found(advertise string) (addresses []string, err error) {
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)) // A test may start several of us.
-	init := []string{"cluster", "init", "--timeout=30s"}
-	for i := 1; i <= 3; i++ {
-		name, host := fmt.Sprint("s", i), fmt.Sprint(subnet, i)
-		addresses, init = append(addresses, host+":7379"), append(init, host+":7400")
-		server := tenure("serve", "--name", name, "--data-dir", filepath.Join(*dataDir, name),
-			"--listen", host+":7400", "--etcd-listen", host+":7379", "--etcd-advertise", advertise)
-		if err := server.Start(); err != nil {
-			return nil, err
-		}
-		go func() { log.Fatalf("%s ended: %v", name, server.Wait()) }()
+	address := func(s rig.Server) string { return s.Host + ":7379" }
+	flags := func(s rig.Server) []string {
+		return []string{"--etcd-listen", address(s), "--etcd-advertise", advertise}
 	}
-	return addresses, tenure(init...).Run()
-}
-
-func tenure(args ...string) *exec.Cmd {
-	cmd := exec.Command("tenure", args...)
-	cmd.Stdout, cmd.Stderr = os.Stderr, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return cmd
+	servers, err := rig.Plan{Program: "tenure", Servers: 3, Dir: *dataDir, Flags: flags}.Found()
+	for _, s := range servers {
+		addresses = append(addresses, address(s.Server))
+		go func() { log.Fatalf("%s ended: %v; see %s", s.Name, s.Wait(), s.Log) }()
+	}
+	return addresses, err
 }
 
 // listen ends TLS here, because a test makes certificates of its own, and Tenure takes only those of its own authority.

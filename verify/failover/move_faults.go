@@ -43,7 +43,7 @@ type moveFault struct {
 }
 
 var moveFaults = []moveFault{
-	{name: "control", first: (*move).cutOffPrimary, onlyBefore: resumingStep, control: true},
+	{name: "control", first: (*move).freezePatroni, onlyBefore: resumingStep, control: true},
 	{name: "election", first: (*move).restartLeader, harmless: true},
 	{name: "primary-dies", first: (*move).killPrimary},
 	{name: "primary-sleeps", first: (*move).freezePrimary},

@@ -26,7 +26,11 @@ func (c *clusterUpgrade) Run(ctx context.Context, p *program, o *operator.Operat
 	if c.Version == 0 {
 		c.Version, _ = before.NewestVersion()
 	}
-	if callers := o.Unscoped(ctx, before, p.Timeout); len(callers) > 0 && c.Version > before.Version {
+	var callers []string
+	if wire.RulesAt(before.Version) < wire.RulesOf10 && c.Version > before.Version {
+		callers = o.Unscoped(ctx, before, p.Timeout)
+	}
+	if len(callers) > 0 {
 		return fmt.Errorf("nothing was done: the upgrade would cut off %s, whose certificates do not say which shards or keys they are for.\n"+
 			"Issue each with the alternative name URI:tenure://prefix/PREFIX, or URI:%s. Then restart the servers in turn, so that all connect again",
 			strings.Join(callers, ", "), certs.AllShardsURI)

@@ -209,6 +209,7 @@ func TestNoCertificateIsIssuedForAllShardsUnasked(t *testing.T) {
 
 	// This is how the build before version 10 made one, whether or not it was asked for all shards.
 	reissue(t, filepath.Join(dir, "node-a"), filepath.Join(dir, "authority"), func(c *x509.Certificate) { c.URIs = nil })
+	equal(t, must(certs.Load(filepath.Join(dir, "node-a"))).Owner().Unscoped, false) // It works until it expires.
 	launch(t, nil, "certs", "issue", "node", "a", "--dir", dir).fails("does not show that this was asked for; give --prefix")
 }
 
@@ -236,6 +237,7 @@ func TestAnotherAuthoritysCertificateMustSayWhichShardsItIsFor(t *testing.T) {
 		must(describe(dir))
 		refusedWith(t, pb.Reason_UNAUTHENTICATED)(describe(unscope(dir)))
 	}
+	equal(t, c.operator().Unscoped(t.Context(), c.status(), patience), []string{"node x", "reader x"})
 	conn := must(tls.Dial("tcp", m.etcdAddress(), c.presenting(unscope(c.issueFor(certs.Etcd, "x")))))
 	defer conn.Close()
 	m.prints("a caller was refused.*role=etcd .*does not say which shards .*URI:urn:tenure:all-shards")

@@ -22,13 +22,10 @@ const (
 // However late the answer, that was read after the question was sent.
 type postmarks struct {
 	askClock func() time.Duration // Zero if there is no answer.
-	slept    int64                // What slept was when the watch began.
 
 	mu     sync.Mutex
 	origin time.Time     // The earliest, by our clock, that the watch can have begun.
 	began  time.Duration // When it began by the server's.
-	tells  bool          // A server of format 8 does not tell its clock. Its messages are allowed all the drift that there can be.
-	after  time.Duration // How long after the watch began the last message was sent.
 
 	comparing bool
 	asked     time.Time
@@ -38,7 +35,7 @@ type postmarks struct {
 
 // newPostmarks must be called before the stream is opened.
 func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
-	return &postmarks{origin: sleeplessNow(), compared: sleeplessNow(), slept: slept.Load(), askClock: func() time.Duration {
+	return &postmarks{origin: sleeplessNow(), compared: sleeplessNow(), askClock: func() time.Duration {
 		server, err := c.Server(address)
 		if err != nil {
 			return 0
@@ -48,31 +45,20 @@ func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
 	}}
 }
 
-// lost reports whether the stream must be given up, because we have been suspended and the server cannot say whether it was too.
-func (p *postmarks) lost() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return !p.tells && slept.Load() != p.slept
-}
-
 // date takes a message that has just arrived.
 func (p *postmarks) date(m *pb.WatchResponse) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, after := sleeplessNow(), time.Duration(m.SentAfterUs)*time.Microsecond
 	if clock := time.Duration(m.Server.GetClockUs()) * time.Microsecond; clock != 0 {
-		p.began, p.tells = clock-after, true
+		p.began = clock - after
 	}
-	if !p.tells {
-		p.origin = p.origin.Add((after - p.after) / driftPart)
-	}
-	if latest := now.Add(-after); latest.Before(p.origin) || !p.tells && p.after == 0 {
+	if latest := now.Add(-after); latest.Before(p.origin) {
 		p.origin = latest
 	}
-	p.after = after
 	sent := p.origin.Add(after)
 	inDoubt := now.Sub(sent) > seemsLate+min(p.roundTrip, currentFor/4) || now.Sub(p.compared) > compareEvery
-	if inDoubt && p.tells && !p.comparing && now.Sub(p.asked) >= time.Second {
+	if inDoubt && !p.comparing && now.Sub(p.asked) >= time.Second {
 		p.comparing, p.asked = true, now
 		go p.compare()
 	}

@@ -403,9 +403,6 @@ func (f *following) open(address string) *tap {
 	go func() {
 		postmarks := f.conn.newPostmarks(ctx, address)
 		again, err := f.conn.watchAt(ctx, address, request, &f.patience, func(m *pb.WatchResponse) error {
-			if postmarks.lost() {
-				return errWatchSilent
-			}
 			return tell(hearing{tap: t, message: m, sent: postmarks.date(m)})
 		})
 		_ = tell(hearing{tap: t, again: again, err: err})

@@ -200,14 +200,20 @@ func TestAWatchEndsWhenItsReachIsNarrowed(t *testing.T) {
 	})
 }
 
-// A clockless server, as one of format 8 is, says only how long its watch has lasted.
-type clockless struct {
+// A sleeper is a server on the router's own machine. Its clock stands still while that is suspended.
+type sleeper struct {
 	pb.UnimplementedLeaseServiceServer
+	pb.UnimplementedClusterServiceServer
 }
 
-func (clockless) Watch(_ *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
+func (sleeper) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
+	return &pb.Description{ClockUs: time.Now().UnixMicro()}, nil
+}
+
+func (s sleeper) Watch(_ *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
 	for began := time.Now(); ; {
-		if err := stream.Send(&pb.WatchResponse{Revision: 1, SentAfterUs: uint64(time.Since(began).Microseconds())}); err != nil {
+		d, _ := s.Describe(stream.Context(), nil)
+		if err := stream.Send(&pb.WatchResponse{Revision: 1, Server: d, SentAfterUs: uint64(time.Since(began).Microseconds())}); err != nil {
 			return err
 		}
 		select {
@@ -221,7 +227,8 @@ func (clockless) Watch(_ *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.
 func TestARouterIsCurrentAgainAfterItsServerHasSleptWithIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
-		pb.RegisterLeaseServiceServer(server, clockless{})
+		pb.RegisterLeaseServiceServer(server, sleeper{})
+		pb.RegisterClusterServiceServer(server, sleeper{})
 		go server.Serve(listener)
 		defer server.Stop()
 		dial := func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }

@@ -181,7 +181,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
 | [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | open |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
-| [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
@@ -244,6 +243,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | fixed |
 | [late-reshape-at-8](bug-late-reshape-at-8.md) | at version 8 a delayed reshape begins after a cancel that found nothing | fixed |
 | [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | fixed |
+| [old-hold-cannot-restart](bug-old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | closed: those clients are not supported |
+| [old-python-close-pages](bug-old-python-close-pages.md) | the orderly close of an old Python node counts as a death | closed: those clients are not supported |
 | [heir-of-a-paused-shard-doubts-nobody](bug-heir-of-a-paused-shard-doubts-nobody.md) | a fork won after a loss had been accepted for a paused shard | fixed |
 | [failed-grant-ends-a-doubt](bug-failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
 | [forget-ends-a-doubt](bug-forget-ends-a-doubt.md) | a former primary that had been forgotten came back undoubted | fixed |
@@ -579,7 +580,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [no-share-for-each-caller](bug-no-share-for-each-caller.md) | one certificate's valid calls cost the others their leases and writes | fixed |
 | [newcomer-with-a-blocked-port](bug-newcomer-with-a-blocked-port.md) | a newcomer that the servers could not link with was accepted, and stayed a learner | partly fixed |
 | [old-restore-takes-a-new-backup](bug-old-restore-takes-a-new-backup.md) | the `restore` of `6f57596e` accepted a later backup, and dropped its bans | fixed |
-| [old-python-close-pages](bug-old-python-close-pages.md) | the orderly close of an old Python node counts as a death | open |
 | [full-disks](bug-full-disks.md) | one node's puts filled every disk, and no server could start again | narrowed |
 | [plain-text-everywhere](bug-plain-text-everywhere.md) | an empty `--listen` served plain text on every interface | fixed |
 | [dead-nodes-use-the-limits](bug-dead-nodes-use-the-limits.md) | dead candidates, one node's candidacies or dead names shut others out for good | narrowed |

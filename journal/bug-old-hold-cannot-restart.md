@@ -1,6 +1,6 @@
 # old-hold-cannot-restart: the `hold` and the Go client of e249da6 cannot register twice under one name
 
-**Open,** until those nodes are upgraded. A model that tested e5991674 found it, in 6 of 6 runs. The `hold` of 6f57596e restarted.
+**Closed, and not fixed.** Clients from before f716d47a are no longer supported, and the test has gone. A model that tested e5991674 found it, in 6 of 6 runs. The `hold` of 6f57596e restarted.
 
 **The cause.** They send no `if_none_since`, and since format 8 a registration with none can only create a name.
 
@@ -9,4 +9,4 @@ A server could date it by when its session was opened, but only TLS shows that t
 
 **What was done.** The changelog and the page on upgrading said that such nodes need no change. They now say to upgrade them first.
 
-**The test.** `TestANodeThatGivesNoDateCanRestart` is expected to fail.
+**The test.** `TestANodeThatGivesNoDateCanRestart` was expected to fail.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lineage/lineagetest"
 )
 
 const (
@@ -243,7 +244,8 @@ func intruders(operator caller) []func(context.Context) {
 	declining.heard = func(n *pb.Notice) { go declining.bid(n, slices.Concat(n.Canvass, n.Invite), true) }
 	operator.persist(&pb.DrainRequest{Node: drained.name})
 	drained.standFor(offeredShards, false)
-	ahead.seenRevision = 1 << 60
+	status, _ := operator.persist(&pb.StatusRequest{}).reply.(*pb.StatusResponse)
+	ahead.stamp = lineagetest.Lost(status.GetClusterId(), 1<<60)
 	return []func(context.Context){unfit.beat, declining.beat, drained.beat, stranger.intrude(offeredShards), unfit.intrude(offeredShards),
 		declining.falter, declining.intrude(offeredShards), drained.intrude(slices.Concat(offeredShards, openShards)), ahead.intrude(aheadShards)}
 }

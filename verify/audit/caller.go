@@ -60,9 +60,9 @@ const (
 type caller struct {
 	*cluster
 	*links
-	name         string
-	way          way
-	seenRevision uint64 // What it claims on a session.
+	name  string
+	way   way
+	stamp []byte // What it claims on a session.
 }
 
 func newCaller(c *cluster, role, name string, way way) caller {

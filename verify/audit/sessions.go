@@ -91,7 +91,7 @@ func (c caller) exchange(to *server, requests ...proto.Message) (calls []call) {
 	defer cancel()
 	var arrivals []chan arrival
 	for _, request := range requests {
-		sent, arrived := &pb.Call{Id: s.lastID.Add(1), SeenRevision: c.seenRevision}, make(chan arrival, 1)
+		sent, arrived := &pb.Call{Id: s.lastID.Add(1), Stamp: c.stamp}, make(chan arrival, 1)
 		sent.ProtoReflect().Set(fieldFor(request), protoreflect.ValueOfMessage(request.ProtoReflect()))
 		s.waiting.Store(sent.Id, arrived)
 		message.Calls, arrivals = append(message.Calls, sent), append(arrivals, arrived)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/verify/known"
 )
 
@@ -31,21 +30,5 @@ func TestAMoveDoesNotWaitForADatabaseThatItsDemotionHasStopped(t *testing.T) {
 	c.tenure("lease", "move", "orders", "b").succeeds()
 	if b.prints("msg=leading"); time.Since(told) > 4*time.Second {
 		bug.Errorf("the move took %v", time.Since(told))
-	}
-}
-
-// These are the registrations of two processes of e249da6, which gives no date.
-func TestANodeThatGivesNoDateCanRestart(t *testing.T) {
-	c, bug := newCluster(t).founded(), known.Bug(t, "old-hold-cannot-restart")
-	for id := uint64(1); id <= 2; id++ {
-		eventually(t, "an answer", func() bool {
-			leader, _ := c.roles()
-			nodes := pb.NewNodeServiceClient(must(c.operator().Conn.Server(leader.address())))
-			_, err := nodes.Register(within(t, patience), &pb.RegisterRequest{Node: "a", RequestId: id})
-			if id == 2 && pb.RefusalOf(err).GetReason() == pb.Reason_TOO_OLD {
-				bug.Errorf("%v", err)
-			}
-			return err == nil || bug.Shown()
-		})
 	}
 }

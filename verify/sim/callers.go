@@ -128,10 +128,7 @@ func (c *caller) send(request func(incarnation uint64) *pb.Call) {
 		p = pick(c.run, c.earlier...)
 	}
 	call := request(p.Incarnation)
-	call.SeenRevision = pick(c.run, 0, c.revision)
-	if call.SeenRevision == 0 {
-		call.Stamp = c.stamp
-	}
+	call.Stamp = pick(c.run, c.stamp, nil)
 	if call.Kind().Repeat == pb.AtMostOnce {
 		c.sent = append(c.sent, sentCall{p, call})
 	}

@@ -77,9 +77,6 @@ type Call struct {
 	// incarnation ends, and every call in that name is refused until ClusterService.AcceptLoss.
 	// Unary calls and their answers carry stamps in the header tenure-stamp, in hexadecimal.
 	Stamp []byte `protobuf:"bytes,40,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// For a caller that has no stamp: the highest revision in any answer that it has had. It has the same effect, but only
-	// if the call arrives while the cluster is still behind that revision.
-	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
 	// The server that takes the call sets this for the leader, and discards whatever the caller has put here.
 	Certificate *Certificate `protobuf:"bytes,52,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The call is UNSUPPORTED unless the cluster is at this version or a later one. A server drops the fields that it does not
@@ -180,13 +177,6 @@ func (x *Call) GetStamp() []byte {
 		return x.Stamp
 	}
 	return nil
-}
-
-func (x *Call) GetSeenRevision() uint64 {
-	if x != nil {
-		return x.SeenRevision
-	}
-	return 0
 }
 
 func (x *Call) GetCertificate() *Certificate {
@@ -1744,11 +1734,10 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\x1a\x1atenure/v1/succession.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xb8\x15\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x99\x15\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
-	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x128\n" +
+	"\x05stamp\x18( \x01(\fR\x05stamp\x128\n" +
 	"\vcertificate\x184 \x01(\v2\x16.tenure.v1.CertificateR\vcertificate\x12$\n" +
 	"\rneeds_version\x18\xfa\x01 \x01(\rR\fneedsVersion\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
@@ -1805,7 +1794,7 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x11accept_shard_loss\x18H \x01(\v2!.tenure.v1.AcceptShardLossRequestH\x00R\x0facceptShardLoss\x125\n" +
 	"\arebuilt\x18I \x01(\v2\x19.tenure.v1.RebuiltRequestH\x00R\arebuilt\x125\n" +
 	"\afollows\x18J \x01(\v2\x19.tenure.v1.FollowsRequestH\x00R\afollowsB\t\n" +
-	"\arequestJ\x04\b\x1a\x10\x1b\"\x10\n" +
+	"\arequestJ\x04\b\x02\x10\x03J\x04\b\x1a\x10\x1b\"\x10\n" +
 	"\x0eConfirmRequest\"\xb7\x0e\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +

@@ -131,11 +131,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.SeenRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenRevision))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -2429,9 +2424,6 @@ func (m *Call) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
-	if m.SeenRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenRevision))
-	}
 	if vtmsg, ok := m.Request.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
@@ -3757,25 +3749,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Id |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenRevision", wireType)
-			}
-			m.SeenRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SeenRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

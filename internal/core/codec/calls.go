@@ -42,7 +42,7 @@ func emptied[T any](r *Room, place func() *T) *T {
 // Call parses a pb.Call. A renewal lasts only until the next is parsed.
 func (r *Room) Call(f Fields) *pb.Call {
 	// Which object to make depends on the request, which generated code puts last.
-	var id, seen uint64
+	var id uint64
 	var stamp []byte
 	var by *pb.Certificate
 	var c *pb.Call
@@ -50,8 +50,6 @@ func (r *Room) Call(f Fields) *pb.Call {
 		switch {
 		case f.Tag == 1<<3|Varint:
 			id = f.Number
-		case f.Tag == 2<<3|Varint:
-			seen = f.Number
 		case f.Tag == 40<<3|Sized:
 			stamp = f.Bytes()
 		case f.Tag == 52<<3|Sized:
@@ -68,7 +66,7 @@ func (r *Room) Call(f Fields) *pb.Call {
 	if c == nil {
 		c = new(pb.Call)
 	}
-	c.Id, c.SeenRevision, c.Stamp, c.Certificate = id, seen, stamp, by
+	c.Id, c.Stamp, c.Certificate = id, stamp, by
 	return c
 }
 

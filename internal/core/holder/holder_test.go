@@ -264,18 +264,6 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 	}
 }
 
-func TestCallsCarryTheHighestRevisionSeen(t *testing.T) {
-	w := warmedUp(t, 1, Config{})
-	w.hold("a", 9)
-	w.hold("b", 7)
-	op := put("k", 1)
-	w.node.Submit(w.now, op)
-	w.quiesce()
-	if op.Call.SeenRevision != 9 {
-		t.Errorf("seen_revision is %d", op.Call.SeenRevision)
-	}
-}
-
 func TestAWriteIsGivenUpAfterATTLOrTenSeconds(t *testing.T) {
 	for ttl, want := range map[time.Duration]time.Duration{4 * time.Second: 10 * time.Second, 12 * time.Second: 12 * time.Second} {
 		w := warmedUp(t, 1, Config{TTL: ttl})

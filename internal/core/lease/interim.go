@@ -56,16 +56,14 @@ type Interim struct {
 	revoking map[string]tokenSet // By node.
 	unsummed map[string]bool     // The nodes whose sums of tokens may change.
 	unknown  bool                // Anything at all.
-	revision uint64              // No higher than this.
 }
 
 func (t *Table) BeginInterim() *Interim {
-	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, unsummed: map[string]bool{}, revision: t.Revision()}
+	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, unsummed: map[string]bool{}}
 }
 
 // Foresee takes a command that is in the log, and may or may not commit. One that it does not know stops all renewals.
 func (i *Interim) Foresee(cmd *wire.Command) {
-	i.revision++
 	switch k := cmd.Kind.(type) {
 	case *wire.Command_Call:
 		i.foreseeCall(k.Call)
@@ -73,17 +71,14 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 		i.changing[k.Warn.Node] = true
 	case *wire.Command_Bar:
 		i.changing[k.Bar.Name] = true
-	case *wire.Command_AcceptLoss:
-		i.revision = max(i.revision, k.AcceptLoss.Revision)
 	case *wire.Command_Revoke:
 		i.foreseeRevocation(k.Revoke)
-	case *wire.Command_Expire:
-		i.revision += uint64(len(k.Expire.Tokens)) // Its leases are of a node that was warned, or are no longer its own.
+	case *wire.Command_Expire: // Its leases are of a node that was warned, or are no longer its own.
 	case *wire.Command_Reached, *wire.Command_Learned, *wire.Command_Reported, *wire.Command_Rebalanced, *wire.Command_EndUnconfirmed: // They bear only on the choice of a holder.
 	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
 	case *wire.Command_Remind: // Its leases are of a node that was suspected, or are no longer its own.
 	case *wire.Command_Evict: // Its nodes were suspected or have ended, and it spares any that is cleared first.
-	case *wire.Command_Step, *wire.Command_LiftEmbargo, *wire.Command_CountPauses, *wire.Command_Pin:
+	case *wire.Command_Step, *wire.Command_AcceptLoss, *wire.Command_LiftEmbargo, *wire.Command_CountPauses, *wire.Command_Pin:
 	default:
 		i.unknown = true
 	}
@@ -103,7 +98,6 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.changing[r.Register.Node] = true
 	case *pb.Call_Deregister:
 		i.changing[r.Deregister.Node] = true
-		i.revision += pb.MaxShards // As a rule. A caller that has seen more only has to wait.
 	case *pb.Call_Release:
 		i.ending[Token(r.Release.Token)] = true
 		i.unsummed[r.Release.Node] = true
@@ -111,12 +105,10 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		for token := range endedBy(r.ReleaseMany) {
 			i.ending[token] = true
 		}
-		i.revision += uint64(len(r.ReleaseMany.Shards))
 		i.unsummed[r.ReleaseMany.Node] = true
 	case *pb.Call_Acquire:
 		i.unsummed[r.Acquire.Node] = true
 	case *pb.Call_Accept:
-		i.revision += uint64(len(r.Accept.Shards))
 		i.unsummed[r.Accept.Node] = true
 	case *pb.Call_Ban: // If the name is not a node's, a namesake only has to wait.
 		i.changing[r.Ban.Name] = true
@@ -150,8 +142,6 @@ func (i *Interim) renewsFor(c *pb.Call) *Node {
 	case refusal != nil, i.unknown:
 		return nil
 	case n.Warned, i.changing[n.Name]:
-		return nil
-	case c.SeenRevision > i.revision: // Our log may have lost data.
 		return nil
 	}
 	return n

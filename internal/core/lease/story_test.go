@@ -95,7 +95,7 @@ func (s *story) play() {
 		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
 	case "keep": // NODE [token=N] [in_part=yes] [sum=N] [late=yes] [first=N [last=N]], where first makes the list complete.
 		s.say("%s: %s", s.line(), describeKept(s.office.Renew(now, s.keeping())))
-	case "interim": // [logged] RENEW-OR-KEEP [seen=N], at the follower. With logged, its log has what is proposed.
+	case "interim": // [logged] RENEW-OR-KEEP, at the follower. With logged, its log has what is proposed.
 		line := s.line()
 		answer := s.interim()
 		if s.words[0] == "keep" && answer != nil && !answer.GetHeartbeat().Kept {
@@ -226,7 +226,6 @@ func (s *story) interim() *pb.Answer {
 	if s.words[0] == "keep" {
 		call = s.keeping()
 	}
-	call.SeenRevision = s.number("seen")
 	return interim.Renew(call)
 }
 

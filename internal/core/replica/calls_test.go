@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lineage/lineagetest"
 	"tenure/verify/sim/world"
 )
 
@@ -64,7 +65,9 @@ func (s *script) repeat(every time.Duration, until world.Time, do func()) {
 func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {
 	node, answered := cmp.Or(c.options["node"], "n1"), new(false)
 	call, server := s.call(node, c), s.server(c.words[0])
-	call.SeenRevision = s.number(c.options["seen"])
+	if seen := s.number(c.options["seen"]); seen != 0 {
+		call.Stamp = lineagetest.Lost(s.Config().ClusterId, seen)
+	}
 	submit := server.Call
 	switch c.options["via"] {
 	case "session":

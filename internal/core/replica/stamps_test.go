@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lineage/lineagetest"
 )
 
 // The node would keep such a stamp in place of its evidence, and its next process would be served.
@@ -14,7 +15,7 @@ func TestARefusalThatComesBeforeTheCheckOfAStampGivesNone(t *testing.T) {
 	stood := s.askLeader(&pb.StandRequest{Node: "narrowed", Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: "billing/1"}}})
 	heartbeat := pb.CallOf(&pb.HeartbeatRequest{Node: "narrowed", Incarnation: incarnation})
 	heartbeat.Certificate = &pb.Certificate{Prefixes: []string{"kv/"}}
-	heartbeat.SeenRevision = stood.Revision + 100
+	heartbeat.Stamp = lineagetest.Lost(s.Config().ClusterId, stood.Revision+100)
 	var answer *pb.Answer
 	s.server("s1").Call(heartbeat, func(a *pb.Answer) { answer = a })
 	s.Run(time.Second)

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/verify/known"
 )
 
 func TestAShardWhoseCandidatesHaveAllDiedIsUnled(t *testing.T) {
@@ -52,17 +51,4 @@ func TestAShardWhoseCandidatesHaveAllDiedIsUnled(t *testing.T) {
 		ask(&pb.DeregisterRequest{Node: node, Incarnation: incarnation})
 	}
 	unled("after both have stopped in good order", 0)
-}
-
-// The Python package of e5991674 closes with a deregistration alone.
-func TestTheCloseOfAnOldPythonNodeIsNoDeath(t *testing.T) {
-	bug, s := known.Bug(t, "old-python-close-pages"), &script{t: t}
-	s.playAll("found s1 s2 s3")
-	incarnation := s.askLeader(&pb.RegisterRequest{Node: "n1"}).GetRegister().Incarnation
-	s.askLeader(&pb.StandRequest{Node: "n1", Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}})
-	s.askLeader(&pb.DeregisterRequest{Node: "n1", Incarnation: incarnation})
-	s.Run(70 * time.Second) // The alert waits for a minute.
-	if status := s.askLeader(&pb.StatusRequest{}).GetStatus(); status.Unled > 0 {
-		bug.Errorf("the status has %v", status.SomeUnled)
-	}
 }

@@ -5,6 +5,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
+	"tenure/internal/core/lineage/lineagetest"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
@@ -75,7 +76,7 @@ func TestAVectorRenewsOnlyWhatACallWould(t *testing.T) {
 		renewed int
 	}{
 		"a sound heartbeat":           {func(*relayTo) {}, 3},
-		"told of later history":       {func(r *relayTo) { r.heartbeat.SeenRevision = 1 << 40 }, 0},
+		"told of later history":       {func(r *relayTo) { r.heartbeat.Stamp = lineagetest.Lost("simulated", 1<<40) }, 0},
 		"with a narrowed certificate": {func(r *relayTo) { r.heartbeat.Certificate = &pb.Certificate{Prefixes: []string{"other/"}} }, 0},
 		"of a stale incarnation":      {func(r *relayTo) { r.heartbeat.GetHeartbeat().Incarnation++ }, 0},
 		"from a run with no seat":     {func(r *relayTo) { r.envelope.Run = new(uint64(77)) }, 0},

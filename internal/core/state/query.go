@@ -17,9 +17,7 @@ import (
 const maxPageBytes = 1 << 20 // With one more value of the largest size, half of the largest message.
 
 // Lacks reports whether the caller has been told of anything that has not been applied here.
-func (m *Memory) Lacks(c *pb.Call) bool {
-	return c.SeenRevision > m.Leases.Revision() || !m.Includes(c.Stamp)
-}
+func (m *Memory) Lacks(c *pb.Call) bool { return !m.Includes(c.Stamp) }
 
 // Includes is true of no stamp at all.
 func (m *Memory) Includes(stamp []byte) bool { return len(stamp) == 0 || m.Lineage.Includes(stamp) }

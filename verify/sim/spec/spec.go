@@ -263,7 +263,7 @@ func (s *Spec) tallies(call *pb.Call, a *pb.Answer) bool {
 	want := s.steps[s.stepAt(a.Revision)].heartbeat(p, r, got)
 	want.Kept = want.Kept && (got.Kept || !s.mayKeepNothing(p, r))
 	want.Notice = got.Notice // It gives no rights.
-	return a.Revision >= call.SeenRevision && bytes.Compare(a.Stamp, call.Stamp) >= 0 && proto.Equal(got, want)
+	return bytes.Compare(a.Stamp, call.Stamp) >= 0 && proto.Equal(got, want)
 }
 
 // mayWithhold reports whether there is a reason for each token that is withheld. The spec cannot see what has been proposed, only

@@ -215,9 +215,6 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.
 	}
 	call.Id = id
 	call.Stamp = t.stamp
-	if len(t.stamp) == 0 { // An upgraded cluster gives none until it has logged a command.
-		call.SeenRevision = uint64(t.seenRevision)
-	}
 	return call
 }
 

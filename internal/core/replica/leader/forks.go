@@ -25,9 +25,9 @@ func (d *desk) startsAfresh(c *pb.Call) bool {
 func (d *desk) claim(c *pb.Call) (seen uint64, ours bool) {
 	switch stamp := lineage.Stamp(c.Stamp); {
 	case len(stamp) == 0:
-		return c.SeenRevision, true
+		return 0, true
 	case stamp.IsOf(d.State.Members.Config().ClusterId):
-		return max(c.SeenRevision, stamp.Revision()), true
+		return stamp.Revision(), true
 	}
 	return 0, false
 }

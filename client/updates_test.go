@@ -203,16 +203,19 @@ func TestAWatchEndsWhenItsReachIsNarrowed(t *testing.T) {
 // A sleeper is a server on the router's own machine. Its clock stands still while that is suspended.
 type sleeper struct {
 	pb.UnimplementedLeaseServiceServer
+}
+
+type sleepersClock struct {
 	pb.UnimplementedClusterServiceServer
 }
 
-func (sleeper) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
+func (sleepersClock) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
 	return &pb.Description{ClockUs: time.Now().UnixMicro()}, nil
 }
 
-func (s sleeper) Watch(_ *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
+func (sleeper) Watch(_ *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
 	for began := time.Now(); ; {
-		d, _ := s.Describe(stream.Context(), nil)
+		d, _ := sleepersClock{}.Describe(stream.Context(), nil)
 		if err := stream.Send(&pb.WatchResponse{Revision: 1, Server: d, SentAfterUs: uint64(time.Since(began).Microseconds())}); err != nil {
 			return err
 		}
@@ -228,7 +231,7 @@ func TestARouterIsCurrentAgainAfterItsServerHasSleptWithIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
 		pb.RegisterLeaseServiceServer(server, sleeper{})
-		pb.RegisterClusterServiceServer(server, sleeper{})
+		pb.RegisterClusterServiceServer(server, sleepersClock{})
 		go server.Serve(listener)
 		defer server.Stop()
 		dial := func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }

@@ -147,6 +147,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [changed-tests](changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
 | [planted-bugs-of-version-9](planted-bugs-of-version-9.md) | why six planted bugs were no longer found | sharper stories |  |
 | [audit-of-upkeep](audit-of-upkeep.md) | the audit tries healing and upgrades behind a flag; two failures that came by chance | stands |  |
+| [digests](digests.md) | servers compare a hash of one slice of their state at a time | stands |  |
 | [one-behaviour](one-behaviour.md) | no cluster serves at version 8; its first leader raises it | stands |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |
 | [suspicions](suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |

@@ -17,5 +17,11 @@ It raises the cluster to the oldest version that it serves, and no further, so t
 
 **What went.** The branches for version 8 in the leader, the relay, the votes, the commands and the simulator's model; two fields between servers; and the writer of backup format 5.
 
+**Old clients.** A session's `seen_revision` went too, with the count of revisions that a new leader kept only to judge it, and the router's allowance for a server that tells no clock.
+The Go client of f716d47a sends that field only while it has no stamp, and its first registration gives it one.
+
+**How it is tested.** Small directories that each old program wrote are in the tree, and open in every run of the tests. Larger ones were also killed inside a reshape, with a learner and at a joint configuration, and opened whole.
+The first archive of format 9 had no floor, because its holder was stopped before it had led. The test showed that by failing, and the recorder now checks that the old program itself keeps the laggard out.
+
 **What stayed, against the first plan.** The old rules were to be gathered in one place. They are about 50 conditions of a line each, inside the commands that they change, and a stored log needs every one.
 To move them out would take a second copy of the table's commands. `lease/former.go` lists them, and no leader proposes by them.

@@ -1,4 +1,4 @@
-# The main job's load, while all servers restart together. No lease is lost. For the step from a build before version 8,
+# The main job's load, while all servers restart together. No lease is lost. For the step from a build that cannot run beside this one,
 # run that build's own lab, so that the nodes are its too:
 #   FIRST=OLD/bin/tenure THEN=$PWD/bin/tenure OLD/bin/tenure-lab run workloads/fleet/all-restart.yaml --program verify/next/then
 name: all-restart

@@ -1972,7 +1972,7 @@ type SetSparesRequest struct {
 	AtMostEvery *durationpb.Duration `protobuf:"bytes,3,opt,name=at_most_every,json=atMostEvery,proto3" json:"at_most_every,omitempty"`
 	// Forget the spares and the times. Nothing else may be given.
 	Off bool `protobuf:"varint,4,opt,name=off,proto3" json:"off,omitempty"`
-	// Optional, as in a MoveRequest: nobody has set the spares since. It needs version 9.
+	// Optional, as in a MoveRequest: nobody has set the spares since.
 	IfNoneSince   *uint64 `protobuf:"varint,5,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2463,7 +2463,7 @@ type BanRequest struct {
 	BeforeUnix int64 `protobuf:"varint,3,opt,name=before_unix,json=beforeUnix,proto3" json:"before_unix,omitempty"`
 	// Lift the ban. If there is none, the answer is NOT_FOUND.
 	Undo bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
-	// Optional, as in a MoveRequest: nobody has made or lifted a ban since. It needs version 9.
+	// Optional, as in a MoveRequest: nobody has made or lifted a ban since.
 	IfNoneSince   *uint64 `protobuf:"varint,5,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -80,7 +80,7 @@ type Call struct {
 	// The server that takes the call sets this for the leader, and discards whatever the caller has put here.
 	Certificate *Certificate `protobuf:"bytes,52,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The call is UNSUPPORTED unless the cluster is at this version or a later one. A server drops the fields that it does not
-	// know, so a call that relies on one from after version 8 should say so. A unary call has the header tenure-version.
+	// know, so a call that relies on one from after version 9 should say so. A unary call has the header tenure-version.
 	NeedsVersion uint32 `protobuf:"varint,250,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//

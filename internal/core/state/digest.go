@@ -1,9 +1,12 @@
 package state
 
 import (
-	"encoding/binary"
-	"errors"
 	"hash/crc32"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lineage"
@@ -15,11 +18,16 @@ import (
 // wire.Version, since only builds of one version compare their digests.
 var digested = []struct {
 	prefix string
-	// facts returns nil for a record that does not count.
-	facts func(key, record []byte) ([]byte, error)
+	facts  facts
 }{
-	{keyspace.KeyPrefix, wholeRecord}, {metaPrefix, wholeRecord}, {nodePrefix, factsOfNode}, {shardPrefix, factsOfShard},
+	{keyspace.KeyPrefix, wholeRecord},
+	{metaPrefix, wholeRecord},
+	{nodePrefix, fieldsOf(&wire.Node{}, "name", "incarnation", "address", "zone", "drained")},
+	{shardPrefix, fieldsOf(&wire.Shard{}, "token", "holder", "incarnation", "ttl_ns", "address")},
 }
+
+// A facts appends the part of a record that a digest covers. A record with no such part does not count, as that of a vacant shard.
+type facts func(to, record []byte) []byte
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -33,50 +41,54 @@ func Digest(r Reader, from string, bytes int) (digest *wire.Digest, next string,
 	// Two histories can reach one index, and are another matter (package lineage).
 	history, _, err := r.Get(markKey(lineage.Mark{Index: head.Applied.GetIndex()}))
 	digest = &wire.Digest{Index: head.Applied.GetIndex(), History: history, Version: wire.Version, From: []byte(from)}
-	hash := crc32.New(castagnoli)
-	hash.Write(binary.AppendUvarint(nil, head.Revision))
+	digest.Sum = crc32.Checksum(protowire.AppendVarint(nil, head.Revision), castagnoli)
+	var covered []byte
 	for _, part := range digested {
 		if err != nil || next != "" {
 			break
 		}
-		var bad error
-		var lengths []byte
 		err = r.Scan([]byte(max(from, part.prefix)), keyspace.PrefixEnd([]byte(part.prefix)), func(key, record []byte) bool {
-			var facts []byte
-			if facts, bad = part.facts(key, record); facts == nil {
-				return bad == nil
-			}
-			if bytes <= 0 {
+			covered = part.facts(covered[:0], record)
+			switch {
+			case len(covered) == 0:
+			case bytes <= 0:
 				next = string(key)
-				return false
+			default:
+				covered = protowire.AppendBytes(protowire.AppendVarint(covered, uint64(len(covered))), key)
+				digest.Sum = crc32.Update(digest.Sum, castagnoli, covered)
+				bytes -= len(covered)
 			}
-			lengths = binary.AppendUvarint(binary.AppendUvarint(lengths[:0], uint64(len(key))), uint64(len(facts)))
-			hash.Write(lengths)
-			hash.Write(key)
-			hash.Write(facts)
-			bytes -= len(key) + len(facts)
-			return true
+			return next == ""
 		})
-		err = errors.Join(err, bad)
 	}
-	digest.Sum = hash.Sum32()
 	return digest, next, err
 }
 
-func wholeRecord(_, record []byte) ([]byte, error) { return record, nil }
+func wholeRecord(to, record []byte) []byte { return append(to, record...) }
 
-func factsOfNode(key, record []byte) ([]byte, error) {
-	n := &wire.Node{}
-	if err := decode(key, record, n); err != nil {
-		return nil, err
+// fieldsOf picks fields from an encoded record that has the first of them. To decode it would make garbage,
+// for which the leader's loop would pay.
+func fieldsOf(m proto.Message, names ...protoreflect.Name) facts {
+	var numbers []protowire.Number
+	for _, name := range names {
+		numbers = append(numbers, m.ProtoReflect().Descriptor().Fields().ByName(name).Number())
 	}
-	return wire.Encode(&wire.Node{Name: n.Name, Incarnation: n.Incarnation, Address: n.Address, Zone: n.Zone, Drained: n.Drained}), nil
-}
-
-func factsOfShard(key, record []byte) ([]byte, error) {
-	s := &wire.Shard{}
-	if err := decode(key, record, s); err != nil || s.Token == 0 {
-		return nil, err
+	return func(to, record []byte) []byte {
+		picked, counts := to, false
+		for len(record) > 0 {
+			number, _, size := protowire.ConsumeField(record)
+			if size < 0 {
+				return append(to, record...) // It is damaged, and so will differ.
+			}
+			if slices.Contains(numbers, number) {
+				picked = append(picked, record[:size]...)
+			}
+			counts = counts || number == numbers[0]
+			record = record[size:]
+		}
+		if !counts {
+			return to
+		}
+		return picked
 	}
-	return wire.Encode(&wire.Shard{Holder: s.Holder, Token: s.Token, Incarnation: s.Incarnation, TtlNs: s.TtlNs, Address: s.Address}), nil
 }

@@ -38,7 +38,7 @@ func TestTheSlicesOfADigestCoverWhatCallersCanBeToldAndNoMore(t *testing.T) {
 	}
 	shard.MovedAt++
 	node.DrainedAt++
-	if differs("sa", wire.Encode(shard)) || differs("nn1", wire.Encode(node)) || differs("sb", wire.Encode(&wire.Shard{Name: "b"})) {
+	if differs("sa", wire.Encode(shard)) || differs("nn1", wire.Encode(node)) || differs("sb", wire.Encode(&wire.Shard{Name: "b", Address: "left over"})) {
 		t.Error("it covers what two builds may have written differently")
 	}
 	shard.Token++

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/hugepages"
@@ -40,6 +41,26 @@ func BenchmarkStart(b *testing.B) {
 			b.Fatalf("it has %d leases", m.Leases.Leases())
 		}
 		disktest.Must(b, s.Close())
+	}
+}
+
+// BenchmarkDigest hashes the largest fleet's store, one slice at a time.
+func BenchmarkDigest(b *testing.B) {
+	s, err := Create(disktest.On(vfs.Default), b.TempDir()+"/state")
+	disktest.Must(b, err)
+	defer s.Close()
+	disktest.Must(b, s.Update(func(w state.Writer) error {
+		storeFleet(w)
+		return state.Found(w, &pb.Configuration{ClusterId: "bench", Number: 1})
+	}))
+	disktest.Must(b, s.Flush())
+	b.ReportAllocs()
+	from := ""
+	for b.Loop() {
+		view := s.View()
+		_, from, err = state.Digest(view, from, comparison.SliceBytes)
+		disktest.Must(b, err)
+		view.Close()
 	}
 }
 

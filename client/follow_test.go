@@ -127,7 +127,8 @@ func (s *stage) serve(name string, stream grpc.ServerStream) error {
 		}
 		return pb.Refuse(pb.Reason_TOO_OLD, "overtaken since %d", *request.IfNoneSince)
 	case strings.HasSuffix(method, "Watch"):
-		for !expired() && stream.SendMsg(&pb.WatchResponse{Revision: 1}) == nil {
+		began := time.Now()
+		for !expired() && stream.SendMsg(&pb.WatchResponse{Revision: 1, SentAfterUs: uint64(time.Since(began).Microseconds())}) == nil {
 			time.Sleep(500 * time.Millisecond)
 		}
 		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "expired")

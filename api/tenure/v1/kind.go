@@ -56,7 +56,7 @@ func (c *Call) Kind() Kind {
 		if r.Quorum.GetNode() != "" {
 			by = ByNode
 		}
-		return Kind{Grants, 1 + len(r.Quorum.GetShards())/4, by, Idempotent, Dated}
+		return Kind{Grants, 1 + len(r.Quorum.GetShards())/4, by, Idempotent, Logged | Dated}
 	case *Call_Follows: // A token says for which marks it speaks, however late it comes.
 		return Kind{Grants, 1 + len(r.Follows.GetShards())/8, ByNode, AtMostOnce, Logged}
 	case *Call_AcceptShardLoss:

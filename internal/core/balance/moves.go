@@ -9,6 +9,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
 	"tenure/internal/core/queue"
+	"tenure/internal/core/succession"
 )
 
 const (
@@ -69,7 +70,7 @@ type move struct {
 	again mono.Instant   // When its notices are next to be sent.
 	owing []lease.NodeID // Those who have yet to answer.
 
-	mark, position uint64
+	mark, position succession.Position
 	marked         bool
 	asked          int
 }
@@ -266,7 +267,8 @@ func (mv *mover) bid(now mono.Instant, n lease.NodeID, bids []*pb.BidRequest_Bid
 	for _, answer := range bids {
 		m := mv.byShard[mv.office.ShardNamed(answer.Shard)]
 		if m != nil && m.awaits(n, answer) {
-			m.take(now, n, answer)
+			position, mayWin := mv.chooser.Standing(m.shard, n, answer)
+			m.take(now, n, position, mayWin, answer.CanvassedAt == 0)
 			mv.noteCheck(now, m)
 		}
 	}
@@ -287,23 +289,25 @@ func (m *move) awaits(n lease.NodeID, answer *pb.BidRequest_Bid) bool {
 	return m.phase == checking && slices.Contains(m.owing, n) && !outdated
 }
 
-// take does without the position of a third node that declines. It cannot do without the holder's, since standbys may all lag alike.
-func (m *move) take(now mono.Instant, n lease.NodeID, answer *pb.BidRequest_Bid) {
+// take does without the position of a third node that could not be chosen. It cannot do without the holder's, since standbys may all lag alike.
+func (m *move) take(now mono.Instant, n lease.NodeID, position succession.Position, mayWin, keepsNone bool) {
 	m.owing = slices.DeleteFunc(m.owing, func(o lease.NodeID) bool { return o == n })
 	switch {
-	case n == m.to && answer.Decline:
+	case n == m.to && !mayWin:
 		m.phase = failed
 	case n == m.to:
-		m.position = answer.Position
-		m.marked = m.marked || answer.CanvassedAt == 0 // A replica that keeps no position cannot lag.
+		m.position = position
+		m.marked = m.marked || keepsNone // A replica that keeps no position cannot lag.
 		m.asked++
-	case !answer.Decline:
-		m.mark = max(m.mark, answer.Position)
+	case mayWin:
+		if m.mark.Below(position) {
+			m.mark = position
+		}
 		m.marked = m.marked || n == m.from
 	}
 	switch {
 	case m.phase == failed, len(m.owing) > 0:
-	case m.marked && m.position >= m.mark:
+	case m.marked && !m.position.Below(m.mark):
 		m.phase, m.again, m.until = yielding, now, now.Add(yieldWithin)
 	case m.marked && m.asked < timesAsked:
 		m.owing, m.again = append(m.owing, m.to), now.Add(askEvery)

@@ -23,7 +23,7 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	}
 	switch k := cmd.Kind.(type) {
 	case *wire.Command_Call:
-		return t.applyCall(now, k.Call)
+		return t.applyCall(now, k.Call, cmd.Choices)
 	case *wire.Command_Expire:
 		t.expire(now, k.Expire)
 	case *wire.Command_Suspect:
@@ -40,6 +40,8 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.reached(k.Reached)
 	case *wire.Command_Learned:
 		t.learned(k.Learned)
+	case *wire.Command_Reported:
+		t.reported(k.Reported)
 	case *wire.Command_Rebalanced:
 		t.rebalanced(k.Rebalanced)
 	case *wire.Command_CountPauses:
@@ -64,7 +66,7 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	return nil
 }
 
-func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
+func (t *Table) applyCall(now mono.Instant, c *pb.Call, chosen choices) *pb.Answer {
 	var refusal *pb.Refusal
 	switch r := c.Request.(type) {
 	case *pb.Call_Put:
@@ -79,9 +81,9 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		}
 		return &pb.Answer{Response: &pb.Answer_Register{Register: t.register(now, r.Register, c.Within())}}
 	case *pb.Call_Acquire:
-		return t.acquire(now, r.Acquire)
+		return t.acquire(now, r.Acquire, chosen)
 	case *pb.Call_Accept:
-		return t.accept(now, r.Accept)
+		return t.accept(now, r.Accept, chosen)
 	case *pb.Call_ReleaseMany:
 		return t.releaseMany(now, r.ReleaseMany)
 	case *pb.Call_Rebalance:
@@ -100,6 +102,14 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		}
 	case *pb.Call_Move:
 		refusal = t.move(r.Move)
+	case *pb.Call_AcceptShardLoss:
+		return t.nameHeirs(r.AcceptShardLoss)
+	case *pb.Call_Rebuilt:
+		return t.rebuilt(r.Rebuilt)
+	case *pb.Call_Follows:
+		refusal = t.follows(r.Follows)
+	case *pb.Call_Policy:
+		refusal = t.setPolicy(r.Policy)
 	case *pb.Call_Pause:
 		refusal = t.pause(now, r.Pause)
 	case *pb.Call_Resume:
@@ -132,20 +142,16 @@ func (t *Table) use(id ShardID) ShardID {
 	if s := t.Shard(id); s.unused() {
 		t.editShard(id).movedAt = t.date()
 		s.Retired = t.Retired(s.Name)
-		if s.succession && s.absent() { // Another server may have removed it meanwhile.
+		if s.absent() { // Another server may have removed it meanwhile.
 			t.setSuccession(id, nil)
+			t.replaceRecord(id, nil)
+			s.incarnation = 0
 		}
 		if s.failover == 0 {
 			s.failover = t.history.RefOf(s.Name)
 		}
 	}
 	return id
-}
-
-// RepeatsHandover reports whether a move would turn the planned one for which the shard has been released into one that accepts a loss.
-func (t *Table) RepeatsHandover(r *pb.MoveRequest) bool {
-	s := t.Shard(t.ShardNamed(r.Shard))
-	return r.AcceptLoss == nil && s.Token == 0 && s.Successor != 0 && s.handedOver && t.name(s.Successor) == r.Node && !overtaken(r.IfNoneSince, s.movedAt)
 }
 
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
@@ -173,12 +179,27 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	return nil
 }
 
-// acceptsLoss goes by the shard only for a caller that does not say.
+// acceptsLoss goes by the shard only in the logs of leaders that left the field as it came.
 func acceptsLoss(r *pb.MoveRequest, s *Shard) bool {
 	if r.AcceptLoss != nil {
 		return *r.AcceptLoss
 	}
 	return s.Token == 0 || s.revoked
+}
+
+// nameHeirs is a move that accepts the loss for each of the shards that has not changed since the request's date.
+func (t *Table) nameHeirs(r *pb.AcceptShardLossRequest) *pb.Answer {
+	heirs := make([]string, len(r.Shards))
+	for i, id := range t.ShardsNamed(r.Shards[:min(len(r.Shards), len(r.Heirs))]) {
+		s, n := t.Shard(id), t.NodeNamed(r.Heirs[i])
+		if s.Vacant() && n != nil && s.Candidate(n.ID) != nil && !overtaken(r.IfNoneSince, t.dateForMove(s)) {
+			t.editShard(id).Successor = n.ID
+			s.handedOver = false
+			s.movedAt = t.date()
+		}
+		heirs[i] = t.name(s.Heir())
+	}
+	return &pb.Answer{Response: &pb.Answer_AcceptShardLoss{AcceptShardLoss: &pb.AcceptShardLossResponse{Heirs: heirs}}}
 }
 
 func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {

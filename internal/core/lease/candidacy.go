@@ -28,6 +28,9 @@ func (s *Shard) Candidate(n NodeID) *Candidate {
 	return nil
 }
 
+// Has reports whether the node stands for the shard, or is kept for it.
+func (s *Shard) Has(n NodeID) bool { return s.entry(n) >= 0 }
+
 // ByName orders candidates in the same way on every server.
 func (t *Table) ByName(a, b Candidate) int { return cmp.Compare(t.name(a.Node), t.name(b.Node)) }
 
@@ -75,12 +78,21 @@ func (t *Table) change(n *Node, r *pb.StandRequest) *pb.Refusal {
 	for _, c := range r.Candidacies {
 		id := t.useShard(c.Shard)
 		s := t.touch(id)
+		rejoins := s.entry(n.ID) < 0 && t.Record(id).Quorum.Has(n.Name) // Its replica may have been deleted and made again.
 		if slot, asKept := t.enter(n, id, c); !asKept {
 			t.editPage(n, slot)
+		}
+		if rejoins {
+			t.noteReplicaRestart(id, n)
 		}
 		if s.Candidate(n.ID) == nil {
 			t.swapSlots(n, s.entries()[s.entry(n.ID)].slot, int32(len(n.Stands)))
 			t.standUp(n, id)
+		}
+	}
+	for _, id := range t.ShardsNamed(r.Restarted) {
+		if t.Shard(id).entry(n.ID) >= 0 || t.Shard(id).Holder == n.ID {
+			t.noteReplicaRestart(id, n)
 		}
 	}
 	return nil
@@ -101,11 +113,11 @@ func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) (slot int32, asKept 
 	}
 	candidate := &s.entries()[place]
 	next := Candidate{Node: n.ID, Priority: c.Priority, Unfit: c.Unfit, bounded: c.MaxLag != nil, slot: candidate.slot}
-	asKept = asKept && *candidate == next && (!next.bounded || t.bounds.maxLags[candidacy{id, n.ID}] == *c.MaxLag)
+	asKept = asKept && *candidate == next && (!next.bounded || t.maxLags[candidacy{id, n.ID}] == *c.MaxLag)
 	*candidate = next
-	delete(t.bounds.maxLags, candidacy{id, n.ID})
+	delete(t.maxLags, candidacy{id, n.ID})
 	if candidate.bounded {
-		t.bounds.maxLags[candidacy{id, n.ID}] = *c.MaxLag
+		t.maxLags[candidacy{id, n.ID}] = *c.MaxLag
 	}
 	return candidate.slot, asKept
 }
@@ -116,7 +128,7 @@ func (t *Table) describeCandidacy(n *Node, id ShardID, into *pb.Candidacy) {
 	c := s.entries()[s.entry(n.ID)]
 	into.Shard, into.Priority, into.Unfit, into.MaxLag = s.Name, c.Priority, c.Unfit, nil
 	if c.bounded {
-		into.MaxLag = new(t.bounds.maxLags[candidacy{id, n.ID}])
+		into.MaxLag = new(t.maxLags[candidacy{id, n.ID}])
 	}
 }
 
@@ -173,9 +185,9 @@ func (t *Table) endPrivileges(id ShardID, n *Node) {
 	}
 }
 
-// noteCandidate takes one that has come or gone. That is no news of a shard that has a holder, unless it changes the shard's Bound or may be doubted.
+// noteCandidate takes one that has come or gone. That is no news of a shard that has a holder, unless it changes the shard's bound, or the shard has a record.
 func (t *Table) noteCandidate(id ShardID, c Candidate) {
-	if t.Shard(id).Token == 0 || c.bounded || len(t.Succession(id).GetDoubts()) > 0 {
+	if t.Shard(id).Token == 0 || c.bounded || t.Shard(id).known || t.Record(id).Marked() {
 		t.touch(id)
 	}
 }
@@ -208,8 +220,9 @@ func (t *Table) dropLast(n *Node) {
 	s.kept--
 	n.keptStands--
 	t.candidacies--
-	delete(t.bounds.maxLags, candidacy{id, n.ID})
+	delete(t.maxLags, candidacy{id, n.ID})
 	t.editPage(n, int32(slot))
+	t.remember(id, n)
 }
 
 func (t *Table) swapSlots(n *Node, a, b int32) {

@@ -25,7 +25,12 @@ type Changes struct {
 	Bars        []BarChange
 	Retirements []Retirement
 	// Nil if unchanged.
-	Pauses *wire.Pauses
+	Pauses   *wire.Pauses
+	Policies *wire.Policies
+	// In order.
+	Records []RecordChange
+	// The shards of which a replica has restarted under a running node.
+	Restarted []ShardID
 	// Every change of holder, in order.
 	Holders []HolderChange
 	// The nodes that have registered again, and whose shards that has not touched.
@@ -46,7 +51,7 @@ type ShardRecord struct {
 
 // RecordOf uses s as its room, and keeps no reference to it.
 func RecordOf(s *wire.Shard) ShardRecord {
-	r := ShardRecord{s.Name, s.Holder, s.Address, s.Token, s.Incarnation, s.RequestId, s.MovedAt, s.TtlNs, nil}
+	r := ShardRecord{s.Name, s.Holder, s.Address, s.Token, s.Incarnation | s.LastToken, s.RequestId, s.MovedAt, s.TtlNs, nil}
 	if new(ShardRecord).Expand(s).SizeVT() > 0 {
 		r.whole = proto.CloneOf(r.Expand(s))
 	}
@@ -60,6 +65,9 @@ func (r *ShardRecord) Expand(room *wire.Shard) *wire.Shard {
 	}
 	room.Name, room.Holder, room.Address = r.Name, r.holder, r.address
 	room.Token, room.Incarnation, room.RequestId, room.MovedAt, room.TtlNs = r.token, r.incarnation, r.request, r.movedAt, r.ttl
+	if room.LastToken = 0; r.token == 0 {
+		room.Incarnation, room.LastToken = 0, r.incarnation
+	}
 	return room
 }
 
@@ -100,6 +108,7 @@ func (t *Table) TakeChanges() Changes {
 			t.history.Departed(s.Name, s.failover)
 			t.departed.note(s.Name, s.movedAt)
 			delete(t.successions, touch.Shard)
+			t.replaceRecord(touch.Shard, nil)
 			t.removeShard(touch.Shard)
 		case s.dirty && s.plain():
 			if s.Holder != holder {
@@ -115,6 +124,7 @@ func (t *Table) TakeChanges() Changes {
 		s.touched = 0
 	}
 	c.Pages = append(c.Pages, t.takePages()...)
+	c.Records = t.changes.Records
 	c.Touched = slices.Clone(t.touched)
 	t.changes = Changes{Holders: c.Holders[len(c.Holders):]} // The next update has the rest of the block.
 	c.Holders = slices.Clip(c.Holders)
@@ -130,7 +140,7 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 		*r = wire.Shard{
 			Successor: t.name(s.Successor), Revoked: s.revoked, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
 			OnlyKept: s.unused() && s.kept > 0, PinnedTo: t.pinnedName(id), Retired: s.Retired, HandedOver: s.handedOver && s.Successor != 0,
-			Succession: t.Succession(id),
+			Succession: t.successions[id], Late: s.late && !t.successions[id].GetLate() && t.rules >= wire.RulesOf10,
 		}
 	}
 	var common ShardRecord
@@ -140,7 +150,7 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 
 // plain reports whether the shard's record has only the fields of a ShardRecord.
 func (s *Shard) plain() bool {
-	return s.Successor == 0 && !s.revoked && !s.deserted && s.LeftBy == 0 && !s.known && !s.unused() && !s.pinned && !s.Retired && !s.succession
+	return s.Successor == 0 && !s.revoked && !s.deserted && s.LeftBy == 0 && !s.unused() && !s.pinned && !s.Retired && !s.format9
 }
 
 func (r *ShardRecord) set(s *Shard, holder string) {

@@ -66,7 +66,7 @@ func (t *Table) bequeath(n *Node) {
 	for _, id := range slices.Sorted(maps.Keys(n.knows)) {
 		var k lastKnown
 		if s := t.editShard(id); len(s.Candidates) > 0 {
-			k = t.bounds.known[id]
+			k = t.known[id]
 			// By name, since the candidates are in another order on a server that has restarted.
 			k.node = slices.MinFunc(s.Candidates, t.ByName).Node
 		}

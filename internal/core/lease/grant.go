@@ -51,7 +51,7 @@ func (o *Office) MayRecord(r *pb.AcquireRequest) bool {
 	return o.Unrecorded(r) && !o.ends(o.Shard(o.ShardNamed(r.Shard)).Token)
 }
 
-func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
+func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest, chosen choices) *pb.Answer {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	if refusal != nil {
 		return refusal.Answer()
@@ -68,11 +68,12 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if s.heldBy(n) || n.suspected() {
 		return nil // The Office renews the lease, or clears the node and proposes this again.
 	}
-	return granted(t.grant(now, t.useShard(r.Shard), n, r))
+	return granted(t.grant(now, t.useShard(r.Shard), n, r, chosen.take(r.Shard)))
 }
 
 // grant gives a vacant shard to a node, under the present revision.
-func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest) Token {
+func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest, choice *wire.Choice) Token {
+	t.recordGrant(id, n, t.Shard(id).Successor == n.ID && !t.Shard(id).handedOver, choice)
 	t.unmarkLeft(id)
 	if !t.Paused(t.Shard(id)) || t.rules < wire.RulesOf9 { // Otherwise the pin is needed again if the promotion fails.
 		t.pin(id, nil)
@@ -83,9 +84,6 @@ func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireReques
 	s.ttl = r.Ttl.AsDuration()
 	s.address = n.Address
 	s.request = r.RequestId
-	accepted := s.Successor == n.ID && !s.handedOver
-	t.overrule(id, accepted)
-	t.succeed(id, n, accepted)
 	s.Successor = 0
 	s.extend(now)
 	n.GrantedAt = now
@@ -98,7 +96,7 @@ func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireReques
 
 // accept grants those of the shards that an acquire would win, if they have candidates. It renews
 // nothing: a holder counts from the first copy that it sent, which was before any copy was granted.
-func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
+func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest, chosen choices) *pb.Answer {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	if refusal != nil {
 		return refusal.Answer()
@@ -109,12 +107,12 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 	ids := t.ShardsNamed(r.Shards)
 	t.prefetchFailovers(ids)
 	for i, id := range ids {
-		switch s := t.Shard(id); {
+		switch s, choice := t.Shard(id), chosen.take(r.Shards[i]); {
 		case s.wonBy(n, r):
 			tokens[i] = uint64(s.Token)
 		case s.Token == 0 && len(s.Candidates) > 0 && !n.suspected() && t.refuseAcquire(n, s, terms) == nil:
 			t.revision++
-			tokens[i] = uint64(t.grant(now, id, n, terms))
+			tokens[i] = uint64(t.grant(now, id, n, terms, choice))
 		}
 	}
 	return &pb.Answer{Response: &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: tokens}}}
@@ -160,8 +158,11 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 		t.editNode(n).SpentAcquire = s.request
 	}
 	failover := t.noteEnd(n, s, how)
-	t.bequeathFloor(id, s.Token, how)
+	t.recordEnd(id, how)
 	t.drop(id)
+	if s.entry(n.ID) < 0 {
+		t.remember(id, n)
+	}
 	s.failover = failover
 	t.pinVacated(id, n, how)
 	s.LastHolder = n.ID
@@ -204,8 +205,12 @@ func (t *Table) drop(id ShardID) {
 	n.Held = n.Held[:len(n.Held)-1]
 	t.glances[n.ID].Held--
 	t.tokens.remove(s.Token)
+	lastToken := s.Token
 	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known,
-		handedOver: s.handedOver, succession: s.succession, pinned: s.pinned, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
+		handedOver: s.handedOver, format9: s.format9, pinned: s.pinned, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
+	if t.rules >= wire.RulesOf10 {
+		s.incarnation = Incarnation(lastToken)
+	}
 }
 
 // enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.

@@ -98,6 +98,8 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		Prefixes:            within,
 		Unconfirmed:         unconfirmed,
 		CutShort:            n.CutShort,
+		Generation:          r.Generation,
+		GenerationSince:     n.generationSince(r),
 	}
 	t.noteKept(n)
 	n.tokenSum = 0

@@ -112,7 +112,7 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.unsummed[r.Accept.Node] = true
 	case *pb.Call_Ban: // If the name is not a node's, a namesake only has to wait.
 		i.changing[r.Ban.Name] = true
-	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
+	case *pb.Call_Revoke, *pb.Call_Quorum: // The leader answers these by way of its own commands.
 	case *pb.Call_Forget: // As an Evict.
 	case *pb.Call_Policy, *pb.Call_AcceptShardLoss, *pb.Call_Rebuilt, *pb.Call_Follows:
 	case *pb.Call_Pause, *pb.Call_Resume, *pb.Call_Retire, *pb.Call_Keyspace:

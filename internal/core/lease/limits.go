@@ -13,7 +13,7 @@ const (
 	maxNodes       = 1 << 17       // Ten times a fleet of 12,000.
 	maxShards      = 1 << 22       // Three times that fleet's 1.2 million; about 2 GB with the longest names.
 	maxCandidacies = 4 * maxShards // At 20 bytes each, 340 MB.
-	maxCandidates  = 64            // For one shard, which bounds its canvass. No database keeps so many replicas.
+	maxCandidates  = pb.MaxCandidates
 	// One node's leases, and likewise its candidacies: more than all of Harrowgate's shards. It bounds the command that
 	// ends an incarnation, and what one certificate can take of the table.
 	maxShare = maxShards / 32

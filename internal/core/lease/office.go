@@ -36,8 +36,8 @@ type Office struct {
 	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
 	draining  map[drainee]int // Drains, which hold up grants.
 	moving    map[string]int  // Moves, likewise.
-	flooring  map[Token]int   // The leases whose floors are on their way.
-	reaching  int             // Positions.
+	reporting map[Token]int   // The leases whose holders' last words are on their way.
+	measuring int             // Measurements, likewise.
 	barring   map[string]int
 	keeping   map[string]int // Retirements that keep a shard's metadata.
 	arriving  spellings      // Of registrations.
@@ -76,7 +76,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office.warning = map[string]int{}
 	t.office.draining = map[drainee]int{}
 	t.office.moving = map[string]int{}
-	t.office.flooring = map[Token]int{}
+	t.office.reporting = map[Token]int{}
 	t.office.barring = map[string]int{}
 	t.office.keeping = map[string]int{}
 	t.office.arriving = spellings{}
@@ -152,6 +152,10 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		}
 	case call.GetMove() != nil:
 		add(o.moving, call.GetMove().Shard, by)
+	case call.GetAcceptShardLoss() != nil:
+		for _, shard := range call.GetAcceptShardLoss().Shards {
+			add(o.moving, shard, by)
+		}
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetBar() != nil:
@@ -169,11 +173,13 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	case cmd.GetEndUnconfirmed() != nil:
 		o.endingOverdue += by
 	case cmd.GetReached() != nil:
-		o.reaching += by * len(cmd.GetReached().Shards)
+		o.measuring += by * len(cmd.GetReached().Shards)
+	case cmd.GetReported() != nil:
+		o.countReports(cmd.GetReported(), by)
 	case cmd.GetLearned() != nil:
 		for _, news := range cmd.GetLearned().Shards {
 			if news.Floor > 0 {
-				add(o.flooring, Token(news.Token), by)
+				add(o.reporting, Token(news.Token), by)
 			}
 		}
 	case cmd.GetWarn() != nil:

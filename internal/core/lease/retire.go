@@ -171,6 +171,7 @@ func (t *Table) dropKnownOfRetired(id ShardID) {
 	if t.Shard(id).known && t.rules >= wire.RulesOf9 {
 		t.editShard(id)
 		t.setKnown(id, lastKnown{})
+		t.replaceRecord(id, nil)
 	}
 }
 

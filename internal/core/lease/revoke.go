@@ -43,7 +43,7 @@ func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 		if m.Late {
 			s.Successor = 0 // As when the holder dies.
 		}
-		if m.Late && t.rules >= wire.RulesOf9 {
+		if m.Late && t.rules == wire.RulesOf9 {
 			t.editSuccession(id, func(next *wire.Succession) { next.Late = true })
 		}
 	}

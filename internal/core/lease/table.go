@@ -27,6 +27,7 @@
 package lease
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -90,7 +91,7 @@ type Node struct {
 	company     int          // The most candidates that any of its shards has had.
 }
 
-// A Shard is in the Table while it has a holder or a candidate, has been left (left.go), has a known position (known.go) or is pinned (pause.go).
+// A Shard is in the Table while it has a holder or a candidate, has been left (left.go), has a lasting record (records.go) or is pinned (pause.go).
 // Kept candidacies leave it there too, unused (kept.go).
 // Other packages only read it. Its fields are in an order that makes it just three cache lines.
 type Shard struct {
@@ -102,7 +103,7 @@ type Shard struct {
 	LastHolder NodeID // While vacant. Like Ending and Continuous, it is not replicated.
 	Candidates []Candidate
 
-	incarnation Incarnation
+	incarnation Incarnation // While the shard is vacant, this is its LastToken.
 	ttl         time.Duration
 	address     string
 	request     uint64
@@ -113,10 +114,10 @@ type Shard struct {
 	dirty       bool          // Its record has changed.
 	revoked     bool
 	deserted    bool  // A candidate has withdrawn while the holder was drained.
-	known       bool  // It has a known position.
+	known       bool  // It has a record that keeps it in the table.
 	pinned      bool  // To its last holder.
 	handedOver  bool  // The move to its Successor accepts no loss. It means nothing without one.
-	succession  bool  // It has one.
+	format9     bool  // It has a record of that format.
 	late        bool  // It was revoked for its holder's lateness. Before version 9 that is not stored.
 	kept        uint8 // Candidacies. See kept.go.
 
@@ -159,9 +160,12 @@ type Table struct {
 	nodeIndex
 	shardIndex
 	tokens  liveTokens
-	bounds  bounds
+	records records
+	maxLags map[candidacy]uint64
 	returns returns // Not replicated.
 
+	policies    *wire.Policies // Never changed in place.
+	known       map[ShardID]lastKnown
 	successions map[ShardID]*wire.Succession
 	candidacies int
 	revoked     int // Of the leases.
@@ -192,7 +196,9 @@ func NewTable(head *wire.Head) *Table {
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, spelt: spellings{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},
 		tokens:     newLiveTokens(),
-		bounds:     bounds{map[candidacy]uint64{}, map[ShardID]lastKnown{}},
+		records:    records{paid: map[string]int{}},
+		maxLags:    map[candidacy]uint64{},
+		known:      map[ShardID]lastKnown{},
 		returns:    returns{restarting: map[NodeID]bool{}},
 		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
 		orders:     head.GetOrders(),
@@ -234,6 +240,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 		t.markLeft(id, n)
 	}
 	if record.Token == 0 {
+		s.incarnation = Incarnation(record.LastToken)
 		return true
 	}
 	n := t.NodeNamed(record.Holder)
@@ -248,7 +255,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	}
 	s.request = record.RequestId
 	s.deserted = record.Deserted
-	s.late = record.Succession.GetLate()
+	s.late = record.Late || record.Succession.GetLate()
 	if record.Revoked {
 		t.markRevoked(n, s)
 	}
@@ -345,6 +352,9 @@ func (s *Shard) unused() bool {
 
 // Vacant reports whether the shard is waiting for a holder.
 func (s *Shard) Vacant() bool { return s.Token == 0 && len(s.Candidates) > 0 && !s.Retired }
+
+// LastToken is that of the shard's lease, or of its last. It is zero if the table has had the shard only since, or that ended before version 10.
+func (s *Shard) LastToken() Token { return cmp.Or(s.Token, Token(s.incarnation)) }
 
 // Revoked reports whether the shard's lease is being waited out.
 func (s *Shard) Revoked() bool { return s.revoked }

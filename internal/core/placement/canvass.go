@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 )
 
 const (
@@ -27,17 +28,17 @@ type vacancy struct {
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
-	spurned  bool
-	obstacle obstacle // Why its last canvass led to no invitation.
+	spurned     bool
+	obstacle    obstacle // Why its last canvass led to no invitation.
+	heardHolder bool     // The last holder's offer has been logged.
 
 	room [3]bid // For the usual number of bids.
 
-	lastHolder string // The table forgets that at the grant.
-
-	ended     lease.Token  // That of the last lease, if it ended in this term.
-	awaited   lease.NodeID // Whom the obstacle is about.
+	ended     lease.Token         // That of the last lease, if it ended in this term.
+	awaited   lease.NodeID        // Whom the obstacle is about.
+	verdict   *succession.Verdict // The rule's, if that is the obstacle.
 	decliners map[lease.NodeID]declineRun
-	lastBids  *[]bid // Those of the last canvass that led to no invitation. They are kept only to be shown.
+	lastBids  *[]bid // Those of the last canvass that led to no invitation. They are shown, and an heir is chosen from them.
 	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -45,21 +46,12 @@ type vacancy struct {
 
 // A bid is one candidate's part in one canvass.
 type bid struct {
-	position   uint64
-	parted     uint64 // If it is doubted, up to where it is known to have the shard's history.
+	reading    succession.Reading
 	node       lease.NodeID
 	stage      stage
-	bidden     bool // It has made an offer. An heir is invited without one.
-	doubted    bool // Its position may be in a history that was given up...
-	sure       bool // ...but is seen not to be...
-	disputed   bool // ...or it cannot be chosen...
-	abandoned  bool // ...and one that is behind it can.
+	bidden     bool // It has made an offer.
 	refreshing bool // It has answered, and has been asked again while another is waited for.
-	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
 	missedOnce bool // It has been invited again because it did not answer.
-
-	hasEveryWrite bool // It has reached the position at which the last holder stopped.
-	reachedFloor  bool // The shard was given up by plan, and it has all that the holder is known to have had.
 	question
 }
 
@@ -74,6 +66,9 @@ const (
 	unheard    // It was asked and did not answer.
 	passedOver // It was invited and did not answer. If it does after all, it is still the best.
 )
+
+// positioned reports whether it has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
+func (b *bid) positioned() bool { return b.reading.Kind != succession.None }
 
 func (b *bid) mayAccept() bool { return b != nil && (b.stage == invited || b.stage == passedOver) }
 
@@ -153,20 +148,17 @@ func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
-	var reached []*pb.BidRequest_Bid
-	was := c.node(n.ID).positionedAs
+	own, was := c.node(n.ID), c.node(n.ID).givesAs
 	for batch := range slices.Chunk(bids, lease.Batch) {
-		reached = append(reached, c.takeBids(now, n, batch)...)
+		c.takeBids(now, n, batch)
 	}
-	c.office.Reached(n, reached)
-	if own := c.node(n.ID); own.positionedAs == n.Incarnation && own.positionedAs != was && !n.Positioned {
-		c.learned.Positioned = append(c.learned.Positioned, n.Name)
+	if own.givesAs != was && own.positioned && !n.Positioned {
+		c.office.NotePositioned(n)
 	}
-	c.logLearned()
 }
 
-// takeBids returns those that may raise a known position.
-func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) (reached []*pb.BidRequest_Bid) {
+// takeBids logs what the bids say before it goes on with any canvass, so that no choice is made without that.
+func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
 	names := make([]string, len(bids))
 	for i, answer := range bids {
 		names[i] = answer.Shard
@@ -174,56 +166,67 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 	ids, found := c.vacanciesNamed(names)
 	c.prefetchCandidates(c.lastToBid(found, n.ID))
 	for i, v := range found {
-		answer := bids[i]
-		c.takeSounding(now, ids[i], n.ID, answer)
-		isLast := c.takeReport(now, ids[i], v, n.ID, answer)
-		if v == nil {
-			c.node(n.ID).takePoll(answer)
-			c.noteRecovery(ids[i], n.ID, answer)
-			c.takeEvidence(now, ids[i], n.ID, answer)
-		}
-		if c.takeProbeAnswer(now, ids[i], n.ID, answer) || isLast {
-			reached = append(reached, answer)
-		}
-		b := v.bid(n.ID)
-		if b == nil || !v.wants(b, answer) {
-			continue
-		}
-		c.answered(now, b)
-		v.ignored = false
-		b.refreshing = false
-		if answer.Decline {
-			v.noteDecline(now, n.ID)
-			c.enter(now, v, b, declined)
-		} else {
-			delete(v.decliners, n.ID)
-			c.noteRecovery(v.shard, n.ID, answer)
-			c.node(n.ID).leadsAtOnce = !answer.Following
-			c.node(n.ID).tells = answer.Following
-			b.bidden = true
-			b.position = answer.Position
-			b.positioned = answer.CanvassedAt != 0
-			c.node(n.ID).positioned = b.positioned
-			if b.positioned {
-				c.node(n.ID).positionedAs = n.Incarnation
-			}
-			c.enter(now, v, b, offered)
-			if bound := c.office.Bound(v.shard); bound.Set && b.position > bound.Position && !c.sidelined(v, n.ID) {
-				reached = append(reached, answer)
-			}
-		}
-		if answer.Decline || !v.has(asked) {
-			c.canvass(now, v)
+		c.takeNews(now, ids[i], v, n, bids[i])
+	}
+	c.logFor(n.ID)
+	for i, v := range found {
+		if b := v.bid(n.ID); b != nil && v.wants(b, bids[i]) {
+			c.takeAnswer(now, v, b, bids[i])
 		}
 	}
-	return reached
+}
+
+// takeNews takes what any bid says of its node and its replica. The vacancy is nil if the shard has none.
+func (c *Chooser) takeNews(now mono.Instant, id lease.ShardID, v *vacancy, n *lease.Node, answer *pb.BidRequest_Bid) {
+	if id == 0 {
+		return
+	}
+	s, own := c.office.Shard(id), c.node(n.ID)
+	if !answer.Decline {
+		own.gives, own.givesAs = kindOf(answer), n.Incarnation
+		own.positioned = own.gives != succession.None
+	}
+	c.takeSounding(now, id, n.ID, answer)
+	switch {
+	case c.fromHolder(s, n.ID, answer):
+		c.takeReport(now, id, answer)
+		return
+	case v != nil:
+		c.takeLateReport(now, v, n.ID, answer)
+	default:
+		c.noteRecovery(id, n.ID, answer)
+	}
+	if !answer.Decline && !predates(answer, s.LastToken()) {
+		c.takeReading(id, n, c.readingOf(id, answer), answer.CanvassedAt)
+	}
+}
+
+func (c *Chooser) takeAnswer(now mono.Instant, v *vacancy, b *bid, answer *pb.BidRequest_Bid) {
+	c.answered(now, b)
+	v.ignored = false
+	b.refreshing = false
+	if answer.Decline {
+		v.noteDecline(now, b.node)
+		c.enter(now, v, b, declined)
+	} else {
+		delete(v.decliners, b.node)
+		c.noteRecovery(v.shard, b.node, answer)
+		c.node(b.node).leadsAtOnce = !answer.Following
+		c.node(b.node).tells = answer.Following
+		b.bidden = true
+		b.reading = c.readingOf(v.shard, answer)
+		c.enter(now, v, b, offered)
+	}
+	if answer.Decline || !v.has(asked) || b.node == c.office.Shard(v.shard).Heir() {
+		c.canvass(now, v)
+	}
 }
 
 // wants reports whether an answer is of use, and is not to an earlier vacancy. The shard may have been led and written to
 // since that one, and a node that declined it may now be the furthest.
 func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
 	outdated := answer.CanvassedAt < v.since
-	// A node that has positions must date them, so this one has none, and would say the same now. Clients of e249da6 bid so.
+	// A node that has positions must date them, so this one has none, and would say the same now.
 	timeless := answer.CanvassedAt == 0 && answer.Position == 0 && !answer.Decline
 	open := b.stage == asked || b.stage == unheard || b.refreshing && !b.mayAccept()
 	return b.stage != out && (open || answer.Decline) && (!outdated || timeless)
@@ -234,7 +237,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
 	for i := range v.bids {
 		switch b := &v.bids[i]; {
-		case !c.hasSay(now, s, s.Candidate(b.node)):
+		case !c.counts(now, v.shard, s.Candidate(b.node)):
 			c.enter(now, v, b, out)
 		case !b.mayAccept(), c.stillBest(now, v, s, b):
 		case b.bidden:
@@ -246,8 +249,10 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	if v.has(invited) {
 		return
 	}
-	if b := c.bidOf(now, v, c.heir(now, v, s), invited); b != nil {
-		c.enter(now, v, b, invited)
+	if b := c.bidOf(now, v, c.heir(now, v, s), asked); b != nil {
+		if b.stage != asked { // Its position becomes the known one, so it is invited only once it has given that.
+			c.enter(now, v, b, invited)
+		}
 		return
 	}
 	if len(v.bids) == 0 && c.tooSoonToAsk(now, v, s) {
@@ -289,12 +294,11 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, node lease.NodeID, first s
 
 // conclude takes a canvass in which nobody is left to answer. It ends with an invitation, with more questions, or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
-	t := c.trouble(v.shard)
-	c.judgeDoubts(now, v)
-	offers := c.offersFor(now, v, s, t)
-	t.giveATurn(now, offers)
-	best := choose(offers, c.office.Bound(v.shard))
-	v.obstacle, v.awaited = c.obstacleTo(now, v, offers, best)
+	all := c.ballotOf(now, v, v.bids, nil)
+	verdict := all.Choose()
+	c.trouble(v.shard).giveATurn(now, all.offers)
+	best := pick(all.offers, verdict)
+	v.obstacle, v.awaited = c.obstacleTo(now, v, all, verdict, best)
 	if best == nil || v.obstacle == noObstacle && c.office.Glance(now, best.node).Drained {
 		v.spurned = true
 	}
@@ -305,55 +309,25 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	v.ignored = !slices.ContainsFunc(v.bids, func(b bid) bool {
 		return b.stage != unheard && b.stage != passedOver || c.node(b.node).positioned
 	})
+	v.lastBids, v.verdict = new(slices.Clone(v.bids)), new(verdict)
 	if c.askAgain(now, v, best) {
 		c.canvass(now, v)
 		return
 	}
-	v.lastBids = new(slices.Clone(v.bids))
 	c.dismiss(v)
 	v.waitIn(&c.resting, now.Add(retryAfter))
 }
 
 // askTheRest asks the candidates that are not eligible, once it is known that replicas of the shard can lag.
 func (c *Chooser) askTheRest(now mono.Instant, v *vacancy, s *lease.Shard) {
-	if len(v.bids) == 0 || !c.canLag(s) {
+	if len(v.bids) == 0 || !c.canLag(v.shard) {
 		return
 	}
 	for i := range s.Candidates {
-		if c.hasSay(now, s, &s.Candidates[i]) {
+		if c.counts(now, v.shard, &s.Candidates[i]) {
 			c.bidOf(now, v, s.Candidates[i].Node, asked)
 		}
 	}
-}
-
-// offersFor returns what the rule of choice needs to know of each bid that stands. That is good until the next call.
-func (c *Chooser) offersFor(now mono.Instant, v *vacancy, s *lease.Shard, t *trouble) []offer {
-	c.scratch.offers = c.scratch.offers[:0]
-	floor := c.requiredPosition(now, v)
-	for i := range v.bids {
-		b := &v.bids[i]
-		if b.stage != offered || b.disputed {
-			continue
-		}
-		n, failed := c.office.Glance(now, b.node), t.by(b.node)
-		o := offer{
-			node: b.node, position: b.position, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
-			priority: s.Candidate(b.node).Priority, load: int(n.Held + c.node(b.node).invited),
-			favour: c.favour(v.shard, b.node), excluded: c.office.PinnedElsewhere(s, b.node), short: b.positioned && b.position < floor,
-		}
-		switch {
-		case b.node == s.Successor && !n.Drained:
-			o.standing = named
-		case failed.spent():
-			o.standing = spent
-		case n.Drained:
-			o.standing = drained
-		case o.heldLast && s.Ending == lease.Ousted:
-			o.standing = ousted
-		}
-		c.scratch.offers = append(c.scratch.offers, o)
-	}
-	return c.scratch.offers
 }
 
 // recheck stops a canvass from waiting for a node that has fallen silent, or has been drained.

@@ -2,27 +2,30 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
+	"tenure/internal/core/wire"
 )
 
-// This file is the rule of choice. It knows nothing of how the offers were gathered.
+// Package succession says which offers may win. This file puts a canvass before that rule, and picks one among its winners.
 
-// An offer is a candidate that has said that it can lead a vacant shard.
+// An offer is a candidate that has given its position for a vacant shard.
 type offer struct {
 	node     lease.NodeID
 	standing standing
-	excluded bool // A pause keeps the shard for another.
-	short    bool // It is below the floor.
-	position uint64
-	failures int  // Its recent ones, with this shard.
-	heldLast bool // It has just given the shard up, or had it revoked.
-	favour   int  // Above zero if the shard was yielded to this node, or by it for another's sake.
+	position succession.Position // What the rule is sure of.
+	failures int                 // Its recent ones, with this shard.
+	heldLast bool                // It has just given the shard up, or had it revoked.
+	favour   int                 // Above zero if the shard was yielded to this node, or by it for another's sake.
 	priority int32
 	load     int
 }
 
-// A standing is a reason to prefer a candidate or to pass it over. The lower is the better. Only having had its tries counts for more than its position.
+// A standing is a reason to prefer one winner to another. The lower is the better.
 type standing int8
 
 const (
@@ -34,14 +37,117 @@ const (
 	spent   // It has had its tries.
 )
 
-// choose returns the best of the offers that the bound allows, or nil if there is none.
-func choose(offers []offer, bound lease.Bound) (best *offer) {
-	for i := range offers {
-		bound.Position = max(bound.Position, offers[i].position)
+// A ballot is a canvass as the rule sees it. Its two lists of offers are in the same order.
+type ballot struct {
+	succession.Vacancy
+	offers []offer
+}
+
+// of returns the rule's form of a node's offer, or nil.
+func (b *ballot) of(n lease.NodeID) *succession.Offer {
+	if i := b.place(n); i >= 0 {
+		return &b.Offers[i]
 	}
+	return nil
+}
+
+func (b *ballot) place(n lease.NodeID) int {
+	return slices.IndexFunc(b.offers, func(o offer) bool { return o.node == n })
+}
+
+// readingOf returns what a bid says of a replica. A cluster that cannot yet log epochs goes by the offsets.
+func (c *Chooser) readingOf(id lease.ShardID, answer *pb.BidRequest_Bid) succession.Reading {
+	r := succession.Reading{Kind: kindOf(answer), Position: succession.Position{Epoch: answer.GetEpoch(), Offset: answer.Position}}
+	if r.Kind == succession.Paired && !c.office.HasEpochs() {
+		r.Kind, r.Epoch = succession.Bare, 0
+	}
+	if r.Kind == succession.Bare && c.office.PolicyOf(c.office.Shard(id)).GetOrdered() {
+		r.Kind = succession.Ordered
+	}
+	return r
+}
+
+// kindOf takes a bid that does not decline. A node that keeps no position says so by leaving out the date.
+func kindOf(answer *pb.BidRequest_Bid) succession.Kind {
+	switch {
+	case answer.CanvassedAt == 0:
+		return succession.None
+	case answer.Epoch != nil:
+		return succession.Paired
+	case answer.Ordered:
+		return succession.Ordered
+	}
+	return succession.Bare
+}
+
+// ceiling returns the highest token that a shard can have had. A history that was given up may have issued any below the first revision.
+func (c *Chooser) ceiling(s *lease.Shard) uint64 {
+	if s.LastToken() == 0 {
+		return c.office.Revision()
+	}
+	return max(uint64(s.LastToken()), c.office.FirstRevision())
+}
+
+// ballotOf takes the bids that stand, and also one that has been invited, if that is given. The result is good until the next call.
+func (c *Chooser) ballotOf(now mono.Instant, v *vacancy, bids []bid, invitee *bid) *ballot {
+	s, t, all := c.office.Shard(v.shard), c.trouble(v.shard), &c.scratch.ballot
+	all.offers = all.offers[:0]
+	all.Vacancy = succession.Vacancy{
+		Record: c.office.Record(v.shard), Offers: all.Offers[:0], Ceiling: c.ceiling(s), Fresh: s.LastToken() == 0, Lag: c.office.MaxLag(v.shard),
+		NeedsSecond: c.office.PinnedTo(s) != 0 && !s.Continuous && len(s.Candidates)+len(s.Kept()) > 1,
+	}
+	if all.Lag != nil && c.planned(now, v) && c.hasSay(now, s, s.Candidate(s.LastHolder)) {
+		all.Lag = nil // Planned work loses nothing. The bound takes over only once the last holder has gone.
+	}
+	for i := range bids {
+		if b := &bids[i]; (b.stage == offered || b == invitee && b.bidden) && s.Candidate(b.node) != nil {
+			c.addOffer(now, all, v, s, b, t.by(b.node))
+		}
+	}
+	all.NeedsSecond = all.NeedsSecond && len(all.Offers) == 1 && all.Offers[0].Kind != succession.None && all.offers[0].node != s.Successor
+	for i := range all.offers {
+		all.offers[i].position = all.Sure(&all.Offers[i])
+	}
+	return all
+}
+
+func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.Shard, b *bid, failed failures) {
+	n, candidate := c.office.Glance(now, b.node), s.Candidate(b.node)
+	o := offer{
+		node: b.node, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
+		priority: candidate.Priority, load: int(n.Held + c.node(b.node).invited), favour: c.favour(v.shard, b.node),
+	}
+	switch {
+	case b.node == s.Successor && !n.Drained:
+		o.standing = named
+	case failed.spent():
+		o.standing = spent
+	case n.Drained:
+		o.standing = drained
+	case o.heldLast && s.Ending == lease.Ousted:
+		o.standing = ousted
+	}
+	ruled := succession.Offer{Reading: b.reading, Had: failed.had(b.reading)}
+	if b.positioned() || all.Kind != succession.None { // Shards with no positions are spared the cache miss.
+		record := c.office.Node(b.node)
+		ruled.Node, ruled.Restarted = record.Name, all.Quorum.Set() && c.office.RestartedSinceRead(all.Record, record)
+		ruled.Suspect = n.Drained && all.Fresh && c.office.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.
+	}
+	switch {
+	case candidate.Unfit:
+		ruled.Role = succession.Unfit
+	case c.office.PinnedElsewhere(s, b.node):
+		ruled.Role = succession.Excluded
+	case o.standing == spent:
+		ruled.Role = succession.Spent
+	}
+	all.offers, all.Offers = append(all.offers, o), append(all.Offers, ruled)
+}
+
+// pick returns the best of the winners, or nil if there are none.
+func pick(offers []offer, verdict succession.Verdict) (best *offer) {
 	for i := range offers {
-		o := &offers[i]
-		if !o.excluded && !o.short && bound.Allows(o.position) && (best == nil || o.beats(best)) {
+		if o := &offers[i]; verdict.Wins(i) && (best == nil || o.beats(best)) {
 			best = o
 		}
 	}
@@ -51,7 +157,7 @@ func choose(offers []offer, bound lease.Bound) (best *offer) {
 func (a *offer) beats(b *offer) bool {
 	return cmp.Or(
 		cmp.Compare(max(b.standing, drained), max(a.standing, drained)),
-		cmp.Compare(a.position, b.position),
+		a.position.Compare(b.position),
 		cmp.Compare(b.standing, a.standing),
 		cmp.Compare(b.setbacks(), a.setbacks()),
 		cmp.Compare(a.priority, b.priority),
@@ -68,4 +174,55 @@ func (o *offer) setbacks() int {
 		return 2*o.failures + 1
 	}
 	return 2 * o.failures
+}
+
+// choiceFor returns what the log must know of a grant to a bid that has been permitted, or nil.
+func (c *Chooser) choiceFor(now mono.Instant, v *vacancy, s *lease.Shard, b *bid) *wire.Choice {
+	heir, record := b.node == s.Heir(), c.office.Record(v.shard)
+	steady := record.Kind == b.reading.Kind && (record.Kind == succession.Paired || record.Kind == succession.None && len(v.bids) == 1)
+	if !b.bidden || steady && !heir && record.Settled() && c.office.MaxLag(v.shard) == nil {
+		return nil
+	}
+	all := c.ballotOf(now, v, v.bids, b)
+	choice, needed := all.ChoiceOf(all.of(b.node), heir, c.allGiveEpochs(s))
+	if !needed {
+		return nil
+	}
+	choice.First = all.Fresh && s.Ending == lease.Unknown && c.office.FirstRevision() == 0 && record.Kind == succession.None && c.office.HasEpochs()
+	return lease.EncodeChoice(s.Name, choice)
+}
+
+func (c *Chooser) allGiveEpochs(s *lease.Shard) bool {
+	return !slices.ContainsFunc(slices.Concat(s.Candidates, s.Kept()), func(each lease.Candidate) bool {
+		return c.node(each.Node).gives != succession.Paired
+	})
+}
+
+// Standing returns how much of a led shard's history a bid is sure of, in terms that compare with its other replicas'. It reports
+// false if the rule could not choose the replica at any position: it declines, does not fit, or is beyond its mark.
+func (c *Chooser) Standing(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) (_ succession.Position, ok bool) {
+	s, record, reading := c.office.Shard(id), c.office.Record(id), c.readingOf(id, answer)
+	p := reading.Position
+	if record.Kind != succession.Paired {
+		p.Epoch = 0
+	}
+	proven := n == s.Holder || record.Proven(c.office.Node(n).Name, reading) == reading.Offset
+	return p, !answer.Decline && record.Fits(reading, c.ceiling(s)) && proven
+}
+
+// Heir returns the node that should have a waiting shard if its loss is accepted, or nothing if it does not wait or nobody has answered.
+func (c *Chooser) Heir(now mono.Instant, id lease.ShardID) string {
+	v := c.vacancies.at(id)
+	if v == nil || v.lastBids == nil || v.obstacle == noObstacle {
+		return ""
+	}
+	s := c.office.Shard(id)
+	live := slices.DeleteFunc(slices.Clone(*v.lastBids), func(b bid) bool { return !c.hasSay(now, s, s.Candidate(b.node)) })
+	all := c.ballotOf(now, v, live, nil)
+	for i, heir := 0, all.Heir(); i < len(all.Offers); i++ {
+		if heir == &all.Offers[i] {
+			return c.office.Node(all.offers[i].node).Name
+		}
+	}
+	return ""
 }

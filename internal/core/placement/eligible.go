@@ -3,6 +3,7 @@ package placement
 import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
 // This file says who may be granted a shard. Choosing, balancing, draining and explaining all ask it, and so does the grant itself.
@@ -12,12 +13,20 @@ func (c *Chooser) Eligible(now mono.Instant, s *lease.Shard, candidate *lease.Ca
 	if !c.hasSay(now, s, candidate) || c.office.PinnedElsewhere(s, candidate.Node) {
 		return false
 	}
-	return !c.office.Glance(now, candidate.Node).Drained || c.lastResort(now, s)
+	return !c.office.Glance(now, candidate.Node).Drained || s.Token == 0 && s.Heir() == candidate.Node || c.lastResort(now, s)
 }
 
 // hasSay reports whether a candidate's position counts. One that a drain or a pause rules out may still show that another is behind.
 func (c *Chooser) hasSay(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
 	return candidate != nil && !candidate.Unfit && !s.Retired && c.office.Glance(now, candidate.Node).Live
+}
+
+// counts is hasSay, except that a member of the shard's quorum answers even if it is unfit.
+func (c *Chooser) counts(now mono.Instant, id lease.ShardID, candidate *lease.Candidate) bool {
+	if candidate == nil || !candidate.Unfit {
+		return c.hasSay(now, c.office.Shard(id), candidate)
+	}
+	return c.office.Glance(now, candidate.Node).Live && c.office.Record(id).Quorum.Has(c.office.Node(candidate.Node).Name)
 }
 
 // lastResort reports whether a shard may go to a drained node that stands for it or has left it: it is vacant, and the others cannot take it,
@@ -53,8 +62,10 @@ func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
 }
 
 // heir returns the node for which an operator has accepted the loss, unless that cannot take the shard or has failed to.
+// One that ignores its canvass may have the shard all the same, if the shard's replicas are not known to keep positions.
 func (c *Chooser) heir(now mono.Instant, v *vacancy, s *lease.Shard) lease.NodeID {
-	if b := v.bid(s.Heir()); !c.Eligible(now, s, s.Candidate(s.Heir())) || b != nil && b.stage != out && !b.running() {
+	b := v.bid(s.Heir())
+	if !c.Eligible(now, s, s.Candidate(s.Heir())) || b != nil && b.stage != out && !b.running() && (b.stage != unheard || c.canLag(v.shard)) {
 		return 0
 	}
 	return s.Heir()
@@ -67,49 +78,44 @@ func (c *Chooser) stillBest(now mono.Instant, v *vacancy, s *lease.Shard, b *bid
 		return false
 	case b.node == s.Heir():
 		return true
-	case heir != 0, !b.bidden, !c.office.Bound(v.shard).Allows(b.position):
+	case heir != 0, !b.bidden, c.office.Reporting(v.lastToken(s)):
 		return false
-	case !b.positioned:
+	case !b.positioned() && !c.canLag(v.shard):
 		return true
-	case b.position < c.requiredPosition(now, v):
-		return false
 	}
 	for i := range s.Candidates {
 		if other := v.bid(s.Candidates[i].Node); (other == nil || other.stage == out) && c.hasSay(now, s, &s.Candidates[i]) {
 			return false
 		}
 	}
-	return v.aheadOf(b.position, c.trouble(v.shard)) == 0
+	all := c.ballotOf(now, v, v.bids, b)
+	return all.Choose().Wins(all.place(b.node))
 }
 
-// aheadOf returns a node that offers a further position and has not had its tries, or zero.
-func (v *vacancy) aheadOf(position uint64, t *trouble) lease.NodeID {
-	for i := range v.bids {
-		if b := &v.bids[i]; b.outruns(position, t) {
-			return b.node
+// Permits takes a node's request for vacant shards, and reports for each whether it may have it: its invitation still stands, or
+// nobody could be invited. It also returns the choices that must go with the request.
+func (c *Chooser) Permits(now mono.Instant, shards []lease.ShardID, node lease.NodeID) (verdicts []bool, choices []*wire.Choice) {
+	verdicts = make([]bool, len(shards))
+	c.vacanciesOf(shards)
+	for i, id := range shards {
+		verdicts[i] = c.permits(now, id, node)
+		if v := c.vacancies.at(id); verdicts[i] && v.bid(node).mayAccept() {
+			if choice := c.choiceFor(now, v, c.office.Shard(id), v.bid(node)); choice != nil {
+				choices = append(choices, choice)
+			}
 		}
 	}
-	return 0
+	return verdicts, choices
 }
 
-func (b *bid) outruns(position uint64, t *trouble) bool {
-	return (b.stage == offered || b.stage == invited) && b.position > position && !b.abandoned && !t.by(b.node).spent()
-}
-
-// Permits takes a node's request for a vacant shard, and reports whether it may have it: its invitation still stands, or
-// nobody could be invited. A candidate that lives and never answers must not keep the shard from everybody, itself included.
-func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
-	defer c.logLearned()
-	return c.permits(now, shard, node)
-}
-
+// permits lets no candidate that lives and never answers keep the shard from everybody, itself included.
 func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
 	s := c.office.Shard(shard)
 	switch {
 	case c.office.PinnedElsewhere(s, node), len(s.Candidates) > 0 && c.office.Moving(s):
 		return false
-	case c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s):
+	case c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s) && node != s.Heir():
 		return false
 	}
 	if b := v.bid(node); b.mayAccept() {
@@ -118,22 +124,16 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 			c.canvass(now, v)
 			return false
 		}
-		if !b.accepted {
-			c.prepareGrant(v, b) // Ahead of the grant, or the next leader might know only of that.
-		}
 		b.accepted = true
 		return true
 	}
-	if heir := c.heir(now, v, s); heir != 0 && !v.isIgnored() {
-		if node == heir && v != nil {
-			c.prepareGrant(v, &bid{node: heir})
-		}
-		return node == heir
+	if c.heir(now, v, s) != 0 && !v.isIgnored() {
+		return false
 	}
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
 		return true // It is never canvassed, so it has to ask.
 	}
-	if c.office.Bound(shard).Position > 0 || c.office.Succession(shard).GetFloor() > 0 && (s.Candidate(node) != nil || v.isIgnored()) {
+	if record := c.office.Record(shard); record.Demands() || !record.Known.IsZero() && (s.Candidate(node) != nil || v.isIgnored()) {
 		return false // Only a bid shows that a node is near enough.
 	}
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.
@@ -142,17 +142,6 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 }
 
 func (v *vacancy) isIgnored() bool { return v != nil && v.ignored }
-
-// PermitsEach is Permits for the shards of an accept.
-func (c *Chooser) PermitsEach(now mono.Instant, shards []lease.ShardID, node lease.NodeID) []bool {
-	verdicts := make([]bool, len(shards))
-	c.vacanciesOf(shards)
-	for i, id := range shards {
-		verdicts[i] = c.permits(now, id, node)
-	}
-	c.logLearned()
-	return verdicts
-}
 
 // Invites reports whether an invitation that the node was sent for the shard still stands.
 func (c *Chooser) Invites(shard lease.ShardID, node lease.NodeID) bool {

@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 )
 
 // Explain describes a shard. If it counts as unled, or in any case if asked, it adds the candidates and what keeps it from being led.
@@ -28,21 +29,40 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	l.Unknown = !c.office.Known(r.Shard)
 	l.Failover = c.office.OpenFailover(r.Shard)
 	l.LastHolder = c.lastHolder(s, l.Failover)
-	if bound := c.office.Bound(id); bound.Set {
-		l.MaxLag = &bound.MaxLag
-		l.KnownPosition = bound.Position
+	record := c.office.Record(id)
+	if lag := c.office.MaxLag(id); lag != nil {
+		l.MaxLag = new(*lag)
+	}
+	l.KnownEpoch, l.KnownPosition, l.Quorum = record.Known.Epoch, record.Known.Offset, lease.DescribeQuorum(record.Quorum)
+	if risk := c.riskOf(now, id); risk != nil {
+		l.WhyAtRisk = risk()
 	}
 	for _, candidate := range slices.SortedFunc(slices.Values(s.Candidates), c.office.ByName) {
-		n := c.office.Node(candidate.Node)
-		position := c.vacancies.at(id).position(n.ID)
-		if n.ID == s.Holder && l.KnownPosition != 0 {
-			position = new(l.KnownPosition)
-		}
-		l.Candidates = append(l.Candidates, &pb.Lease_Candidate{
-			Node: n.Name, Live: c.office.Glance(now, n.ID).Live, Position: position, Failures: uint32(c.trouble(id).by(n.ID).count),
-		})
+		l.Candidates = append(l.Candidates, c.describe(now, id, c.office.Node(candidate.Node)))
 	}
 	return l
+}
+
+func (c *Chooser) describe(now mono.Instant, id lease.ShardID, n *lease.Node) *pb.Lease_Candidate {
+	s, record := c.office.Shard(id), c.office.Record(id)
+	described := &pb.Lease_Candidate{
+		Node: n.Name, Live: c.office.Glance(now, n.ID).Live, Failures: uint32(c.trouble(id).by(n.ID).count),
+		Restarted: record.Quorum.Has(n.Name) && c.office.RestartedSinceRead(record, n),
+	}
+	reading := c.vacancies.at(id).reading(n.ID)
+	if n.ID == s.Holder && c.measuredByLag(id) && !record.Known.IsZero() {
+		reading = succession.Reading{Position: record.Known, Kind: max(record.Kind, succession.Bare)}
+	}
+	if reading.Kind != succession.None {
+		described.Position = &reading.Offset
+	}
+	if reading.Kind == succession.Paired {
+		described.Epoch = &reading.Epoch
+	}
+	if record.HasMark(n.Name) && !c.office.PolicyOf(s).GetOrdered() {
+		described.ProvenTo = new(record.ProvenTo(n.Name))
+	}
+	return described
 }
 
 func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
@@ -72,22 +92,21 @@ func (c *Chooser) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.L
 	return l
 }
 
-// position returns what the node has bid in the present canvass or the last, or nil.
-func (v *vacancy) position(n lease.NodeID) *uint64 {
-	if b := v.bid(n); b != nil && b.positioned {
-		return new(b.position)
+// reading returns what the node has bid in the present canvass or the last, or the zero one.
+func (v *vacancy) reading(n lease.NodeID) succession.Reading {
+	if b := v.bid(n); b != nil && b.positioned() {
+		return b.reading
 	}
 	for i := 0; v != nil && v.lastBids != nil && i < len(*v.lastBids); i++ {
-		if b := (*v.lastBids)[i]; b.node == n && b.positioned {
-			return &b.position
+		if b := (*v.lastBids)[i]; b.node == n {
+			return b.reading
 		}
 	}
-	return nil
+	return succession.Reading{}
 }
 
 // SomeUnled names a few of the shards that are vacant or restless, or whose promotion is overdue.
 func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
-	const few = 5
 	ids := c.vacancies.first(few)
 	for _, held := range [...]map[lease.ShardID]bool{c.troubles.restless, c.promotions.overdue} {
 		if len(held) <= sliceSize { // More would take too long to sort.
@@ -114,7 +133,7 @@ func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
 	case c.troubles.restless[id]:
 		return c.trouble(id).String()
 	case c.promotions.overdue[id]:
-		return fmt.Sprintf("%s was granted it over %v ago, and has yet to be promoted; see its log", holder.Name, promotionOverdue)
+		return fmt.Sprintf("%s holds it, and has said for over %v that it has yet to be promoted, or cannot finish stepping down; see its log", holder.Name, promotionOverdue)
 	}
 	return ""
 }
@@ -136,27 +155,11 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return c.office.Halted(s.Name)
 	case !c.hasOther(now, s):
 		return "every candidate is silent, late or unfit"
-	case v.obstacle == lagging:
-		bound := c.office.Bound(id)
-		return fmt.Sprintf("every candidate that answers is more than max_lag (%d) behind position %d; "+
-			"bring back one that is nearer, or accept the loss with `tenure lease move --accept-loss`", bound.MaxLag, bound.Position)
-	case v.obstacle == outrun:
-		return fmt.Sprintf("it is paused, and its last holder is behind %s; let that catch up, or run `tenure lease resume`", c.office.Node(v.awaited).Name)
-	case v.obstacle == emptied:
-		return fmt.Sprintf("it is paused, and its last holder, %s, has come back empty; "+
-			"start another replica, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
+	case v.obstacle == ruledOut:
+		return c.whyRuledOut(now, v)
 	case v.obstacle == silent:
 		return fmt.Sprintf("it waits for %s, which is live and may be the furthest ahead, but does not answer; "+
 			"mend or stop that node, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
-	case v.obstacle == owed:
-		return fmt.Sprintf("it waits for %s to catch up with position %d, since it was given up by plan with writes that the others lack; "+
-			"start a replica that has them, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name, c.floor(now, v))
-	case v.obstacle == disputed:
-		return fmt.Sprintf("%s is the furthest ahead, but perhaps by writes that an earlier failover gave up, since it has not been seen to follow; "+
-			"stop %[1]s if it has not been rebuilt; otherwise bring back the last holder, or name a holder with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
-	case v.obstacle == unmeasured:
-		return fmt.Sprintf("%s had long led it without giving a position, so no other is known to be within max_lag; "+
-			"bring that back, or accept the loss with `tenure lease move --accept-loss`", c.office.Succession(id).GetUnmeasured())
 	case v.obstacle == restarting:
 		return fmt.Sprintf("it waits a few seconds for %s, which is coming back from a restart and may be the furthest ahead", c.office.Node(v.awaited).Name)
 	case v.obstacle == catchingUp:
@@ -179,6 +182,70 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 	return "its candidates are being asked how far they have got"
 }
 
+// whyRuledOut puts the rule's verdict into words.
+func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
+	const orAccept = ", or accept the loss with `tenure lease move --accept-loss`"
+	s, record, node := c.office.Shard(v.shard), c.office.Record(v.shard), v.verdict.Node
+	switch lag := c.ballotOf(now, v, nil, nil).Lag; v.verdict.Why {
+	case succession.Misfits:
+		var reading succession.Reading
+		if n := c.office.NodeNamed(node); n != nil {
+			reading = v.reading(n.ID)
+		}
+		return c.describeMisfit(v.shard, node, reading) + orAccept
+	case succession.Unmeasured:
+		return node + " had led it without giving a position, so no other is known to have enough of its writes; bring that back" + orAccept
+	case succession.Unproven:
+		return fmt.Sprintf("%s is the furthest ahead, but perhaps by writes that an earlier failover gave up, which a bare number cannot show; "+
+			"run `tenure node rebuilt %[1]s` if it has followed the last holder, and otherwise stop it%s", node, orAccept)
+	case succession.Outrun:
+		if c.office.PinnedTo(s) != 0 {
+			return fmt.Sprintf("it is paused, and its last holder is behind %s; let that catch up, or run `tenure lease resume`", node)
+		}
+		return node + " keeps failing, and has writes that the others lack; mend it" + orAccept
+	case succession.NoQuorum:
+		return c.whyNoQuorum(v, record) + orAccept
+	case succession.Unseconded:
+		return fmt.Sprintf("it is paused, and its last holder, %s, has restarted and may have lost writes; start another replica to compare it with%s", node, orAccept)
+	default:
+		if lag != nil && !record.Quorum.Set() {
+			return fmt.Sprintf("every candidate that answers is more than max_lag (%d) behind %s; bring back one that is nearer%s", *lag, describePosition(record.Known), orAccept)
+		}
+		return fmt.Sprintf("it waits for %s to catch up with %s, since a holder had writes that the others lack; start a replica that has them%s",
+			node, describePosition(record.Known), orAccept)
+	}
+}
+
+// whyNoQuorum names the members that have not answered, and those whose answers count only if all have.
+func (c *Chooser) whyNoQuorum(v *vacancy, record *succession.Record) string {
+	var missing, restarted []string
+	for _, member := range record.Quorum.Members {
+		n := c.office.NodeNamed(member)
+		answered := n != nil && v.lastBids != nil && slices.ContainsFunc(*v.lastBids, func(b bid) bool { return b.node == n.ID && b.stage == offered })
+		if !answered {
+			missing = append(missing, member)
+		} else if c.office.RestartedSinceRead(record, n) {
+			restarted = append(restarted, member)
+		}
+	}
+	why := fmt.Sprintf("its quorum needs %d of %d members to show that the winner has every confirmed write", record.Quorum.Needs(), len(record.Quorum.Members))
+	if len(restarted) > 0 {
+		why += fmt.Sprintf(", or all of them since %s restarted", strings.Join(restarted, " and "))
+	}
+	if len(missing) == 0 {
+		return why + ", and one that cannot lead is further or gives no epoch; mend that"
+	}
+	return fmt.Sprintf("%s; it waits for %s, so bring that back", why, strings.Join(missing, " or "))
+}
+
+func describePosition(p succession.Position) string {
+	if p.Epoch == 0 {
+		return fmt.Sprint("position ", p.Offset)
+	}
+	return fmt.Sprintf("position %d of epoch %d", p.Offset, p.Epoch)
+}
+
 func (t *trouble) String() string {
-	return fmt.Sprintf("it keeps changing hands: its holders have given it up or lost it %d times in a row; see their logs", t.total)
+	return fmt.Sprintf("it keeps changing hands: its holders have given it up or lost it %d times in a row; see their logs. "+
+		"A replica that is behind gets it only within a max_lag, under a quorum, or by `tenure lease move --accept-loss`", t.total)
 }

@@ -7,10 +7,11 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 )
 
 // A lease that ends though nobody asked for that is a failure of its holder's. The furthest candidate is tried again after
-// one, ever more slowly, because any other would lose writes. But once it has had its tries, the others have theirs.
+// one, ever more slowly, because any other would lose writes. Once it has had its tries, the others have theirs if the rule allows.
 //
 // Unless the node says so, the leader cannot see whether a promotion succeeded, so it goes by how long each lease lasted.
 
@@ -68,6 +69,26 @@ type failures struct {
 	first, last    mono.Instant
 	down           bool // The last was a release, and the candidate has made no offer since.
 	mayPass        bool // The last was a release that did not say that the replica is down.
+	// If its latest promotions have all failed, this is what it offered for the first of them.
+	offered *succession.Position
+	idle    [2]lease.Token // The last of those, and the one before that whose token it had stored, if any.
+}
+
+// had returns where the candidate stood before those promotions, if the reading has one of their tokens. It has gained nothing else since.
+func (f failures) had(r succession.Reading) *succession.Position {
+	if r.Kind != succession.Paired || r.Epoch == 0 || !slices.Contains(f.idle[:], lease.Token(r.Epoch)) {
+		return nil
+	}
+	return f.offered
+}
+
+// noteOffer takes the bid that has won a shard, which may be nil. The promotion may fail, and leave the replica with a higher epoch.
+func (c *Chooser) noteOffer(id lease.ShardID, won *bid) {
+	if won != nil && won.reading.Kind == succession.Paired && c.node(won.node).tells {
+		c.offered[id] = won.reading.Position
+	} else if len(c.offered) > 0 {
+		delete(c.offered, id)
+	}
 }
 
 // trouble returns the shard's record, or nil.
@@ -106,12 +127,12 @@ func (f failures) pausedUntil() mono.Instant {
 	return f.last.Add(min(minPause<<min(f.count-2, 8), maxPause))
 }
 
-// excuses reports whether a candidate that makes no offer is not waited for: it has had its tries, an operator has just revoked
+// excuses reports whether a candidate that makes no offer is not waited for: an operator has just revoked
 // its lease, or it has given the shard up because it failed, and has had its time to recover.
 func (t *trouble) excuses(now mono.Instant, s *lease.Shard, n lease.NodeID) bool {
 	f, heldLast := t.by(n), n == s.LastHolder
 	switch since := now.Sub(f.last); {
-	case f.spent(), heldLast && s.Ending == lease.Ousted:
+	case heldLast && s.Ending == lease.Ousted:
 		return true
 	case !f.down:
 		return false
@@ -173,6 +194,7 @@ func (t *trouble) giveATurn(now mono.Instant, offers []offer) {
 // noteEnding takes a shard that has just fallen vacant, and the token that it had.
 func (c *Chooser) noteEnding(now mono.Instant, id lease.ShardID, token lease.Token) {
 	s, t, failed := c.office.Shard(id), c.trouble(id), c.failed(now, id, token)
+	defer delete(c.offered, id)
 	switch {
 	case t == nil, s.Ending == lease.NeverLed:
 	case now.Sub(t.failedAt) >= forgetAfter:
@@ -260,6 +282,14 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 		f.strikes++
 	} else if t.neverLed && t.lastReign >= turnEvery {
 		f.strikes += maxStrikes // The shard cannot wait for five such tries.
+	}
+	switch offered, known := c.offered[id]; {
+	case !t.neverLed || !known:
+		f.offered = nil
+	case f.had(succession.Reading{Kind: succession.Paired, Position: offered}) != nil:
+		f.idle = [2]lease.Token{token, lease.Token(offered.Epoch)}
+	default:
+		f.idle, f.offered = [2]lease.Token{token}, &offered
 	}
 	f.last = s.VacatedAt()
 	f.mayPass = s.Ending == lease.Released || t.neverLed

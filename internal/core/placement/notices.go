@@ -6,6 +6,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 )
 
 const (
@@ -30,7 +31,8 @@ type node struct {
 	tells       bool // Of its promotions. Until it has made an offer, neither this nor the next is known.
 	leadsAtOnce bool // It does not tell of its promotions, so a grant is all that can be known.
 
-	positionedAs uint64 // The last of its incarnations to have bid a position.
+	gives   succession.Kind // That of its last bid that did not decline...
+	givesAs uint64          // ...and the incarnation that made that.
 
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
 	queued bool
@@ -42,13 +44,9 @@ type node struct {
 	// session, and the last that is taken to have gone astray.
 	asked, answered, reroutedAfter, strayed noticeID
 
-	poll       poll
-	inquire    walk
-	inquiredAs [3]uint64 // The date of its drain, its incarnation and how many shards it stood for, when that last began.
-
-	recheck, retell, wake walk
-	drainAt               mono.Instant // When it may next be asked to drain.
-	losses                losses
+	recheck, retell, wake, remeasure walk
+	drainAt                          mono.Instant // When it may next be asked to drain.
+	losses                           losses
 }
 
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
@@ -73,7 +71,7 @@ func (c *Chooser) addNodes() {
 		n.id = lease.NodeID(len(c.nodes)*nodesInBlock + i)
 		n.recheck = walk{node: n, visit: (*Chooser).recheck}
 		n.retell = walk{node: n, visit: (*Chooser).retell}
-		n.inquire = walk{node: n, visit: (*Chooser).inquireAfter}
+		n.remeasure = walk{node: n, visit: func(c *Chooser, now mono.Instant, _ *node, id lease.ShardID) { c.noteProbes(now, id) }}
 		n.wake = walk{node: n, visit: (*Chooser).wake}
 	}
 	c.nodes = append(c.nodes, block)
@@ -138,7 +136,8 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		}
 	}
 	asks := len(message.Canvass)+len(message.Invite) > 0
-	message.Canvass = append(message.Canvass, takeSome(&n.probe)...) // They are paced by the clock, and take no room in the window.
+	message.Vacant = uint32(len(message.Canvass))
+	c.AddCanvass(message, takeSome(&n.probe)) // They are paced by the clock, and take no room in the window.
 	if asks || len(message.Canvass) > 0 {
 		message.Revision = c.office.Revision()
 	}
@@ -154,6 +153,17 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		return nil
 	}
 	return message
+}
+
+// AddCanvass adds shards to a notice's canvass, and keeps those that are vacant first.
+func (c *Chooser) AddCanvass(message *pb.Notice, shards []string) {
+	for _, shard := range shards {
+		message.Canvass = append(message.Canvass, shard)
+		if c.vacancies.count > 0 && c.vacancies.at(c.office.ShardNamed(shard)) != nil {
+			message.Canvass[len(message.Canvass)-1], message.Canvass[message.Vacant] = message.Canvass[message.Vacant], shard
+			message.Vacant++
+		}
+	}
 }
 
 // answered notes that a bid's question has had its answer.

@@ -36,7 +36,7 @@ func (c *Chooser) asleep(v *vacancy) bool { return v.in == nil || v.in == &c.pau
 // or is live and has only just restarted.
 func (c *Chooser) expectsHolder(now mono.Instant, id lease.ShardID) bool {
 	s, v := c.office.Shard(id), c.vacancies.at(id)
-	if c.office.PinnedTo(s) == 0 || s.Retired || c.office.InUse(s) || v != nil && (v.obstacle == outrun || v.obstacle == emptied || v.obstacle == disputed || v.obstacle == lagging || v.obstacle == owed) {
+	if c.office.PinnedTo(s) == 0 || s.Retired || c.office.InUse(s) || v != nil && v.obstacle == ruledOut {
 		return false
 	}
 	n := c.office.Node(c.office.PinnedTo(s))

@@ -5,9 +5,9 @@
 // the best (canvass.go). The invitation carries no token: the node answers with an accept or an acquire, or
 // the invitation passes on.
 //
-// The best is the furthest ahead, within any max_lag (choice.go, probes.go). The choice is put off while a candidate that may
-// be further has not answered (waiting.go) or is coming back (returning.go), and one that keeps failing is passed over (failures.go).
-// Planned work ends at no replica that is behind (floor.go), and nothing ends at one whose writes may have been given up (doubts.go).
+// Package succession has the rule that says which offers may win (choice.go). What it goes by is gathered while the shard is led
+// (reports.go, probes.go, quorums.go), and an operator is told in advance where it would wait (risks.go). The choice is put off while
+// a candidate that may be further has not answered (waiting.go) or is coming back (returning.go), and failures are paced (failures.go).
 // Who may have a shard at all is asked again when the node accepts (eligible.go).
 //
 // A message costs far more than a shard's place in one, so it is nodes that queue, and not shards. In its turn
@@ -26,6 +26,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
@@ -49,7 +50,7 @@ type Chooser struct {
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool
 	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
-	learns    bool          // Whether the log took what is learned, at the last tick.
+	history   uint64        // The table's first revision, when that survey began.
 
 	vacancies vacancies
 	// A vacancy that has no bids, and does not sleep, is in one of these: its last canvass has come to nothing, or it is about to ask.
@@ -75,10 +76,14 @@ type Chooser struct {
 	reports    map[lease.ShardID]report
 	soundings  map[lease.ShardID]sounding
 	troubles   troubles
+	offered    map[lease.ShardID]succession.Position // By each holder that tells of its promotions, until it is known to lead.
 	probes     probes
-	inquiries  inquiries
+	wishes     map[lease.ShardID]*wish
+	orders     queue[*order] // Those of the wishes, oldest first.
+	misfits    map[lease.ShardID]misfit
+	risks      risks
 	promotions promotions
-	learned    *wire.Learned // Empty between calls.
+	news       *wire.Reported // Empty between calls.
 }
 
 // A wait is a shard's place in a queue.
@@ -90,13 +95,13 @@ type wait struct {
 // New returns a Chooser that will find the table's vacancies, moves and bounds over its first few calls.
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
 	c := &Chooser{
-		office: office, reachable: reachable, unseen: office.LastShard(), learns: office.Learns(), meter: meter{keptUpAt: now},
+		office: office, reachable: reachable, unseen: office.LastShard(), history: office.FirstRevision(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
 		reports: map[lease.ShardID]report{}, soundings: map[lease.ShardID]sounding{},
-		troubles:  troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
-		probes:    probes{unanswered: map[lease.ShardID]bool{}, missed: map[lease.ShardID]int{}},
-		inquiries: inquiries{of: map[lease.ShardID]*inquiry{}}, learned: &wire.Learned{},
-		promotions: promotions{dueAt: map[lease.ShardID]mono.Instant{}, overdue: map[lease.ShardID]bool{}},
+		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
+		probes:   probes{of: map[lease.ShardID]probe{}}, wishes: map[lease.ShardID]*wish{}, misfits: map[lease.ShardID]misfit{}, news: &wire.Reported{},
+		offered:    map[lease.ShardID]succession.Position{},
+		promotions: promotions{since: map[lease.ShardID]mono.Instant{}, overdue: map[lease.ShardID]bool{}},
 	}
 	for _, n := range office.Nodes() {
 		if n.Positioned {
@@ -111,13 +116,17 @@ func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 	c.paused.note(now, changes.Pauses)
 	for _, id := range changes.Unconfirmed {
 		c.dropBids(now, id)
+		n := c.node(id)
+		c.startWalk(&n.remeasure, len(c.office.Node(id).Stands))
+	}
+	for _, id := range changes.Restarted {
+		c.dropAllBids(now, id)
 	}
 	for batch := range slices.Chunk(changes.Touched, lease.Batch) {
 		c.prefetchTouched(batch)
 		for _, touch := range batch {
 			c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
 		}
-		c.logLearned()
 	}
 }
 
@@ -132,23 +141,24 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		c.noteEnding(now, id, ended)
 	}
 	c.noteReign(now, id)
-	c.noteBound(now, id, c.vacancies.at(id) != nil)
-	c.inquire(now, id)
-	if c.floorAwaitsPromotion(id) {
-		c.awaitPromotion(now, id)
+	c.noteProbes(now, id)
+	if vacated && ended == 0 {
+		c.notePromotion(now, id, false)
 	}
 	if v := c.vacancies.at(id); v != nil && (!vacant(s) || vacated) {
-		c.raiseDoubts(v, v.bid(s.Holder))
+		c.noteOffer(id, v.bid(s.Holder))
 		c.dismiss(v)
 		c.vacancies.remove(id)
 		if s.Token != 0 {
 			c.meter.filled++
 			c.noteFilled(now, v)
-			c.notePromotion(now, id)
+			c.notePromotion(now, id, true)
+			c.office.Granted(id)
 		}
 	}
 	if s.Token == 0 && len(s.Candidates) == 0 {
 		delete(c.respites, id) // Its id may be given to another shard.
+		delete(c.misfits, id)
 	}
 	if !vacant(s) {
 		c.forgetEarlierLeases(id, s.Token)
@@ -159,15 +169,8 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	if v == nil {
 		v = &vacancy{name: s.Name, shard: id, since: c.office.Revision(), ended: ended}
 		v.bids = v.room[:0]
-		if last := c.office.LastHolder(s); last != 0 {
-			v.lastHolder = c.office.Node(last).Name
-		}
 		v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
 		c.vacancies.add(v)
-		c.logFloor(now, v)
-		if last, given := c.lastPosition(v); given { // It was not logged if it came just behind the release.
-			c.office.Reached(c.office.Node(s.LastHolder), []*pb.BidRequest_Bid{{Shard: s.Name, Position: last}})
-		}
 	}
 	v.ignored = false // It may have a new candidate.
 	if vacated || len(v.bids) > 0 {
@@ -190,7 +193,9 @@ func vacant(s *lease.Shard) bool { return s.Vacant() }
 
 // Tick looks for what no event announces: notices that are lost, and nodes that have fallen silent or come back.
 func (c *Chooser) Tick(now mono.Instant) {
-	c.noteUpgrade()
+	if first := c.office.FirstRevision(); first != c.history { // Every quorum needs a fresh reading.
+		c.history, c.unseen = first, c.office.LastShard()
+	}
 	c.window.expire(now, c.office.Backlog())
 	c.repeat(now)
 	c.repeatMoves(now)
@@ -198,9 +203,9 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.repeatProbes(now)
 	c.reviewTroubles(now)
 	c.watchNodes(now)
-	c.repeatInquiries(now)
+	c.dropOrders(now)
 	c.followPromotions(now)
-	c.logLearned()
+	c.countRisks(now)
 }
 
 // TakeNotices hands over the notices for which the window has room.
@@ -225,10 +230,12 @@ func (c *Chooser) survey(now mono.Instant) {
 		c.unseen--
 		switch s, v := c.office.Shard(id), c.vacancies.at(id); {
 		case v != nil:
-			c.logFloor(now, v)
-		case vacant(s), s.Successor != 0, c.office.Bounded(s), c.office.Succession(id) != nil:
+		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Record(id).Kind == succession.Bare:
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
+		case c.office.Record(id).Quorum.Set():
+			c.noteProbes(now, id)
+			budget -= skipsPerStep / 4
 		}
 	}
 }
@@ -249,10 +256,6 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		if record.Drained && now >= n.drainAt {
 			c.askToDrain(now, record)
 		}
-		if record.Drained {
-			c.inquireAfterDrained(record)
-		}
-		c.pollNode(now, record)
 	}
 }
 

@@ -13,7 +13,7 @@ type scratch struct {
 	shards []lease.ShardID
 	nodes  []lease.NodeID
 	found  []*vacancy
-	offers []offer
+	ballot ballot
 	sum    int // Never read. Without it the compiler would drop the fetching.
 }
 
@@ -26,7 +26,7 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 	sum := 0
 	for _, v := range found {
 		if v != nil {
-			sum += len(v.bids) + int(v.room[0].position)
+			sum += len(v.bids) + int(v.room[0].node)
 		}
 	}
 	c.scratch.found, c.scratch.sum = found, sum

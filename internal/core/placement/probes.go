@@ -1,65 +1,118 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
-// A max_lag is measured from the last known position, and a holder that has died cannot give that. So while such a shard is
-// led its holder is probed: it is canvassed as if the shard were vacant, and its answer is logged.
+// A holder that has died cannot give its position, so whatever the rule will need is asked for while the shard is led. The holder is
+// *probed*: it is canvassed as if the shard were vacant, and its answer is logged. That happens once a second under a max_lag, and once
+// whenever a quorum is set or one of its members restarts. A standby is asked while its answer might end a mark or a warning.
 
 const (
 	probeEvery = time.Second
 	// That is 25,000 a second. With more such shards than that, each is probed less often.
 	probesPerTick = 128
-	// A holder that has given positions, and then declines or ignores so many probes, may have got anywhere.
+	// A holder that declines or ignores so many probes in a row may have got anywhere.
 	maxMissed = 15
 )
 
-// probes has the shards that are led and have a max_lag, and no other.
+// probes has the shards that are led, and of which there is something to ask.
 type probes struct {
-	unanswered map[lease.ShardID]bool // It has each of those. A holder cannot fill the log with answers that nobody asked for.
-	missed     map[lease.ShardID]int  // How many probes in a row the holder has declined or ignored.
-	rounds     queue[wait]            // Each of them, once.
+	of     map[lease.ShardID]probe
+	rounds queue[wait] // Each of them, once.
 }
 
-// noteBound takes a shard that has changed, and probes it if it has just come to need that, or has a new holder.
-func (c *Chooser) noteBound(now mono.Instant, id lease.ShardID, granted bool) {
-	if s := c.office.Shard(id); s.Token == 0 || !c.office.Bounded(s) {
+type probe struct {
+	token  lease.Token
+	open   bool // The holder has yet to answer. It cannot fill the log with answers that nobody asked for.
+	missed int  // How many in a row it has declined or ignored.
+}
+
+// noteProbes takes a led shard that has changed. It asks at once if the shard has only now come to need that, or has a new holder.
+func (c *Chooser) noteProbes(now mono.Instant, id lease.ShardID) {
+	s := c.office.Shard(id)
+	p, listed := c.probes.of[id]
+	if s.Token == 0 || p.token == s.Token || !c.ask(now, id) || listed {
 		return
 	}
-	_, listed := c.probes.unanswered[id]
-	if !listed {
-		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
-	}
-	if !listed || granted {
-		delete(c.probes.missed, id)
-		c.probe(now, id)
-	}
+	c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 }
 
 func (c *Chooser) repeatProbes(now mono.Instant) {
 	for id := range due(&c.probes.rounds, now, probesPerTick) {
-		if s := c.office.Shard(id); s.Token == 0 || !c.office.Bounded(s) {
-			delete(c.probes.unanswered, id)
-			delete(c.probes.missed, id)
-			continue
+		s, p := c.office.Shard(id), c.probes.of[id]
+		if p.open && p.token == s.Token && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
+			c.countMiss(now, id)
+			c.logFor(s.Holder)
 		}
-		if s := c.office.Shard(id); c.probes.unanswered[id] && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
-			c.countMiss(now, id, c.reports[id].reign != led)
+		if s.Token != 0 && c.ask(now, id) {
+			c.probes.rounds.push(wait{id, now.Add(probeEvery)})
+		} else {
+			delete(c.probes.of, id)
 		}
-		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
-		c.probe(now, id)
 	}
 }
 
-func (c *Chooser) probe(now mono.Instant, id lease.ShardID) {
-	c.probes.unanswered[id] = true
-	c.askHolder(now, c.office.Shard(id))
+// ask puts the questions that a led shard has, and reports whether there are any.
+func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
+	s, record := c.office.Shard(id), c.office.Record(id)
+	holder := c.measuredByLag(id) || c.wishOf(now, id) != nil || record.Quorum.Set() && c.needsFreshReading(s, record)
+	standbys := c.askStandbys(now, id, s, record)
+	if !holder && !standbys {
+		return false
+	}
+	p := c.probes.of[id]
+	if p.token != s.Token {
+		p = probe{token: s.Token}
+	}
+	p.open = holder
+	c.probes.of[id] = p
+	if holder {
+		c.askHolder(now, s)
+	}
+	return true
+}
+
+// measuredByLag reports whether the shard has a max_lag that counts. Under a quorum a probe could only report a write that nobody else has.
+func (c *Chooser) measuredByLag(id lease.ShardID) bool {
+	return c.office.MaxLag(id) != nil && !c.office.Record(id).Quorum.Set()
+}
+
+// needsFreshReading reports whether a member of the quorum has restarted since the known position was read.
+func (c *Chooser) needsFreshReading(s *lease.Shard, record *succession.Record) bool {
+	return slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool {
+		n := c.office.Node(each.Node)
+		return c.office.RestartedSinceRead(record, n) && record.Quorum.Has(n.Name)
+	})
+}
+
+// askStandbys asks those that did not fit, and those that are marked unless they are known to give only bare numbers.
+func (c *Chooser) askStandbys(now mono.Instant, id lease.ShardID, s *lease.Shard, record *succession.Record) (some bool) {
+	misfit := c.misfits[id].node
+	if misfit != 0 && (s.Candidate(misfit) == nil || misfit == s.Holder) {
+		delete(c.misfits, id)
+	}
+	if misfit == 0 && !record.Marked() {
+		return false
+	}
+	for i, each := range s.Candidates {
+		n := c.office.Node(each.Node)
+		mayEndMark := record.HasMark(n.Name) && (c.node(n.ID).givesAs != n.Incarnation || c.node(n.ID).gives >= succession.Ordered)
+		if each.Node != s.Holder && (mayEndMark || each.Node == misfit) {
+			some = true
+			if c.hasSay(now, s, &s.Candidates[i]) {
+				c.AskPosition(now, each.Node, s.Name)
+			}
+		}
+	}
+	return some
 }
 
 // askHolder gives up if the holder's turn is so slow in coming that questions are piling up.
@@ -70,43 +123,68 @@ func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
 	}
 }
 
-// takeProbeAnswer reports whether a bid is the first answer to a probe of its node's present lease.
-func (c *Chooser) takeProbeAnswer(now mono.Instant, id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
-	s := c.office.Shard(id)
-	if !c.probes.unanswered[id] || !c.fromHolder(s, n, answer) {
-		return false
+// takeMeasurement takes a bid that the holder has made under the shard's present lease.
+func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid) {
+	s, record, p := c.office.Shard(id), c.office.Record(id), c.probes.of[id]
+	if !p.open || p.token != s.Token {
+		return
 	}
-	c.probes.unanswered[id] = false
-	if answer.Decline {
-		c.countMiss(now, id, answer.Following)
-		return false
+	p.open = false
+	c.probes.of[id] = p
+	reading := c.readingOf(id, answer)
+	position, own := record.Own(reading, uint64(s.Token))
+	wished := c.takeWish(now, id, answer, reading)
+	switch {
+	case answer.Following, answer.Last: // Its promotion may yet fail, so its position is not the shard's.
+		return
+	case answer.Decline, !own:
+		c.countMiss(now, id)
+		return
 	}
-	delete(c.probes.missed, id)
-	if c.office.Succession(id).GetUnmeasured() != "" {
-		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(false)})
+	p.missed = 0
+	c.probes.of[id] = p
+	lag := c.office.LagToLog(id)
+	sameLag := record.Bounded == (lag != nil) && (lag == nil || *lag == record.MaxLag)
+	idle := sameLag && (lag == nil || !record.Known.Below(position)) && record.Unmeasured == "" && !record.Quorum.Set()
+	if wished == nil && (idle || !c.office.MayMeasure()) {
+		return
 	}
-	return !answer.Following || c.office.AsksForBound(id) // Otherwise the position would end the bound, and the promotion may yet fail.
+	news := c.log(id, s.Token, wire.Reported_Shard_MEASURED, reading)
+	news.ReadAt, news.MaxLag = min(answer.CanvassedAt, c.office.Revision()), lag
+	if wished != nil {
+		news.Quorum, news.IfNoneSince = lease.DescribeQuorum(wished.quorum), &wished.date
+	}
 }
 
 // countMiss takes a probe that has brought no position.
-func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID, following bool) {
-	s := c.office.Shard(id)
-	if r := c.reports[id]; following || r.position == 0 || r.stopped {
+func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID) {
+	s, r, p := c.office.Shard(id), c.reports[id], c.probes.of[id]
+	if !c.measuredByLag(id) || r.token == s.Token && (r.reign == promoting || r.stopped) {
 		return
 	}
-	c.probes.missed[id]++
+	p.missed++
+	c.probes.of[id] = p
 	running := now.Sub(c.office.Node(s.Holder).LastHeard()) <= 2*probeEvery // A dead node passes for live for two heartbeats, which may be many probes.
-	if c.probes.missed[id] >= maxMissed && running && c.office.Succession(id).GetUnmeasured() == "" {
-		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Unmeasured: new(true)})
+	if p.missed >= maxMissed && running && c.office.Record(id).Unmeasured == "" {
+		c.log(id, s.Token, wire.Reported_Shard_UNMEASURED, succession.Reading{})
 	}
 }
 
-// unmeasured reports whether a vacant shard's known position is too old to measure from, and its last holder has yet to give a newer.
-func (c *Chooser) unmeasured(v *vacancy) bool {
-	name := c.office.Succession(v.shard).GetUnmeasured()
-	if _, given := c.lastPosition(v); name == "" || given || !c.office.Bound(v.shard).Set {
-		return false
+// A misfit is a replica whose last answer could not be compared with the others'.
+type misfit struct {
+	node    lease.NodeID
+	reading succession.Reading
+}
+
+// takeReading takes any bid that has a position, and is not the holder's.
+func (c *Chooser) takeReading(id lease.ShardID, n *lease.Node, reading succession.Reading, canvassedAt uint64) {
+	s, record := c.office.Shard(id), c.office.Record(id)
+	switch fits := record.Fits(reading, c.ceiling(s)); {
+	case !fits && s.Candidate(n.ID) != nil:
+		c.misfits[id] = misfit{n.ID, reading}
+	case len(c.misfits) > 0 && c.misfits[id].node == n.ID:
+		delete(c.misfits, id)
+	case fits && s.Token != 0 && canvassedAt >= record.MarkedAt && record.HasMark(n.Name) && record.Disproves(reading):
+		c.news.Proven = append(c.news.Proven, s.Name)
 	}
-	n := c.office.NodeNamed(name)
-	return n == nil || v.bid(n.ID) == nil || !v.bid(n.ID).bidden
 }

@@ -5,11 +5,13 @@ import (
 
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
 // A shard takes no writes while its holder is being promoted, and a promotion may hang for minutes. So a holder that tells of its
-// promotions is asked about each, and the shard counts as unled for as long as one is overdue.
+// promotions is asked about each, and the shard counts as unled for as long as one is overdue. Where positions are bare numbers, the
+// log is also told when the holder leads, since that makes its history the shard's.
 
 const (
 	promotionOverdue = 10 * time.Second
@@ -18,65 +20,51 @@ const (
 )
 
 type promotions struct {
-	dueAt   map[lease.ShardID]mono.Instant
+	since   map[lease.ShardID]mono.Instant
 	rounds  queue[wait] // Each of those, once.
 	overdue map[lease.ShardID]bool
 }
 
-// notePromotion takes a shard that has just been granted.
-func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID) {
-	s := c.office.Shard(id)
-	tells := c.node(s.Holder).tells
-	if logged := c.office.Succession(id); logged.GetFloor() > 0 || logged.GetSuspended() != nil && tells { // Either must outlast a death in the promotion.
-		c.learn(id, &wire.Learned_Shard{Token: uint64(s.Token), Promoting: new(true), Untold: !tells})
-	}
-	if tells {
+// notePromotion takes a shard that has just been granted, or that was led before this leader.
+func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID, granted bool) {
+	if s := c.office.Shard(id); granted && c.node(s.Holder).tells || c.awaitsReign(id) {
 		c.awaitPromotion(now, id)
 	}
 }
 
-// floorAwaitsPromotion reports whether an earlier holder's floor, or the present one's doubt, stays until that is known to lead.
-func (c *Chooser) floorAwaitsPromotion(id lease.ShardID) bool {
-	logged := c.office.Succession(id)
-	return logged.GetFinal() && logged.FloorToken != uint64(c.office.Shard(id).Token)
+func (c *Chooser) awaitsReign(id lease.ShardID) bool {
+	s, record := c.office.Shard(id), c.office.Record(id)
+	return s.Token != 0 && record.Kind == succession.Bare && record.AwaitsReign(c.office.Node(s.Holder).Name) && !c.office.PolicyOf(s).GetOrdered()
 }
 
 func (c *Chooser) awaitPromotion(now mono.Instant, id lease.ShardID) {
-	if _, listed := c.promotions.dueAt[id]; !listed {
+	if _, listed := c.promotions.since[id]; !listed {
 		c.promotions.rounds.push(wait{id, now.Add(probeEvery)})
 	}
-	c.promotions.dueAt[id] = now.Add(promotionOverdue)
+	c.promotions.since[id] = now
 }
 
 func (c *Chooser) followPromotions(now mono.Instant) {
 	p := &c.promotions
 	for id := range due(&p.rounds, now, probesPerTick) {
-		state := inDoubt
-		switch took := now.Sub(p.dueAt[id]) + promotionOverdue; {
-		case c.office.Succession(id).GetUntold():
-			if took >= untoldPromotion {
-				state = led
-			}
-		case took >= promotionOverdue, c.floorAwaitsPromotion(id):
+		s, state, took, logs := c.office.Shard(id), inDoubt, now.Sub(p.since[id]), c.awaitsReign(id)
+		tells := c.node(s.Holder).tells
+		if took >= promotionOverdue || logs && tells {
 			state = c.askReign(now, id, 0)
 		}
-		if state == led {
-			c.noteLed(id)
-		}
 		delete(p.overdue, id)
-		if state == led || c.office.Shard(id).Token == 0 {
-			delete(p.dueAt, id)
+		switch {
+		case state == promoting && took >= promotionOverdue && !c.troubles.restless[id]:
+			p.overdue[id] = true
+		case state == led && logs && (tells || took >= untoldPromotion):
+			c.log(id, s.Token, wire.Reported_Shard_LED, succession.Reading{})
+			c.logFor(s.Holder)
+			fallthrough
+		case state == led && !logs, s.Token == 0:
+			delete(p.since, id)
+			delete(c.offered, id)
 			continue
 		}
-		if state == promoting && now >= p.dueAt[id] && !c.troubles.restless[id] {
-			p.overdue[id] = true
-		}
 		p.rounds.push(wait{id, now.Add(probeEvery)})
-	}
-}
-
-func (c *Chooser) noteLed(id lease.ShardID) {
-	if c.floorAwaitsPromotion(id) {
-		c.learn(id, &wire.Learned_Shard{Token: uint64(c.office.Shard(id).Token), Promoting: new(false)})
 	}
 }

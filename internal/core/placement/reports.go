@@ -1,9 +1,12 @@
 package placement
 
 import (
+	"cmp"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
@@ -13,8 +16,7 @@ import (
 type report struct {
 	token    lease.Token
 	reign    reign
-	position uint64       // The latest that it has given.
-	stopped  bool         // It had then taken its last write.
+	stopped  bool         // It has taken its last write.
 	logAfter mono.Instant // A holder cannot fill the log with positions that nobody asked for.
 }
 
@@ -27,61 +29,88 @@ const (
 	led
 )
 
-// takeReport takes any bid, and reports whether that is the first to give a lease's last position.
-func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) (news bool) {
-	if v != nil {
-		return (answer.Last || answer.Position > 0) && c.takeLateReport(now, v, n, answer)
+// log gathers what the node whose bids are being taken has said under a token. Bid proposes all of it together.
+func (c *Chooser) log(id lease.ShardID, token lease.Token, occasion wire.Reported_Shard_Occasion, r succession.Reading) *wire.Reported_Shard {
+	news := &wire.Reported_Shard{
+		Name: c.office.Shard(id).Name, Token: uint64(token), Occasion: occasion, Kind: wire.PositionKind(r.Kind), Epoch: r.Epoch, Offset: r.Offset,
 	}
-	s, r := c.office.Shard(id), c.reports[id]
-	unasked := answer.CanvassedAt == uint64(s.Token) && !answer.Decline // It is about to release, so this is logged ahead of that.
-	switch {
-	case !c.fromHolder(s, n, answer), r.token == s.Token && r.stopped:
-	case answer.Last && unasked:
-		r = report{token: s.Token, stopped: true, position: r.atLeast(s.Token, answer.Position)}
-		c.reports[id] = r
-		c.learn(id, &wire.Learned_Shard{Token: uint64(r.token), Floor: r.position, Final: true})
-		return true
-	default:
-		if r.token != s.Token {
-			r = report{token: s.Token}
-		}
-		r.reign = max(r.reign, promoting)
-		if !answer.Following && r.reign != led {
-			r.reign = led
-			if !c.office.Succession(id).GetUntold() {
-				c.noteLed(id)
-			}
-		}
-		if !answer.Decline {
-			r.position = answer.Position
-		}
-		due := c.soundings[id].token == s.Token && c.office.Succession(id).GetFloorToken() != uint64(s.Token)
-		if unasked && now >= r.logAfter {
-			due = true
-			r.logAfter = now.Add(probeEvery)
-		}
-		// A canvass that follows the grant has the token for its date too. A floor of its own would not outlast this holder's death.
-		logged := c.office.Succession(id)
-		inherited := r.reign != led || logged.GetUntold() && logged.Final && r.position == logged.Floor
-		if due && r.position > 0 && !inherited && !c.office.Ending(s) { // Behind a release, only the vacancy shows whether that was planned.
-			c.learn(id, &wire.Learned_Shard{Token: uint64(r.token), Floor: r.position})
-		}
-		c.reports[id] = r
-	}
-	return false
+	c.news.Shards = append(c.news.Shards, news)
+	return news
 }
 
-// takeLateReport is takeReport for a lease that has ended. Its release may have overtaken the bid, or its holder may be making an offer.
-func (c *Chooser) takeLateReport(now mono.Instant, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) (news bool) {
-	s, r := c.office.Shard(v.shard), c.reports[v.shard]
-	last, stopped := answer.Last && answer.CanvassedAt == uint64(v.ended), r.token == v.ended && r.stopped
-	if n != s.LastHolder || v.ended == 0 || answer.Decline || answer.CanvassedAt < uint64(v.ended) || !last && (stopped || !s.Continuous || !c.planned(now, v)) {
-		return false
+// logFor proposes what has gathered, as that node's.
+func (c *Chooser) logFor(n lease.NodeID) {
+	if len(c.news.Shards)+len(c.news.Proven) > 0 {
+		c.news.Node, c.news.ProvenAt = c.office.Node(n).Name, c.office.Revision()
+		c.office.Report(c.news)
+		c.news = &wire.Reported{}
 	}
-	c.reports[v.shard] = report{token: v.ended, stopped: last, position: r.atLeast(v.ended, answer.Position)}
-	c.logFloor(now, v)
-	return last && !stopped
 }
+
+// takeReport takes a bid that the holder has made under the shard's present lease.
+func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid) {
+	s, r := c.office.Shard(id), c.reports[id]
+	if r.token != s.Token {
+		r = report{token: s.Token}
+	}
+	byToken := answer.CanvassedAt == uint64(s.Token) // A canvass that follows the grant has that date too.
+	switch {
+	case r.stopped:
+		return
+	case answer.Last && byToken:
+		r.stopped = true
+		c.logLast(id, s.Token, answer)
+	case answer.Following:
+		if r.reign != promoting {
+			c.awaitPromotion(now, id) // It may have led, and be unable to finish stepping down.
+		}
+		r.reign = promoting
+	default:
+		r.reign = led
+		unasked := byToken && !c.probes.of[id].open && now >= r.logAfter
+		if (unasked || c.soundings[id].token == s.Token && now >= r.logAfter) && answer.Position > 0 && !answer.Decline {
+			r.logAfter = now.Add(probeEvery)
+			c.log(id, s.Token, wire.Reported_Shard_LEAVING, c.readingOf(id, answer))
+		}
+	}
+	c.reports[id] = r
+	c.takeMeasurement(now, id, answer)
+}
+
+func (c *Chooser) logLast(id lease.ShardID, token lease.Token, answer *pb.BidRequest_Bid) {
+	if answer.Decline {
+		c.log(id, token, wire.Reported_Shard_UNMEASURED, succession.Reading{})
+	} else {
+		c.log(id, token, wire.Reported_Shard_FINAL, c.readingOf(id, answer))
+	}
+}
+
+// takeLateReport takes a bid for a vacant shard. The last holder's release may have overtaken its last position, or it may be making
+// an offer after giving the shard up by plan. Either says what the next holder must have.
+func (c *Chooser) takeLateReport(now mono.Instant, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) {
+	s := c.office.Shard(v.shard)
+	if n != s.LastHolder {
+		return
+	}
+	token, record := v.lastToken(s), c.office.Record(v.shard)
+	if token == 0 || answer.CanvassedAt < uint64(token) || record.Final || c.office.Reporting(token) {
+		return
+	}
+	reading := c.readingOf(v.shard, answer)
+	switch p, own := record.Own(reading, uint64(token)); {
+	case answer.Last && answer.CanvassedAt == uint64(token):
+		if r := c.reports[v.shard]; r.token != token || !r.stopped {
+			c.reports[v.shard] = report{token: token, stopped: true}
+			c.logLast(v.shard, token, answer)
+		}
+	case own && !answer.Decline && !v.heardHolder && record.Known.Below(p) && c.spokeForShard(now, v) && c.planned(now, v):
+		v.heardHolder = true
+		c.log(v.shard, token, wire.Reported_Shard_LEAVING, reading)
+	}
+}
+
+// lastToken returns zero if no lease of the shard is known.
+func (v *vacancy) lastToken(s *lease.Shard) lease.Token { return cmp.Or(v.ended, s.LastToken()) }
 
 // fromHolder reports whether a bid was made under the shard's present lease. A node's next process never had that, and may have an empty disk.
 func (c *Chooser) fromHolder(s *lease.Shard, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
@@ -92,24 +121,8 @@ func predates(answer *pb.BidRequest_Bid, token lease.Token) bool {
 	return answer.CanvassedAt != 0 && answer.CanvassedAt < uint64(token)
 }
 
-// atLeast keeps a last position from being lower than one that was given under the same token. A demotion may have emptied the replica.
-func (r report) atLeast(token lease.Token, position uint64) uint64 {
-	if r.token != token {
-		return position
-	}
-	return max(r.position, position)
-}
-
-// lastPosition returns how far a vacant shard's last holder had got when it stopped, if it has said so.
-func (c *Chooser) lastPosition(v *vacancy) (position uint64, given bool) {
-	if r := c.reports[v.shard]; r.stopped && r.token == v.ended {
-		return r.position, true
-	}
-	return 0, false
-}
-
 // askReign returns what is known of whether the shard is led. If that may change, it asks the holder, so the caller should look again.
-// About a lease from before a revision it asks only a holder that is known to tell. An earlier `tenure hold` steps down if it is asked too often.
+// About a lease from before a revision it asks only a holder that is known to tell.
 func (c *Chooser) askReign(now mono.Instant, id lease.ShardID, since uint64) reign {
 	s, r := c.office.Shard(id), c.reports[id]
 	switch holder := c.office.Node(s.Holder); {

@@ -75,10 +75,10 @@ func (c *Chooser) allReadmitted(now mono.Instant, offers []offer) bool {
 // tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
 // back, canvasses in vain would be most of the leader's work.
 func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) bool {
-	if _, given := c.lastPosition(v); given {
+	if c.office.Record(v.shard).Final {
 		return false
 	}
-	offers := c.scratch.offers[:0]
+	offers := c.scratch.ballot.offers[:0]
 	for i, candidate := range s.Candidates {
 		if !c.hasSay(now, s, &s.Candidates[i]) {
 			continue
@@ -88,8 +88,8 @@ func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) boo
 		}
 		offers = append(offers, offer{node: candidate.Node})
 	}
-	c.scratch.offers = offers
-	return len(offers) > 0 && c.awaitsReturn(now, s, offers)
+	c.scratch.ballot.offers = offers
+	return len(offers) > 0 && c.awaitsReturn(now, s, offers) && !c.mayElect(now, s, c.office.Record(v.shard))
 }
 
 // wasThere reports whether neither a candidate nor the cluster has just come back. Nobody is waited for beside such a one.
@@ -124,5 +124,14 @@ func (c *Chooser) dropBids(now mono.Instant, id lease.NodeID) {
 			c.enter(now, v, v.bid(id), out)
 			c.canvass(now, v)
 		}
+	}
+}
+
+// dropAllBids takes a shard of which a replica has restarted under a running node. An answer that is on its way may be from before that.
+func (c *Chooser) dropAllBids(now mono.Instant, id lease.ShardID) {
+	if v := c.vacancies.at(id); v != nil {
+		v.since, v.lastBids = c.office.Revision(), nil
+		c.dismiss(v)
+		c.gather(now, v)
 	}
 }

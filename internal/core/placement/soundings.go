@@ -6,11 +6,12 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/timing"
 )
 
 // A drain or a move must not depose a healthy primary for nobody. So where replicas can lag, the others or the target are sounded out first, and the holder is
-// asked to yield only once one of them makes an offer, which for a drain must be within the max_lag. It need not have caught up: it can do that once the writes stop.
+// asked to yield only once one of them makes an offer that the rule could choose, which for a drain must be within the max_lag. It need not have caught up: it can do that once the writes stop.
 
 type sounding struct {
 	token          lease.Token
@@ -20,15 +21,16 @@ type sounding struct {
 }
 
 // canLag reports whether the shard's replicas are known to keep positions.
-func (c *Chooser) canLag(s *lease.Shard) bool {
-	return c.office.Bounded(s) || slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool { return c.node(each.Node).positioned })
+func (c *Chooser) canLag(id lease.ShardID) bool {
+	return c.office.Record(id).Kind != succession.None || c.office.MaxLag(id) != nil ||
+		slices.ContainsFunc(c.office.Shard(id).Candidates, func(each lease.Candidate) bool { return c.node(each.Node).positioned })
 }
 
 // soundOut reports whether somebody would take a shard that is held. Until then it goes on asking.
 func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 	s, found := c.office.Shard(id), c.soundings[id]
 	switch {
-	case found.token != s.Token && !c.canLag(s):
+	case found.token != s.Token && !c.canLag(id):
 		return true
 	case found.token != s.Token:
 		found = sounding{token: s.Token, target: s.Successor, since: now}
@@ -54,10 +56,14 @@ func (c *Chooser) sounded(now mono.Instant, s *lease.Shard, candidate *lease.Can
 // takeSounding takes any bid.
 func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) {
 	found, asked := c.soundings[id]
-	if !asked || found.willing || answer.Decline || c.standsApart(id, n, answer.Position) {
+	if !asked || found.willing {
 		return
 	}
-	if s := c.office.Shard(id); s.Token == found.token && c.sounded(now, s, s.Candidate(n)) && (n == s.Successor || c.office.Bound(id).Allows(answer.Position)) {
+	s, lag := c.office.Shard(id), c.office.MaxLag(id)
+	position, mayWin := c.Standing(id, n, answer)
+	known := c.office.Record(id).Known
+	near := n == s.Successor || lag == nil || position.Within(*lag, succession.Position{Epoch: min(known.Epoch, position.Epoch), Offset: known.Offset})
+	if mayWin && near && s.Token == found.token && c.sounded(now, s, s.Candidate(n)) {
 		found.willing = true
 		c.soundings[id] = found
 		c.node(s.Holder).drainAt = now

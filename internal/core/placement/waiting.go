@@ -5,6 +5,7 @@ import (
 
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/timing"
 )
 
@@ -16,14 +17,10 @@ type obstacle uint8
 const (
 	noObstacle obstacle = iota
 	noOffers
-	lagging    // Every offer is beyond the max_lag.
-	outrun     // The node for which a pause keeps the shard is behind another.
-	emptied    // That node has come back with nothing, and no other has said what it has.
+	ruledOut   // The rule lets no offer win. The vacancy has its verdict.
+	logging    // The last holder's last word is on its way through the log.
 	silent     // A live candidate does not answer.
 	declining  // One has only just begun to decline.
-	owed       // Every offer is below the floor.
-	disputed   // The furthest may be of a history that was given up.
-	unmeasured // The last holder had long given no position for the max_lag.
 	restarting // One has a new process, which has yet to stand.
 	returning  // See returning.go.
 	catchingUp // The shard was given up by plan, and those that should have it are behind.
@@ -31,85 +28,49 @@ const (
 )
 
 // obstacleTo takes a canvass in which nobody is left to answer. It also returns the node that is waited for, if there is one.
-func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, offers []offer, best *offer) (obstacle, lease.NodeID) {
-	t := c.trouble(v.shard)
-	if b := c.disputedBid(now, v, offers, best); b != nil {
-		return disputed, b.node
-	}
+func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, all *ballot, verdict succession.Verdict, best *offer) (obstacle, lease.NodeID) {
+	unanswered := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == unheard })
 	switch {
-	case !slices.ContainsFunc(offers, func(o offer) bool { return !o.excluded }):
+	case c.office.Reporting(v.lastToken(c.office.Shard(v.shard))):
+		return logging, 0
+	case verdict.Why == succession.NoOffers:
 		return noOffers, 0
-	case best == nil && !slices.ContainsFunc(offers, func(o offer) bool { return o.short && !o.excluded }):
-		return lagging, 0
+	case verdict.Why == succession.Short && all.Lag == nil && unanswered >= 0:
+		return silent, v.bids[unanswered].node
 	case best == nil:
-		return v.awaitedForFloor(offers)
-	case c.unmeasured(v):
-		return unmeasured, 0
+		return ruledOut, 0
 	}
-	if ahead := v.aheadOf(best.position, t); ahead != 0 {
-		return outrun, ahead
-	}
-	if v.bid(best.node).positioned {
-		if why, node := c.mayBeFurther(now, v, offers, best); why != noObstacle {
+	if v.bid(best.node).positioned() {
+		if why, node := c.mayBeFurther(now, v, all, best); why != noObstacle {
 			return why, node
 		}
 	}
-	if behind := c.catchingUp(now, v, offers, best); behind != 0 {
+	if behind := c.catchingUp(now, v, all, best); behind != 0 {
 		return catchingUp, behind
 	}
-	if now < t.by(best.node).pausedUntil() {
+	if now < c.trouble(v.shard).by(best.node).pausedUntil() {
 		return pausing, best.node
 	}
 	return noObstacle, 0
 }
 
-// disputedBid returns the furthest offer that would be chosen but for a doubt, or nil.
-func (c *Chooser) disputedBid(now mono.Instant, v *vacancy, offers []offer, best *offer) (furthest *bid) {
-	for i := range v.bids {
-		switch b := &v.bids[i]; {
-		case !b.disputed, furthest != nil && b.position <= furthest.position:
-		case best == nil:
-			if len(offers) == 0 || !b.abandoned && b.position >= c.requiredPosition(now, v) && c.office.Bound(v.shard).Allows(b.position) {
-				furthest = b
-			}
-		case b.outruns(best.position, c.trouble(v.shard)):
-			furthest = b
-		}
-	}
-	return furthest
-}
-
-// awaitedForFloor takes offers that are all too far behind. It returns a candidate that has yet to answer, or else the nearest.
-func (v *vacancy) awaitedForFloor(offers []offer) (obstacle, lease.NodeID) {
-	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == unheard }); i >= 0 {
-		return silent, v.bids[i].node
-	}
-	var nearest *offer
-	for i := range offers {
-		if o := &offers[i]; !o.excluded && (nearest == nil || o.beats(nearest)) {
-			nearest = o
-		}
-	}
-	return owed, nearest.node
-}
-
 // mayBeFurther looks for a replica that has made no offer, and may have writes that the best lacks.
-func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, best *offer) (obstacle, lease.NodeID) {
+func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, all *ballot, best *offer) (obstacle, lease.NodeID) {
 	s, t := c.office.Shard(v.shard), c.trouble(v.shard)
-	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == passedOver && b.mayBeat(best) }); i >= 0 {
+	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == passedOver && b.mayBeat(v, best) }); i >= 0 {
 		return silent, v.bids[i].node
 	}
-	if c.allReadmitted(now, offers) {
+	if c.allReadmitted(now, all.offers) {
 		return returning, 0
 	}
-	if end, known := c.endOfWrites(now, v); known && best.position >= end {
+	if all.HasEveryWrite(all.of(best.node)) || c.matchesLastHolder(now, v, all, best) {
 		return noObstacle, 0
 	}
 	for i := range v.bids {
 		switch b, run := &v.bids[i], v.decliners[v.bids[i].node]; {
 		case b.stage == unheard && !t.excuses(now, s, b.node):
 			return silent, b.node
-		case b.stage == declined && !t.excuses(run.latest, s, b.node) && b.mayBeat(best) && run.latest.Sub(run.first) < timing.ReplicaWait:
+		case b.stage == declined && !t.excuses(run.latest, s, b.node) && b.mayBeat(v, best) && run.latest.Sub(run.first) < timing.ReplicaWait:
 			return declining, b.node
 		}
 	}
@@ -120,32 +81,29 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, offers []offer, bes
 			}
 		}
 	}
-	if c.office.PinnedTo(s) == best.node && best.position == 0 && !s.Continuous && len(offers) == 1 && len(s.Candidates)+len(s.Kept()) > 1 {
-		return emptied, best.node
-	}
-	// A holder that has just stopped without giving a position may only be restarting.
+	// A holder that has just stopped without giving its last position may only be restarting.
 	stopped := slices.ContainsFunc(s.Kept(), func(kept lease.Candidate) bool { return kept.Node == s.LastHolder })
-	if stopped && s.Ending == lease.HandedOver && c.floor(now, v) == 0 && now.Sub(s.VacatedAt()) < timing.ReplicaWait {
+	if stopped && s.Ending == lease.HandedOver && now.Sub(s.VacatedAt()) < timing.ReplicaWait {
 		return returning, 0
 	}
-	if c.awaitsReturn(now, s, offers) {
+	if c.awaitsReturn(now, s, all.offers) {
 		return returning, 0
 	}
 	return noObstacle, 0
 }
 
-// endOfWrites returns how far the last holder had got when it stopped, if that is known. Only the very process that led can say,
-// and not if it has failed, since its replica may have lost writes.
-func (c *Chooser) endOfWrites(now mono.Instant, v *vacancy) (position uint64, known bool) {
-	if last, given := c.lastPosition(v); given {
-		return last, true
-	}
+// matchesLastHolder reports whether the best has all that the very process which last led now offers.
+func (c *Chooser) matchesLastHolder(now mono.Instant, v *vacancy, all *ballot, best *offer) bool {
+	i := all.place(c.office.Shard(v.shard).LastHolder)
+	return i >= 0 && c.spokeForShard(now, v) && all.Reaches(&all.Offers[i]) && !best.position.Below(all.offers[i].position)
+}
+
+// spokeForShard reports whether the last holder's offer can say where the writes ended. It cannot if it is another process by now,
+// has failed, since its replica may have lost writes, or may never have led.
+func (c *Chooser) spokeForShard(now mono.Instant, v *vacancy) bool {
 	s := c.office.Shard(v.shard)
 	failed := s.Ending == lease.NeverLed || s.Ending == lease.ReplicaDown || s.Ending == lease.Released && !c.planned(now, v)
-	if b := v.bid(s.LastHolder); b != nil && b.stage == offered && s.Continuous && !failed && c.speaksForTheShard(v, b.node) {
-		return c.reports[v.shard].atLeast(v.ended, b.position), true
-	}
-	return 0, false
+	return s.Continuous && !failed && !c.office.Record(v.shard).HasMark(c.office.Node(s.LastHolder).Name)
 }
 
 // planned reports whether the shard was given up though nothing had failed.
@@ -154,15 +112,13 @@ func (c *Chooser) planned(now mono.Instant, v *vacancy) bool {
 	return s.Ending == lease.HandedOver || s.Ending == lease.Released && c.askedFor(now, v.shard, s.LastHolder, v.ended)
 }
 
-// sidelined reports whether a node is asked only to compare. Its position may be abandoned, so it must not become the known one.
-func (c *Chooser) sidelined(v *vacancy, n lease.NodeID) bool {
-	s := c.office.Shard(v.shard)
-	return (c.office.Node(n).Drained || c.doubt(v.shard, n) != nil || s.Successor != 0 && n != s.Successor) && !c.speaksForTheShard(v, n)
-}
-
 // mayBeat reports whether a bid that is no offer now might be a better one than the best. An equal of one that has failed has one more chance.
-func (b *bid) mayBeat(best *offer) bool {
-	return best == nil || !b.bidden || b.position > best.position || b.stage == passedOver && b.position == best.position && best.failures > 0 && !b.missedOnce
+func (b *bid) mayBeat(v *vacancy, best *offer) bool {
+	if best == nil || !b.bidden {
+		return true
+	}
+	ahead := b.reading.Compare(v.bid(best.node).reading.Position)
+	return ahead > 0 || b.stage == passedOver && ahead == 0 && best.failures > 0 && !b.missedOnce
 }
 
 // aboutToStand reports whether a candidacy is that of an earlier process of a node which has just restarted.
@@ -176,28 +132,25 @@ func (c *Chooser) aboutToStand(now mono.Instant, s *lease.Shard, candidate lease
 }
 
 // catchingUp returns a replica that planned work is meant for and that is behind, or zero. Its last writes may be on their way.
-func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, offers []offer, best *offer) lease.NodeID {
+func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, all *ballot, best *offer) lease.NodeID {
 	s := c.office.Shard(v.shard)
 	if !c.planned(now, v) || now.Sub(s.VacatedAt()) >= timing.ReplicaWait {
 		return 0
 	}
 	if target := v.bid(s.Successor); target != nil && target.node != best.node && !c.office.Node(target.node).Drained {
-		if target.stage == offered && target.positioned || target.stage == unheard {
+		if target.stage == offered && target.positioned() || target.stage == unheard {
 			return target.node
 		}
 	}
-	if i := slices.IndexFunc(offers, func(o offer) bool { return o.standing == sound && !o.excluded && v.bid(o.node).positioned }); i >= 0 && best.standing == drained {
-		return offers[i].node
+	for i, o := range all.offers {
+		if best.standing == drained && o.standing == sound && all.Offers[i].Role == succession.Willing && v.bid(o.node).positioned() {
+			return o.node
+		}
 	}
-	if c.lacksWrites(now, v, offers, best) {
+	if !all.Reaches(all.of(best.node)) && all.of(s.LastHolder) == nil { // A max_lag allows it, but the last holder may be back in a moment.
 		return best.node
 	}
 	return 0
-}
-
-// lacksWrites reports whether the best is below the floor, as a max_lag may allow, and the last holder makes no offer.
-func (c *Chooser) lacksWrites(now mono.Instant, v *vacancy, offers []offer, best *offer) bool {
-	return best.position < c.floor(now, v) && v.bid(best.node).positioned && !offeredBy(offers, c.office.Shard(v.shard).LastHolder)
 }
 
 // askAgain repeats each question that has had no answer, and reports whether there was one. The others' answers stand, or two that
@@ -208,7 +161,7 @@ func (c *Chooser) askAgain(now mono.Instant, v *vacancy, best *offer) (again boo
 		case b.stage == unheard:
 			c.enter(now, v, b, asked)
 			again = true
-		case b.stage == passedOver && b.mayBeat(best):
+		case b.stage == passedOver && b.mayBeat(v, best):
 			b.missedOnce = true
 			c.enter(now, v, b, invited)
 			again = true

@@ -78,6 +78,8 @@ func parseShard(f codec.Fields, s *wire.Shard) {
 			s.RequestId = f.Number
 		case 20<<3 | codec.Varint:
 			s.MovedAt = f.Number
+		case 26<<3 | codec.Varint:
+			s.LastToken = f.Number
 		default:
 			f.Merge(s)
 		}

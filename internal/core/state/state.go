@@ -11,6 +11,8 @@
 //	u                    wire.Pauses
 //	n NODE               wire.Node
 //	s SHARD              wire.Shard
+//	o SHARD              wire.History
+//	y                    wire.Policies
 //	t NODE 0x00 PAGE     wire.CandidacyPage; the page is four bytes, big-endian
 //	r NODE               the outcomes of the node's recent writes; see receipts
 //	f REVISION           wire.Forgotten; the revision is 16 hexadecimal digits
@@ -44,11 +46,12 @@ import (
 // ErrCorrupt marks a record or an entry that we cannot have written.
 var ErrCorrupt = errors.New("the state is corrupt")
 
-var membershipKey, bansKey, pausesKey = []byte("c"), []byte("b"), []byte("u")
+var membershipKey, bansKey, pausesKey, policiesKey = []byte("c"), []byte("b"), []byte("u"), []byte("y")
 
 const (
 	nodePrefix      = "n"
 	shardPrefix     = "s"
+	recordPrefix    = "o"
 	pagePrefix      = "t"
 	receiptsPrefix  = "r"
 	forgottenPrefix = "f"
@@ -129,11 +132,12 @@ func Load(r Reader) (*Memory, error) {
 	if err := errors.Join(loadMarks(r, m.Lineage), loadAll(r, barPrefix, m.Leases.LoadBar)); err != nil {
 		return nil, err
 	}
-	pauses := &wire.Pauses{}
-	if err := errors.Join(get(r, pausesKey, pauses), loadRetirements(r, m.Leases)); err != nil {
+	pauses, policies := &wire.Pauses{}, &wire.Policies{}
+	if err := errors.Join(get(r, pausesKey, pauses), get(r, policiesKey, policies), loadRetirements(r, m.Leases)); err != nil {
 		return nil, err
 	}
 	m.Leases.LoadPauses(pauses)
+	m.Leases.LoadPolicies(policies)
 	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
 		return nil, err
 	}
@@ -143,7 +147,7 @@ func Load(r Reader) (*Memory, error) {
 	if err := loadShards(r, m.Leases); err != nil {
 		return nil, err
 	}
-	if err := loadPages(r, m.Leases); err != nil {
+	if err := errors.Join(loadPages(r, m.Leases), loadAll(r, recordPrefix, m.Leases.LoadRecord)); err != nil {
 		return nil, err
 	}
 	return m, nil

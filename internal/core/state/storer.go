@@ -114,6 +114,18 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 	if c.Pauses != nil {
 		w.Set(pausesKey, wire.Encode(c.Pauses))
 	}
+	if c.Policies != nil {
+		w.Set(policiesKey, wire.Encode(c.Policies))
+	}
+	for _, change := range c.Records {
+		s.key = append(append(s.key[:0], recordPrefix...), change.Shard...)
+		if record := change.Stored(); record == nil {
+			w.Delete(s.key)
+		} else {
+			s.value = wire.Append(s.value[:0], record)
+			w.Set(s.key, s.value)
+		}
+	}
 	for _, bar := range c.Bars {
 		if key := []byte(barPrefix + bar.Node); bar.Record == nil {
 			w.Delete(key)

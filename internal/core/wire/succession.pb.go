@@ -142,7 +142,6 @@ type History struct {
 	KnownEpoch    uint64                 `protobuf:"varint,3,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	KnownOffset   uint64                 `protobuf:"varint,4,opt,name=known_offset,json=knownOffset,proto3" json:"known_offset,omitempty"`
 	Final         bool                   `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
-	Inherited     bool                   `protobuf:"varint,6,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	LeavingEpoch  uint64                 `protobuf:"varint,7,opt,name=leaving_epoch,json=leavingEpoch,proto3" json:"leaving_epoch,omitempty"`
 	LeavingOffset uint64                 `protobuf:"varint,8,opt,name=leaving_offset,json=leavingOffset,proto3" json:"leaving_offset,omitempty"`
 	MaxLag        *uint64                `protobuf:"varint,9,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
@@ -221,13 +220,6 @@ func (x *History) GetKnownOffset() uint64 {
 func (x *History) GetFinal() bool {
 	if x != nil {
 		return x.Final
-	}
-	return false
-}
-
-func (x *History) GetInherited() bool {
-	if x != nil {
-		return x.Inherited
 	}
 	return false
 }
@@ -771,15 +763,14 @@ var File_wire_succession_proto protoreflect.FileDescriptor
 
 const file_wire_succession_proto_rawDesc = "" +
 	"\n" +
-	"\x15wire/succession.proto\x12\vtenure.wire\x1a\x1atenure/v1/succession.proto\"\x85\x06\n" +
+	"\x15wire/succession.proto\x12\vtenure.wire\x1a\x1atenure/v1/succession.proto\"\xe7\x05\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.tenure.wire.PositionKindR\x04kind\x12\x1f\n" +
 	"\vknown_epoch\x18\x03 \x01(\x04R\n" +
 	"knownEpoch\x12!\n" +
 	"\fknown_offset\x18\x04 \x01(\x04R\vknownOffset\x12\x14\n" +
-	"\x05final\x18\x05 \x01(\bR\x05final\x12\x1c\n" +
-	"\tinherited\x18\x06 \x01(\bR\tinherited\x12#\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\x12#\n" +
 	"\rleaving_epoch\x18\a \x01(\x04R\fleavingEpoch\x12%\n" +
 	"\x0eleaving_offset\x18\b \x01(\x04R\rleavingOffset\x12\x1c\n" +
 	"\amax_lag\x18\t \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12\x1e\n" +

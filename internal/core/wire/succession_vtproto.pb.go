@@ -246,16 +246,6 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Inherited {
-		i--
-		if m.Inherited {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Final {
 		i--
 		if m.Final {
@@ -659,9 +649,6 @@ func (m *History) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownOffset))
 	}
 	if m.Final {
-		n += 2
-	}
-	if m.Inherited {
 		n += 2
 	}
 	if m.LeavingEpoch != 0 {
@@ -1202,26 +1189,6 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Final = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Inherited = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeavingEpoch", wireType)

@@ -14,7 +14,6 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
 	"tenure/internal/core/replica/requests"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -135,21 +134,30 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 		return c.Kind.Is(pb.Logged) && d.office.RefuseLateRetire(req.Retire) == nil && !d.office.Keeping(req.Retire)
 	case *pb.Call_Forget:
 		return d.office.RefuseUndated(req.Forget.IfNoneSince) == nil
-	case *pb.Call_Move, *pb.Call_Revoke:
+	case *pb.Call_Move, *pb.Call_Revoke, *pb.Call_Quorum:
 		return false
 	}
 	return c.Kind.Is(pb.Logged)
 }
 
 func (d *desk) mayGrant(a *pb.AcquireRequest) bool {
-	return d.office.Grantable(d.now(), a) && d.permits([]lease.ShardID{d.office.ShardNamed(a.Shard)}, d.office.NodeNamed(a.Node).ID)[0]
+	permitted, _ := d.permitsAcquire(a)
+	return permitted
 }
 
-func (d *desk) permits(shards []lease.ShardID, node lease.NodeID) []bool {
-	if d.office.Late(d.now(), d.office.Node(node)) {
-		return make([]bool, len(shards))
+func (d *desk) permitsAcquire(a *pb.AcquireRequest) (bool, []*wire.Choice) {
+	if !d.office.Grantable(d.now(), a) {
+		return false, nil
 	}
-	return d.chooser.PermitsEach(d.now(), shards, node)
+	verdicts, choices := d.permits([]lease.ShardID{d.office.ShardNamed(a.Shard)}, d.office.NodeNamed(a.Node).ID)
+	return verdicts[0], choices
+}
+
+func (d *desk) permits(shards []lease.ShardID, node lease.NodeID) ([]bool, []*wire.Choice) {
+	if d.office.Late(d.now(), d.office.Node(node)) {
+		return make([]bool, len(shards)), nil
+	}
+	return d.chooser.Permits(d.now(), shards, node)
 }
 
 // bid acts at once, since an invitation gives no rights. Only the answer waits for a batch, and no refusal may then say that it had no effect.
@@ -187,17 +195,35 @@ func (d *desk) propose(c *requests.Call) {
 		d.proposeKeyspace(c)
 		return
 	}
+	d.proposals.add(d.office, c, d.commandFor(c.Call))
+}
+
+// commandFor returns a call as it should be logged, with all that only the leader knows.
+func (d *desk) commandFor(c *pb.Call) *wire.Command {
 	logged := &pb.Call{Request: c.Request, Certificate: c.Certificate}
-	if accept := c.GetAccept(); accept != nil {
-		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
+	var choices []*wire.Choice
+	switch r := c.Request.(type) {
+	case *pb.Call_Acquire:
+		_, choices = d.permitsAcquire(r.Acquire)
+	case *pb.Call_Accept:
+		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), r.Accept, func(shards []lease.ShardID, n lease.NodeID) (verdicts []bool) {
+			verdicts, choices = d.permits(shards, n)
+			return verdicts
+		})}
+	case *pb.Call_ReleaseMany:
+		logged.Request = &pb.Call_ReleaseMany{ReleaseMany: d.explainMany(d.office.NarrowRelease(r.ReleaseMany))}
+	case *pb.Call_Release:
+		logged.Request = &pb.Call_Release{Release: d.explain(r.Release)}
+	case *pb.Call_Move:
+		logged.Request = &pb.Call_Move{Move: acceptingOnlyIfSaid(r.Move)}
+	case *pb.Call_AcceptShardLoss:
+		logged.Request = &pb.Call_AcceptShardLoss{AcceptShardLoss: d.withHeirs(r.AcceptShardLoss)}
 	}
-	if release := c.GetReleaseMany(); release != nil {
-		logged.Request = &pb.Call_ReleaseMany{ReleaseMany: d.explainMany(d.office.NarrowRelease(release))}
+	cmd := commandOf(logged)
+	if len(choices) > 0 {
+		d.office.Attach(cmd, choices)
 	}
-	if release := c.GetRelease(); release != nil {
-		logged.Request = &pb.Call_Release{Release: d.explain(release)}
-	}
-	d.proposals.add(d.office, c, commandOf(logged))
+	return cmd
 }
 
 // commandOf leaves out what only carried the call here. It makes one object.
@@ -326,7 +352,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 		if !c.InDoubt { // Its stamp had to be checked first.
 			d.bid(c)
 		}
-		if d.office.Flooring(req.Bid.Bids) {
+		if d.office.ReportingAny(req.Bid.Bids) {
 			d.block(c)
 		} else {
 			d.Requests.Answer(c, &pb.Answer{})
@@ -339,6 +365,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.proposeUnless(c, d.office.RefuseUndated(req.Forget.IfNoneSince))
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
+	case *pb.Call_Quorum:
+		d.setQuorums(c, req.Quorum)
 	case *pb.Call_Rebalance:
 		d.rebalance(c, req.Rebalance)
 	case *pb.Call_Leave:
@@ -439,17 +467,6 @@ func (d *desk) recallOrPropose(c *requests.Call) {
 	} else {
 		d.propose(c)
 	}
-}
-
-func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
-	if n := d.office.NodeNamed(req.Node); n != nil && !d.office.Live(d.now(), n) {
-		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
-	}
-	if s := d.office.Shard(d.office.ShardNamed(req.Shard)); d.office.RepeatsHandover(req) && d.now().Sub(s.VacatedAt()) < timing.HolderWait {
-		return pb.Refuse(pb.Reason_INVALID, "shard %s is moving to %s already, which has yet to catch up; "+
-			"if it is still vacant after a minute, another move accepts the loss", req.Shard, req.Node)
-	}
-	return nil
 }
 
 // answerOrBlock takes nil for an answer that must wait.

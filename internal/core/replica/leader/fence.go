@@ -58,12 +58,14 @@ func shows(c *pb.Call, n *lease.Node) bool {
 
 // withoutTotals takes out of a status what it tells of other teams' shards.
 func withoutTotals(s *pb.StatusResponse, within pb.Prefixes) *pb.StatusResponse {
-	pauses := slices.DeleteFunc(s.Pauses, func(p *pb.Pause) bool {
-		return !within.Cover(p.Prefix) && !slices.ContainsFunc(within, pb.Prefixes{p.Prefix}.Cover)
-	})
+	outside := func(prefix string) bool {
+		return !within.Cover(prefix) && !slices.ContainsFunc(within, pb.Prefixes{prefix}.Cover)
+	}
+	pauses := slices.DeleteFunc(s.Pauses, func(p *pb.Pause) bool { return outside(p.Prefix) })
+	policies := slices.DeleteFunc(slices.Clone(s.Policies), func(p *pb.Policy) bool { return outside(p.Prefix) })
 	return &pb.StatusResponse{
 		ClusterId: s.ClusterId, Config: s.Config, Leader: s.Leader, Servers: s.Servers, Change: s.Change, Progress: s.Progress,
-		Term: s.Term, Revision: s.Revision, Tolerates: s.Tolerates, TotalsWithheld: true, Pauses: pauses, Version: s.Version, Healing: s.Healing,
-		LeaderId: s.LeaderId, DisksFull: s.DisksFull, Warnings: s.Warnings, OtherHistories: s.OtherHistories, EtcdShut: s.EtcdShut,
+		Term: s.Term, Revision: s.Revision, Tolerates: s.Tolerates, TotalsWithheld: true, Pauses: pauses, Policies: policies, Version: s.Version,
+		Healing: s.Healing, LeaderId: s.LeaderId, DisksFull: s.DisksFull, Warnings: s.Warnings, OtherHistories: s.OtherHistories, EtcdShut: s.EtcdShut,
 	}
 }

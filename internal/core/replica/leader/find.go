@@ -27,7 +27,7 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 	}
 	page := &pb.FindLeasesResponse{}
 	switch n := d.office.NodeNamed(req.Node); {
-	case req.Unled:
+	case req.Unled, req.AtRisk:
 		page.Leases, after = d.unledAfter(after, req)
 	case n == nil || !shows(c, n):
 		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", req.Node).Answer()
@@ -40,19 +40,22 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_FindLeases{FindLeases: page}}
 }
 
-// unledAfter also returns the last shard that it has looked at, or zero if no more are left.
+// unledAfter finds the shards that are unled, or at risk. It also returns the last shard that it has looked at, or zero if no more are left.
 func (d *desk) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
 	now, size := d.now(), state.PageSize(req.Limit)
-	heldAreLed := d.chooser.HeldAreLed(now)
+	heldAreLed, describe, most := d.chooser.HeldAreLed(now), d.chooser.Unled, searchedInPage
+	if req.AtRisk { // Each shard takes a look at its nodes.
+		heldAreLed, describe, most = false, d.chooser.AtRisk, searchedInPage/8
+	}
 	for looked := 0; id < d.office.LastShard(); looked++ {
-		if looked == searchedInPage || len(found) == size {
+		if looked == most || len(found) == size {
 			return found, id
 		}
 		id++
 		if heldAreLed && d.office.Shard(id).Token != 0 {
 			continue
 		}
-		if l := d.chooser.Unled(now, id, req.Prefix); l != nil {
+		if l := describe(now, id, req.Prefix); l != nil {
 			found = append(found, l)
 		}
 	}

@@ -75,6 +75,9 @@ func (d *desk) withMail(c *requests.Call, a *pb.Answer) *pb.Answer {
 	if notice == nil {
 		return a
 	}
+	canvass := notice.Canvass
+	notice.Canvass = nil
+	d.chooser.AddCanvass(notice, canvass)
 	response := cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{})
 	response.Notice = notice
 	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}

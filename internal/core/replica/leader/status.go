@@ -61,6 +61,7 @@ func (d *desk) status() *pb.StatusResponse {
 	}
 	status.OtherHistories = d.Peers.PartedAddresses()
 	status.Unled += uint32(d.tally.lastStranded.count)
+	status.Risks, status.Policies = d.chooser.Risks(), d.office.Policies()
 	status.LeaderId = d.Env.ID
 	status.DisksFull = d.room.full
 	status.EtcdShut = d.State.KeyspaceShut() || d.office.Reissuing() // That is shut once it is raised.

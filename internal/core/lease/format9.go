@@ -1,33 +1,23 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
 )
 
-// Some of what a leader learns about a shard's replicas is needed just when that leader may have gone: how far a holder had got when
-// it stopped by plan, and which replicas may have writes that were given up. Package placement decides what that is, and the table keeps it
-// for as long as it has the shard. Shards whose nodes give no positions pay nothing for it.
+// This file applies the commands with which version 9 kept floors, bounds and doubts, just as that version did. Stored logs have them,
+// and so has the log of a cluster that has yet to be upgraded. Nothing is decided by these records until migrate.go has read them.
 
-// Succession may return nil. The result is never changed in place.
-func (t *Table) Succession(id ShardID) *wire.Succession {
-	if len(t.successions) == 0 {
-		return nil
-	}
-	return t.successions[id]
-}
-
-// Learns reports whether the cluster's version has the command.
-func (o *Office) Learns() bool { return o.rules >= wire.RulesOf9 }
-
-// MayLackDoubts reports whether a failover may have given up writes without a word in this log.
-func (o *Office) MayLackDoubts() bool {
-	return !o.Learns() || o.orders.GetUpgraded() || o.FirstRevision() != 0
+// A lastKnown is a wire.Known.
+type lastKnown struct {
+	position, maxLag uint64
+	node             NodeID // To whose share it counts, if any.
+	set, overruled   bool
 }
 
 // NoteUpgrade takes the entry that raises the cluster's version.
@@ -37,21 +27,83 @@ func (t *Table) NoteUpgrade() {
 	}
 }
 
-// Learn proposes the command if the cluster has it.
-func (o *Office) Learn(m *wire.Learned) {
-	if o.Learns() {
-		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
+// reached applies the command.
+func (t *Table) reached(m *wire.Reached) {
+	n := t.NodeNamed(m.Node)
+	for _, r := range m.Shards {
+		if id := t.ShardNamed(r.Name); n != nil && !t.Shard(id).unused() && t.Shard(id).Token == Token(r.Token) {
+			t.editShard(id)
+			t.setKnown(id, t.knownAfter(id, n, r))
+		}
 	}
 }
 
-// Flooring reports whether a position that one of the bids gave unasked has yet to be committed. They must not be answered before:
-// their node would release, and the next leader might know of that and not of the floor.
-func (o *Office) Flooring(bids []*pb.BidRequest_Bid) bool {
-	return len(o.flooring) > 0 && slices.ContainsFunc(bids, func(b *pb.BidRequest_Bid) bool { return o.flooring[Token(b.CanvassedAt)] > 0 })
+// knownAfter is the rule that only an operator who accepts the loss lowers a known position. Otherwise each of a run of failovers
+// could lose another max_lag, and a holder whose disk has been emptied would vouch for any replica.
+func (t *Table) knownAfter(id ShardID, n *Node, r *wire.Reached_Shard) lastKnown {
+	was, payer := t.known[id], n.ID
+	overShare := was.node != n.ID && len(n.knows) >= t.limits.share
+	if overShare {
+		payer = was.node
+	}
+	switch {
+	case r.MaxLag == nil && r.Token != 0:
+		return lastKnown{}
+	case r.MaxLag == nil, overShare && (!was.set || t.rules < wire.RulesOf9):
+		return was
+	case !was.set, was.overruled && r.Token != 0, r.Position > was.position:
+		return lastKnown{position: r.Position, maxLag: *r.MaxLag, node: payer, set: true}
+	default:
+		was.maxLag = *r.MaxLag
+		return was
+	}
 }
 
-// Ending reports whether the end of the shard's lease is on its way through the log.
-func (o *Office) Ending(s *Shard) bool { return o.ends(s.Token) }
+// setKnown drops the shard's known position if it is given the zero one.
+func (t *Table) setKnown(id ShardID, k lastKnown) {
+	if n := t.nodes[t.known[id].node]; n != nil {
+		delete(n.knows, id)
+	}
+	delete(t.known, id)
+	t.Shard(id).known = k.set
+	t.Shard(id).format9 = k.set || t.successions[id] != nil
+	if k.set {
+		t.known[id] = k
+	}
+	if n := t.nodes[k.node]; n != nil {
+		if n.knows == nil {
+			n.knows = map[ShardID]bool{}
+		}
+		n.knows[id] = true
+	}
+}
+
+// overrule takes a grant, and whether an operator has accepted what it may lose.
+func (t *Table) overrule(id ShardID, accepted bool) {
+	if t.Shard(id).known {
+		k := t.known[id]
+		k.overruled = accepted
+		t.known[id] = k
+	}
+}
+
+// discharge takes a node that is being forgotten. The positions that counted towards its share stay, and count towards nobody's.
+func (t *Table) discharge(n *Node) {
+	for _, id := range slices.Sorted(maps.Keys(n.knows)) {
+		k := t.known[id]
+		k.node = 0
+		t.editShard(id)
+		t.setKnown(id, k)
+	}
+}
+
+func (t *Table) knownRecord(id ShardID) *wire.Known {
+	k := t.known[id]
+	if !k.set {
+		return nil
+	}
+	return &wire.Known{Position: k.position, MaxLag: k.maxLag, Node: t.name(k.node), Overruled: k.overruled}
+}
 
 // learned applies the command.
 func (t *Table) learned(m *wire.Learned) {
@@ -117,7 +169,7 @@ func withoutDoubtOf(doubts []*wire.Doubt, nodes ...string) []*wire.Doubt {
 
 // succeed takes a grant, and whether an operator has accepted what it may lose. The holder's history is now the shard's, unless it never leads.
 func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
-	if !t.Shard(id).succession {
+	if t.successions[id] == nil {
 		return
 	}
 	t.editSuccession(id, func(next *wire.Succession) {
@@ -135,7 +187,7 @@ func (t *Table) succeed(id ShardID, holder *Node, accepted bool) {
 // bequeathFloor takes a lease that has ended. What a failure may lose is for a max_lag to bound, so that leaves no floor, unless the
 // holder had already stopped, or had never begun.
 func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
-	if !t.Shard(id).succession {
+	if t.successions[id] == nil {
 		return
 	}
 	t.editSuccession(id, func(next *wire.Succession) {
@@ -162,7 +214,7 @@ func (t *Table) bequeathFloor(id ShardID, token Token, how Ending) {
 // editSuccession changes a copy, since the last may be on its way to the store.
 func (t *Table) editSuccession(id ShardID, change func(*wire.Succession)) {
 	next := &wire.Succession{}
-	proto.Merge(next, t.Succession(id))
+	proto.Merge(next, t.successions[id])
 	if change(next); next.Floor == 0 {
 		next.FloorToken, next.Stopped, next.Outlived = 0, false, false
 	}
@@ -174,7 +226,7 @@ func (t *Table) editSuccession(id ShardID, change func(*wire.Succession)) {
 }
 
 func (t *Table) setSuccession(id ShardID, record *wire.Succession) {
-	t.Shard(id).succession = record != nil
+	t.Shard(id).format9 = record != nil || t.known[id].set
 	if record == nil {
 		delete(t.successions, id)
 	} else {

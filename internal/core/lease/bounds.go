@@ -1,0 +1,44 @@
+package lease
+
+import "slices"
+
+// A candidate may ask that its shard goes to no replica more than a max_lag behind the known position. Other shards pay nothing for this.
+
+type candidacy struct {
+	shard ShardID
+	node  NodeID
+}
+
+// MaxLag returns the least bound that the shard's candidates ask for, or else the one under which it was last measured, or nil.
+func (t *Table) MaxLag(id ShardID) *uint64 {
+	if asked := t.askedLag(id); asked != nil {
+		return asked
+	}
+	if r := t.Record(id); r.Bounded {
+		return &r.MaxLag
+	}
+	return nil
+}
+
+// askedLag spares a fleet that has no bounds the cache miss of looking at the candidates.
+func (t *Table) askedLag(id ShardID) (least *uint64) {
+	if len(t.maxLags) == 0 {
+		return nil
+	}
+	for _, c := range t.Shard(id).Candidates {
+		if lag := t.maxLags[candidacy{id, c.Node}]; c.bounded && (least == nil || lag < *least) {
+			least = &lag
+		}
+	}
+	return least
+}
+
+// LagToLog returns the bound to log with the holder's position, or nil if the shard is to have none. Only a holder that stands for it
+// ends a bound. That nobody asks for one may otherwise mean no more than that those who do are stopping or restarting.
+func (t *Table) LagToLog(id ShardID) *uint64 {
+	s := t.Shard(id)
+	if t.InUse(s) && s.Candidate(s.Holder) != nil && !slices.ContainsFunc(s.entries(), func(c Candidate) bool { return c.bounded }) {
+		return nil
+	}
+	return t.MaxLag(id)
+}

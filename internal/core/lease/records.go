@@ -1,0 +1,287 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/succession"
+	"tenure/internal/core/wire"
+)
+
+// What the choice of a holder goes by is logged, since it is needed just when the holder has gone, and perhaps the leader too.
+// Package succession says what a record holds and how it changes. This file stores the records, and brings each command to them.
+// A shard whose nodes give no positions has none.
+//
+// A record goes when the table has no more use for its shard, unless it is Lasting. So that one node cannot fill the table with
+// those, each counts towards the share of the last holder that reported on it.
+
+// A stored record is never changed in place, since it may be on its way to the store.
+type stored struct {
+	succession.Record
+	payer string
+}
+
+type records struct {
+	blocks [][]*stored    // By ShardID. A block in which no shard has had a record is nil.
+	paid   map[string]int // How many lasting records count towards each node's share.
+}
+
+// A RecordChange is a record to store, or with none, to delete.
+type RecordChange struct {
+	Shard  string
+	record *stored
+}
+
+// Stored returns what to store, or nil.
+func (c RecordChange) Stored() *wire.History {
+	if c.record == nil {
+		return nil
+	}
+	return c.record.encode(c.Shard)
+}
+
+var noRecord = new(stored)
+
+// Record returns what the log keeps of a shard's history. The caller must not change it.
+func (t *Table) Record(id ShardID) *succession.Record { return &t.stored(id).Record }
+
+func (t *Table) stored(id ShardID) *stored {
+	if r := t.records.at(id); r != nil {
+		return r
+	}
+	if s := t.Shard(id); s.format9 {
+		return migrate(t.knownRecord(id), t.successions[id], s.Token, max(s.movedAt, uint64(s.Token)))
+	}
+	return noRecord
+}
+
+func (rs *records) at(id ShardID) *stored {
+	if block := int(uint32(id) / shardsInBlock); block < len(rs.blocks) && rs.blocks[block] != nil {
+		return rs.blocks[block][uint32(id)%shardsInBlock]
+	}
+	return nil
+}
+
+// editRecord is the way to a record that a command changes. It also moves one of format 9 to the present format.
+func (t *Table) editRecord(id ShardID, change func(*stored)) {
+	if t.Shard(id).absent() { // Another server may have removed it already.
+		return
+	}
+	next := *t.stored(id)
+	change(&next)
+	t.dropFormat9(id)
+	t.replaceRecord(id, &next)
+	t.touch(id)
+}
+
+// replaceRecord takes nil for a record that is to go.
+func (t *Table) replaceRecord(id ShardID, next *stored) {
+	if next != nil || t.records.at(id) != nil {
+		t.place(id, next)
+		t.changes.Records = append(t.changes.Records, RecordChange{t.Shard(id).Name, next})
+	}
+}
+
+func (t *Table) place(id ShardID, next *stored) {
+	rs, block := &t.records, int(id/shardsInBlock)
+	if was := rs.at(id); was != nil && was.payer != "" {
+		add(rs.paid, was.payer, -1)
+	}
+	lasting := next != nil && next.Lasting()
+	if lasting && next.payer != "" {
+		add(rs.paid, next.payer, +1)
+	} else if next != nil {
+		next.payer = ""
+	}
+	for len(rs.blocks) <= block {
+		rs.blocks = append(rs.blocks, nil)
+	}
+	if rs.blocks[block] == nil {
+		rs.blocks[block] = make([]*stored, shardsInBlock)
+	}
+	rs.blocks[block][id%shardsInBlock] = next
+	t.Shard(id).known = lasting
+}
+
+// LoadRecord reports false if the table lacks the record's shard.
+func (t *Table) LoadRecord(h *wire.History) bool {
+	id := t.ShardNamed(h.Shard)
+	if id != 0 {
+		t.place(id, decodeRecord(h, t.ownName))
+	}
+	return id != 0
+}
+
+// ownName returns a node's name in a string that points into no entry or record, and is shared if the table has the node.
+func (t *Table) ownName(node string) string {
+	if n := t.NodeNamed(node); n != nil {
+		return n.Name
+	}
+	return strings.Clone(node)
+}
+
+// reported applies the command.
+func (t *Table) reported(m *wire.Reported) {
+	node := t.ownName(m.Node)
+	for _, news := range m.Shards {
+		id := t.ShardNamed(news.Name)
+		if s := t.Shard(id); s.LastToken() == Token(news.Token) && news.Token != 0 {
+			t.editRecord(id, func(r *stored) { t.takeReport(r, node, news, s.Token == 0) })
+		}
+	}
+	for _, shard := range m.Proven {
+		t.prove(t.ShardNamed(shard), node, m.ProvenAt)
+	}
+}
+
+func (t *Table) takeReport(r *stored, holder string, news *wire.Reported_Shard, late bool) {
+	reading := readingOf(news.Kind, news.Epoch, news.Offset)
+	switch news.Occasion {
+	case wire.Reported_Shard_LED:
+		r.Led(holder)
+	case wire.Reported_Shard_LEAVING:
+		r.Leaves(news.Token, reading, late)
+	case wire.Reported_Shard_FINAL:
+		r.Stopped(holder, news.Token, reading, late)
+	case wire.Reported_Shard_UNMEASURED:
+		r.Unmeasurable(holder)
+	case wire.Reported_Shard_MEASURED:
+		hasRoom := r.payer == holder || t.records.paid[holder] < t.limits.share
+		if !hasRoom && !r.Lasting() {
+			return
+		}
+		m := succession.Measurement{Reading: reading, ReadAt: news.ReadAt, MaxLag: news.MaxLag, IfNoneSince: news.GetIfNoneSince()}
+		if news.IfNoneSince != nil {
+			m.Quorum = new(QuorumOf(news.Quorum, t.ownName))
+		}
+		r.Measured(holder, news.Token, m, t.Revision())
+		if hasRoom && holder != "" {
+			r.payer = holder
+		}
+	}
+}
+
+// prove takes the word that a replica follows the holder of a token or a later one, and reports whether that has ended a mark.
+func (t *Table) prove(id ShardID, node string, token uint64) bool {
+	if r := *t.Record(id); t.Shard(id).absent() || !r.Prove(node, token) {
+		return false
+	}
+	t.editRecord(id, func(r *stored) { r.Prove(node, token) })
+	return true
+}
+
+func (t *Table) rebuilt(r *pb.RebuiltRequest) *pb.Answer {
+	n := t.NodeNamed(r.Node)
+	if n == nil {
+		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", r.Node).Answer()
+	}
+	response := &pb.RebuiltResponse{}
+	for _, id := range n.slots() {
+		if strings.HasPrefix(t.Shard(id).Name, r.Prefix) && t.prove(id, n.Name, r.GetIfNoneSince()) {
+			response.Shards++
+		}
+	}
+	return &pb.Answer{Response: &pb.Answer_Rebuilt{Rebuilt: response}}
+}
+
+func (t *Table) follows(r *pb.FollowsRequest) *pb.Refusal {
+	n, refusal := t.Current(r.Node, r.Incarnation)
+	if refusal != nil {
+		return refusal
+	}
+	for i, id := range t.ShardsNamed(r.Shards) {
+		// A higher token than the shard has had is of another shard, and a shard that is vacant since version 9 has no last token.
+		if token := Token(r.Tokens[i]); token <= t.Shard(id).LastToken() {
+			t.prove(id, n.Name, uint64(token))
+		}
+	}
+	return nil
+}
+
+// noteReplicaRestart takes a replica that may have lost data while its node ran on.
+func (t *Table) noteReplicaRestart(id ShardID, n *Node) {
+	if t.Record(id).Kind >= succession.Ordered {
+		t.editRecord(id, func(r *stored) { r.Restarted(n.Name, t.Revision()) })
+	}
+	if s := t.Shard(id); s.LastHolder == n.ID {
+		s.Continuous = false
+	}
+	t.changes.Restarted = append(t.changes.Restarted, id)
+}
+
+// RestartedSinceRead reports whether a node's replica may have lost data since the shard's known position was read. After a restore
+// or an accepted loss every one may have, since the log has missed some restarts.
+func (o *Office) RestartedSinceRead(r *succession.Record, n *Node) bool {
+	return r.ReadAt < max(n.dataSince(), o.FirstRevision()) || r.RestartedSince(n.Name, r.ReadAt)
+}
+
+// dataSince is the revision from which the node vouches that its replicas have lost nothing, except as its stands have said.
+func (n *Node) dataSince() uint64 {
+	if n.GenerationSince != 0 {
+		return n.GenerationSince
+	}
+	return n.Incarnation
+}
+
+// generationSince returns the field of the record that a registration is about to give the node.
+func (n *Node) generationSince(r *pb.RegisterRequest) uint64 {
+	if r.Generation == 0 || r.Generation != n.Generation {
+		return 0
+	}
+	return n.dataSince()
+}
+
+// remember takes a replica that has no entry for a shard any more. If the shard has bare numbers, or may have, the next grant must mark it.
+func (t *Table) remember(id ShardID, n *Node) {
+	s, r := t.Shard(id), t.Record(id)
+	mayBeBare := r.Kind == succession.None && s.Token == 0 && s.LastToken() != 0
+	if t.rules >= wire.RulesOf10 && len(s.entries()) > 0 && (r.Kind == succession.Bare || mayBeBare) {
+		t.editRecord(id, func(r *stored) { r.Remember(n.Name) })
+	}
+}
+
+// recordEnd takes a lease that is about to end.
+func (t *Table) recordEnd(id ShardID, how Ending) {
+	switch s := t.Shard(id); {
+	case t.rules < wire.RulesOf10:
+		t.bequeathFloor(id, s.Token, how)
+	case s.format9 || !t.Record(id).Leaving.IsZero():
+		t.editRecord(id, func(r *stored) { r.Ended(how == HandedOver) })
+	}
+}
+
+// recordGrant takes a vacant shard that is about to be granted, and the command's Choice for it, if there is one.
+func (t *Table) recordGrant(id ShardID, n *Node, accepted bool, choice *wire.Choice) {
+	s := t.Shard(id)
+	switch {
+	case t.rules < wire.RulesOf10:
+		t.overrule(id, accepted)
+		t.succeed(id, n, accepted)
+		return
+	case choice == nil && !s.format9 && t.Record(id).Settled() && (!accepted || t.records.at(id) == nil):
+		return
+	}
+	g := succession.Grant{Winner: n.Name, Token: t.Revision(), Accepted: accepted, Chosen: choice != nil, Choice: decodeChoice(choice)}
+	for _, c := range s.entries() {
+		g.Replicas = append(g.Replicas, t.name(c.Node))
+	}
+	slices.Sort(g.Replicas) // The entries are in another order on a server that has restarted.
+	t.editRecord(id, func(r *stored) {
+		r.Granted(g)
+		if g.MaxLag != nil && r.payer == "" {
+			r.payer = n.Name
+			r.Bounded = r.Bounded && (s.known || t.records.paid[n.Name] < t.limits.share)
+		}
+	})
+}
+
+// choices are those of the command that is being applied, in the order of its shards.
+type choices []*wire.Choice
+
+func (cs *choices) take(shard string) (c *wire.Choice) {
+	if len(*cs) > 0 && (*cs)[0].Shard == shard {
+		c, *cs = (*cs)[0], (*cs)[1:]
+	}
+	return c
+}

@@ -1,0 +1,176 @@
+package placement
+
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+// A quorum speaks only of the writes beyond the known position, so it is logged together with a position that the holder has read
+// since the call came. Until then it is a wish, which only this leader knows of. The call waits, and its caller repeats it at the next.
+
+// A wish is a quorum that a call has asked for.
+type wish struct {
+	*order
+	token  lease.Token
+	quorum succession.Quorum
+}
+
+// An order is what the wishes of one call share.
+type order struct {
+	date    uint64
+	after   uint64 // The revision when the call came. A reading with a later date was begun after that.
+	asked   bool
+	shards  []lease.ShardID
+	until   mono.Instant // Its caller is taken to have gone by then.
+	refusal *pb.Refusal
+}
+
+// wishOf returns nil unless the shard has a wish that may yet be logged.
+func (c *Chooser) wishOf(now mono.Instant, id lease.ShardID) *wish {
+	w := c.wishes[id]
+	if w != nil && (now >= w.until || w.token != c.office.Shard(id).Token || c.office.Record(id).QuorumSetAt > w.date) {
+		delete(c.wishes, id)
+		return nil
+	}
+	return w
+}
+
+// SetQuorums takes a call, again and again until it is done or refused. While the call's wishes are open, each time costs one step.
+func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, _ *pb.Refusal) {
+	date := r.GetIfNoneSince()
+	if date > c.office.Revision() {
+		return false, pb.Refuse(pb.Reason_INVALID, "if_none_since is %d, and the cluster is only at revision %d", date, c.office.Revision())
+	}
+	var wishes []*wish
+	o := &order{date: date, after: c.office.Revision(), until: now.Add(timing.ReplicaWait)}
+	for _, each := range r.Shards {
+		id := c.office.ShardNamed(each.Shard)
+		quorum, record := lease.QuorumOf(each.Quorum, func(name string) string { return name }), c.office.Record(id)
+		switch w := c.wishOf(now, id); {
+		case record.QuorumSetAt > date && record.Quorum.Equal(quorum):
+			continue
+		case record.QuorumSetAt > date:
+			refusal := pb.Refuse(pb.Reason_TOO_OLD, "the quorum of shard %s has been set since the revision given; ask again with a later one", each.Shard)
+			refusal.Revision = c.office.Revision()
+			return false, refusal
+		case w != nil && w.date == date && w.quorum.Equal(quorum):
+			return false, c.pursue(now, w.order)
+		case w != nil: // Another call is ahead of this one, and will outdate it or be given up.
+			return false, nil
+		}
+		if refusal := c.refuseQuorum(r, each, c.office.Shard(id)); refusal != nil {
+			return false, refusal
+		}
+		wishes, o.shards = append(wishes, &wish{o, c.office.Shard(id).Token, quorum}), append(o.shards, id)
+	}
+	if len(wishes) == 0 {
+		return true, nil
+	}
+	for i, id := range o.shards {
+		c.wishes[id] = wishes[i]
+		if !wishes[i].quorum.Set() { // To claim nothing takes no position.
+			c.log(id, wishes[i].token, wire.Reported_Shard_MEASURED, succession.Reading{}).IfNoneSince = &o.date
+		}
+	}
+	c.office.Report(c.news) // Even if it is empty: it takes the revision past that of any reading which is under way.
+	c.news = &wire.Reported{}
+	c.orders.push(o)
+	return false, nil
+}
+
+func (c *Chooser) refuseQuorum(r *pb.QuorumRequest, each *pb.QuorumRequest_Shard, s *lease.Shard) *pb.Refusal {
+	if r.Node != "" {
+		claim := &pb.ReleaseRequest{Shard: each.Shard, Token: each.Token, Node: r.Node, Incarnation: r.Incarnation}
+		if refusal := c.office.Fence(claim); refusal != nil {
+			return refusal
+		}
+	}
+	switch {
+	case s.Name == "":
+		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", each.Shard)
+	case !c.office.InUse(s):
+		return pb.Refuse(pb.Reason_CONFLICT, "shard %s is not led, and a quorum is set only with its holder's position; try again once it is", each.Shard)
+	}
+	for _, member := range each.Quorum.GetMembers() {
+		if n := c.office.NodeNamed(member); n == nil || !s.Has(n.ID) {
+			return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s, so it cannot be a member of its quorum", member, each.Shard)
+		}
+	}
+	return nil
+}
+
+// pursue takes an order whose caller still waits. It asks the holders once the revision has moved on.
+func (c *Chooser) pursue(now mono.Instant, o *order) *pb.Refusal {
+	if o.refusal != nil {
+		o.until = now // The holder may have been mended by the next call.
+		return o.refusal
+	}
+	o.until = now.Add(timing.ReplicaWait)
+	if o.asked || c.office.Revision() == o.after {
+		return nil
+	}
+	o.asked = true
+	for _, id := range o.shards {
+		if _, listed := c.probes.of[id]; c.office.Shard(id).Token != 0 && c.ask(now, id) && !listed {
+			c.probes.rounds.push(wait{id, now.Add(probeEvery)})
+		}
+	}
+	return nil
+}
+
+// takeWish takes the holder's answer to a probe, and returns the wish that can be logged with it, or nil.
+func (c *Chooser) takeWish(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid, reading succession.Reading) *wish {
+	w, s := c.wishOf(now, id), c.office.Shard(id)
+	switch {
+	case w == nil, !w.quorum.Set(), answer.Decline, answer.Following, answer.Last:
+	case reading.Kind < succession.Ordered:
+		w.refusal = pb.Refuse(pb.Reason_INVALID, "the holder of shard %s gives no epoch, and a quorum needs one; "+
+			"have its nodes give an epoch, or say that their numbers are ordered", s.Name)
+	case answer.CanvassedAt <= w.after:
+		if w.asked {
+			c.ask(now, id)
+		}
+	case !succession.CanVouch(reading, uint64(w.token)):
+		w.refusal = pb.Refuse(pb.Reason_CONFLICT, "the holder of shard %s gives epoch %d, and its token is %d; it must store its token first", s.Name, reading.Epoch, w.token)
+	default:
+		return w
+	}
+	return nil
+}
+
+// dropOrders forgets the wishes of calls that are over.
+func (c *Chooser) dropOrders(now mono.Instant) {
+	for budget := sliceSize; budget > 0 && c.orders.len() > 0 && now >= c.orders.first().until; {
+		o := c.orders.pop()
+		for _, id := range o.shards {
+			c.wishOf(now, id)
+		}
+		budget -= 1 + len(o.shards)
+	}
+}
+
+// liveMembers counts the live members of the shard's quorum other than its holder: first those that have not restarted, and then all.
+func (c *Chooser) liveMembers(now mono.Instant, s *lease.Shard, record *succession.Record) (sound, all int) {
+	for _, each := range s.Candidates {
+		if n := c.office.Node(each.Node); n.ID != s.Holder && c.office.Glance(now, n.ID).Live && record.Quorum.Has(n.Name) {
+			all++
+			if !c.office.RestartedSinceRead(record, n) {
+				sound++
+			}
+		}
+	}
+	return sound, all
+}
+
+// mayElect reports whether the shard has a quorum, and enough of its members are live to choose a holder.
+func (c *Chooser) mayElect(now mono.Instant, s *lease.Shard, record *succession.Record) bool {
+	if !record.Quorum.Set() {
+		return false
+	}
+	sound, all := c.liveMembers(now, s, record)
+	return sound >= record.Quorum.Needs() || all == len(record.Quorum.Members)
+}

@@ -1,0 +1,48 @@
+package leader
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica/requests"
+)
+
+// This file has the desk's part in the calls that say who may lead a shard next.
+
+func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
+	if n := d.office.NodeNamed(req.Node); n != nil && !d.office.Live(d.now(), n) {
+		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
+	}
+	if req.GetAcceptLoss() && !d.office.HasEpochs() && !d.office.Record(d.office.ShardNamed(req.Shard)).Known.IsZero() {
+		return pb.Refuse(pb.Reason_UNSUPPORTED, "at version 9 an accepted loss could lose more than the heir lacks; run `tenure cluster upgrade` first")
+	}
+	return nil
+}
+
+// acceptingOnlyIfSaid returns a move as it should be logged. The table would take one that does not say to accept the loss of a vacant shard.
+func acceptingOnlyIfSaid(req *pb.MoveRequest) *pb.MoveRequest {
+	req = proto.CloneOf(req)
+	req.AcceptLoss = new(req.GetAcceptLoss())
+	return req
+}
+
+// withHeirs returns the request as it should be logged.
+func (d *desk) withHeirs(req *pb.AcceptShardLossRequest) *pb.AcceptShardLossRequest {
+	logged := &pb.AcceptShardLossRequest{Shards: req.Shards, IfNoneSince: req.IfNoneSince}
+	for _, id := range d.office.ShardsNamed(req.Shards) {
+		logged.Heirs = append(logged.Heirs, d.chooser.Heir(d.now(), id))
+	}
+	return logged
+}
+
+func (d *desk) setQuorums(c *requests.Call, req *pb.QuorumRequest) {
+	switch done, refusal := d.chooser.SetQuorums(d.now(), req); {
+	case refusal != nil:
+		d.Requests.Refuse(c, refusal)
+	case done:
+		d.Requests.Answer(c, &pb.Answer{})
+	default:
+		c.InDoubt = true // The holders' answers are logged, whatever becomes of the call.
+		d.block(c)
+	}
+}

@@ -1,0 +1,221 @@
+package succession
+
+import "slices"
+
+// A Record is what the log keeps of a shard's history. Its methods never change a slice in place, so a copy is safe to keep.
+type Record struct {
+	// Kind is that of the positions by which the shard's holders are chosen. Once it is Paired, only an accepted loss changes it.
+	Kind Kind
+	// Known is the position that the next holder must reach. It is Final if the last holder stopped there, until the next grant.
+	Known Position
+	Final bool
+	// Leaving is the holder's last word while it was being asked to give the shard up. It becomes known if the holder does so by plan.
+	Leaving Position
+	// Unmeasured names a holder that has stopped giving positions, and may have got anywhere.
+	Unmeasured string
+
+	// MaxLag is the bound under which the known position was last measured, if Bounded. It outlasts the candidates that asked for it.
+	Bounded bool
+	MaxLag  uint64
+
+	Quorum      Quorum
+	QuorumSetAt uint64
+	// ReadAt is a revision from before the holder's last measurement. Restarts has the later restarts of replicas whose nodes ran on.
+	ReadAt   uint64
+	Restarts []Restart
+
+	// Marks are in order of name. MarkedAt is the token of the last grant that left any.
+	Marks    []Mark
+	MarkedAt uint64
+
+	// Restored says that the record came from a backup, and that the shard has not been granted since.
+	Restored bool
+}
+
+// A Quorum says that each write which is confirmed beyond the known position is on so many of the members. The zero one says nothing.
+type Quorum struct {
+	Members []string // In order.
+	Copies  int
+}
+
+// Set reports whether the shard has a quorum.
+func (q Quorum) Set() bool { return q.Copies > 0 }
+
+// Has reports whether a node is a member.
+func (q Quorum) Has(node string) bool { return slices.Contains(q.Members, node) }
+
+// Needs is how many members are sure to have a copy of each confirmed write among them.
+func (q Quorum) Needs() int { return len(q.Members) - q.Copies + 1 }
+
+// Equal reports whether two quorums say the same.
+func (q Quorum) Equal(other Quorum) bool {
+	return q.Copies == other.Copies && slices.Equal(q.Members, other.Members)
+}
+
+// A Restart is a time at which a replica may have lost data.
+type Restart struct {
+	Node     string
+	Revision uint64
+}
+
+// Lasting reports whether the record must outlast all of the shard's nodes. Otherwise a start of the replica that lags would get round it.
+func (r *Record) Lasting() bool { return r.Bounded || r.Quorum.Set() || r.Restored }
+
+// Demands reports whether only an offer can show that a node may have the shard.
+func (r *Record) Demands() bool {
+	return r.Quorum.Set() || r.Unmeasured != "" || r.Bounded && !r.Known.IsZero()
+}
+
+// Own returns the position that a holder's reading gives the shard, if it gives one. A holder has stored its token before any write,
+// so a reading with another epoch is not of its reign. Until epochs have taken over, that reading's offset still counts.
+func (r *Record) Own(reading Reading, token uint64) (_ Position, ok bool) {
+	if reading.Kind == Paired && reading.Epoch == token {
+		return reading.Position, true
+	}
+	return reading.bare(), reading.Kind != None && r.Kind != Paired && (reading.Kind == Ordered || !r.Quorum.Set())
+}
+
+// Led takes the word that the holder leads, which makes its history the shard's.
+func (r *Record) Led(holder string) {
+	r.Prove(holder, r.MarkedAt)
+	if r.lapses() && !r.Final {
+		r.Known = Position{}
+	}
+}
+
+// AwaitsReign reports whether Led would change anything.
+func (r *Record) AwaitsReign(holder string) bool {
+	return r.HasMark(holder) || r.lapses() && !r.Final && !r.Known.IsZero()
+}
+
+// lapses reports whether the known position is good only until the next holder leads. Bare numbers may start again at a promotion,
+// unless a max_lag is measured by them.
+func (r *Record) lapses() bool { return r.Kind <= Bare && !r.Bounded }
+
+// A Measurement is a reading that a holder which leads has been asked for.
+type Measurement struct {
+	Reading
+	ReadAt uint64
+	MaxLag *uint64 // The bound that the shard is to have.
+	// If Quorum is not nil it replaces the shard's, unless that was set after the revision IfNoneSince.
+	Quorum      *Quorum
+	IfNoneSince uint64
+}
+
+// Measured is lines 3 and 5, at a revision.
+func (r *Record) Measured(holder string, token uint64, m Measurement, revision uint64) {
+	p, ok := r.Own(m.Reading, token)
+	if q := m.Quorum; q != nil && r.QuorumSetAt <= m.IfNoneSince && (!q.Set() || ok && CanVouch(m.Reading, token)) {
+		r.Quorum, r.QuorumSetAt = *q, revision
+		if q.Set() && r.Kind != Paired { // Every winner must now reach this reading, so no earlier fork can matter.
+			r.Kind, r.Known, r.Marks, r.MarkedAt = m.Kind, p, nil, 0
+		}
+	}
+	if !ok {
+		return
+	}
+	r.adopt(m.Kind, p)
+	r.Prove(holder, r.MarkedAt)
+	r.Unmeasured = ""
+	switch {
+	case m.MaxLag != nil || r.Quorum.Set():
+		r.raise(p)
+	case r.Bounded && !r.Final: // The bound has been taken away, and what it measured must not bind more than it did.
+		r.Known = Position{}
+	}
+	r.Bounded, r.MaxLag = m.MaxLag != nil, 0
+	if r.Bounded {
+		r.MaxLag = *m.MaxLag
+	}
+	if r.Quorum.Set() {
+		r.ReadAt = max(r.ReadAt, m.ReadAt)
+		r.Restarts = slices.DeleteFunc(slices.Clone(r.Restarts), func(e Restart) bool { return e.Revision <= r.ReadAt })
+	}
+}
+
+// CanVouch reports whether a holder's reading can go with a quorum. A bare number could not show that a member's writes are the shard's.
+func CanVouch(reading Reading, token uint64) bool {
+	return reading.Kind == Ordered || reading.Kind == Paired && reading.Epoch == token
+}
+
+// Leaves takes a reading from a holder that may be about to give the shard up, or with late, one that has done so by plan.
+func (r *Record) Leaves(token uint64, reading Reading, late bool) {
+	switch p, ok := r.Own(reading, token); {
+	case !ok:
+	case late:
+		r.raise(p)
+	case r.Leaving.Below(p):
+		r.adopt(reading.Kind, p)
+		r.Leaving = p
+	}
+}
+
+// Stopped takes the position at which a holder took its last write. It is late if the lease has ended meanwhile.
+func (r *Record) Stopped(holder string, token uint64, reading Reading, late bool) {
+	p, ok := r.Own(reading, token)
+	if !ok {
+		return
+	}
+	r.adopt(reading.Kind, p)
+	r.Prove(holder, r.MarkedAt)
+	if r.lapses() && !late && !r.Final {
+		r.Known = Position{}
+	}
+	r.raise(p)
+	r.raise(r.Leaving)
+	// A demotion that has cost the replica data leaves it unable to say what was the last write.
+	r.Final = r.Final || !p.bare().Below(r.Leaving.bare()) && !r.RestartedSince(holder, token)
+	r.Unmeasured = ""
+}
+
+// Unmeasurable takes a holder that may be writing, and gives no position.
+func (r *Record) Unmeasurable(holder string) {
+	if !r.Final {
+		r.Unmeasured = holder
+	}
+}
+
+// Ended takes the end of a lease. What a failure may lose is for a max_lag or a quorum to bound.
+func (r *Record) Ended(planned bool) {
+	if planned && !r.Leaving.IsZero() {
+		if r.lapses() && !r.Final {
+			r.Known = Position{}
+		}
+		r.raise(r.Leaving)
+	}
+	r.Leaving = Position{}
+}
+
+// adopt gives its kind to a record that has had no position.
+func (r *Record) adopt(kind Kind, p Position) {
+	if r.Kind == None && (kind != Paired || p.Epoch > 0) {
+		r.Kind = kind
+	}
+}
+
+// raise never lowers the known position. Otherwise each of a run of failovers could lose another max_lag, and a holder whose disk has
+// been emptied would vouch for any replica.
+func (r *Record) raise(p Position) {
+	if r.Kind == Paired && r.Known.Below(p) || r.Kind != Paired && r.Known.Offset < p.Offset {
+		r.Known = p
+	}
+}
+
+// Restarted takes a replica that may have lost data, at a revision. Only a shard that can have a quorum needs to know.
+func (r *Record) Restarted(node string, revision uint64) {
+	if r.Kind < Ordered {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(r.Restarts), func(e Restart) bool { return e.Node == node })
+	r.Restarts = append(others[max(0, len(others)+1-maxNames):], Restart{node, revision})
+}
+
+// RestartedSince reports whether Restarted has been told of the replica after a revision.
+func (r *Record) RestartedSince(node string, revision uint64) bool {
+	return slices.ContainsFunc(r.Restarts, func(e Restart) bool { return e.Node == node && e.Revision > revision })
+}
+
+// Restore makes the record into what a backup may keep of it. The cluster may have gone on after the backup, so no position is final.
+func (r *Record) Restore() {
+	r.Final, r.Leaving, r.Restarts, r.Restored = false, Position{}, nil, true
+}

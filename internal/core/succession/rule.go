@@ -1,0 +1,261 @@
+package succession
+
+import "slices"
+
+// An Offer is a live replica's answer. It was read after the last lease had ended.
+type Offer struct {
+	Node string
+	Reading
+	Role Role
+	// Had is where the replica stood before it stored the tokens of promotions that then failed, if it has. It took no writes under those.
+	Had *Position
+	// Restarted says that the replica may have lost data since the known position was read.
+	Restarted bool
+	// Suspect says that the record may have missed a failover which left this replica behind.
+	Suspect bool
+}
+
+// A Role says what may become of an offer.
+type Role uint8
+
+const (
+	Willing  Role = iota
+	Spent         // It has had its tries. It may have another, if no other replica can have the shard.
+	Excluded      // A pause keeps the shard for another.
+	Unfit         // It only answers for the quorum.
+)
+
+// A Vacancy is all that the rule sees.
+type Vacancy struct {
+	*Record
+	Offers []Offer // At most 64.
+	// Ceiling is the highest token that the shard can have had. If Fresh, the cluster knows of no lease of the shard's own.
+	Ceiling uint64
+	Fresh   bool
+	// Lag is the max_lag that is in force, if any.
+	Lag *uint64
+	// NeedsSecond says that a pause keeps the shard for a holder that has restarted, and that there are other replicas.
+	NeedsSecond bool
+}
+
+// An Obstacle is why an offer cannot win.
+type Obstacle uint8
+
+const (
+	NoObstacle Obstacle = iota
+	NoOffers
+	Misfits     // Too many offers cannot be compared. See Record.Fits.
+	Unmeasured  // The last holder may have got anywhere, and has yet to answer.
+	Unproven    // The furthest is beyond its mark.
+	Outrun      // A replica that cannot have the shard is further.
+	Short       // It has not reached the known position.
+	NoQuorum    // Too few members have answered.
+	Unseconded  // It may have lost writes, and no other replica has answered.
+	notFurthest // Another offer can say why the shard waits.
+)
+
+// A Verdict has a bit for each offer that may be granted the shard. If there are none, it says why, and names a node if one is the cause.
+type Verdict struct {
+	Winners uint64
+	Why     Obstacle
+	Node    string
+}
+
+// Wins reports whether the offer at that index may be granted the shard.
+func (v Verdict) Wins(i int) bool { return v.Winners&(1<<i) != 0 }
+
+// Choose is the rule.
+func (v *Vacancy) Choose() Verdict {
+	if misfit := v.outnumberedBy(); misfit != nil {
+		return Verdict{Why: Misfits, Node: misfit.Node}
+	}
+	verdict := Verdict{Why: NoOffers}
+	var furthest *Offer
+	for i := range v.Offers {
+		o := &v.Offers[i]
+		if o.Role > Spent || !v.fits(o) {
+			continue
+		}
+		why, node := v.obstacleTo(o)
+		if why == NoObstacle {
+			verdict.Winners |= 1 << i
+		} else if why != notFurthest && (furthest == nil || v.claim(furthest.Position).Below(v.claim(o.Position))) {
+			furthest, verdict.Why, verdict.Node = o, why, node
+		}
+	}
+	if verdict.Winners != 0 {
+		return Verdict{Winners: verdict.Winners}
+	}
+	return verdict
+}
+
+func (v *Vacancy) obstacleTo(o *Offer) (Obstacle, string) {
+	sure, rival := v.Sure(o), v.rivalAhead(o)
+	switch short := !v.nearEnough(o); {
+	case v.Unmeasured != "" && !v.Quorum.Set() && !v.hasOffered(v.Unmeasured):
+		return Unmeasured, v.Unmeasured
+	case (rival != nil || short) && sure != v.claim(o.Position):
+		return Unproven, o.Node
+	case rival != nil && rival.Role != Willing:
+		return Outrun, rival.Node
+	case rival != nil:
+		return notFurthest, ""
+	case short:
+		return Short, o.Node
+	case v.Quorum.Set() && !v.Final && !v.elects(o):
+		return NoQuorum, o.Node
+	case v.NeedsSecond && !v.Final && len(v.Offers) == 1:
+		return Unseconded, o.Node
+	}
+	return NoObstacle, ""
+}
+
+// rivalAhead is line 2. It returns an offer that may have writes which this one lacks, or nil.
+func (v *Vacancy) rivalAhead(o *Offer) *Offer {
+	sure, whole := v.Sure(o), v.Final && v.Reaches(o)
+	for i := range v.Offers {
+		rival := &v.Offers[i]
+		if rival == o || rival.Role == Unfit || !v.fits(rival) {
+			continue
+		}
+		claim := v.claim(rival.Position)
+		switch {
+		case rival.Role != Willing && rival.Had != nil:
+			claim = v.claim(*rival.Had)
+		case whole: // Whatever a marked replica has beyond the last holder's last write was given up earlier.
+			claim = v.Sure(rival)
+		}
+		bounded := whole || v.Quorum.Set() || v.Lag != nil && sure.Within(*v.Lag, claim)
+		if sure.Below(claim) && (rival.Role != Spent || !bounded) {
+			return rival
+		}
+	}
+	return nil
+}
+
+// Reaches reports whether an offer is sure to have all that the known position covers.
+func (v *Vacancy) Reaches(o *Offer) bool { return v.within(0, o) }
+
+// nearEnough is line 4.
+func (v *Vacancy) nearEnough(o *Offer) bool {
+	if v.Lag == nil || v.Quorum.Set() {
+		return v.Reaches(o)
+	}
+	return v.within(*v.Lag, o)
+}
+
+// within goes by offsets unless the known position has an epoch that the offer's can be held against.
+func (v *Vacancy) within(lag uint64, o *Offer) bool {
+	if o.Kind == Paired && (v.Kind == Paired || v.Known.Epoch > 0) {
+		return Position{o.Epoch, v.Sure(o).Offset}.Within(lag, v.Known)
+	}
+	return v.Sure(o).bare().Within(lag, v.Known.bare())
+}
+
+// elects is lines 6 and 7.
+func (v *Vacancy) elects(o *Offer) bool {
+	votes, unrestarted := 0, 0
+	for i := range v.Offers {
+		if voter := &v.Offers[i]; v.Quorum.Has(voter.Node) && v.fits(voter) && !v.Sure(o).Below(v.claim(voter.Position)) {
+			votes++
+			if !voter.Restarted {
+				unrestarted++
+			}
+		}
+	}
+	return unrestarted >= v.Quorum.Needs() || votes == len(v.Quorum.Members)
+}
+
+// HasEveryWrite reports whether a winner is known to lack nothing that was confirmed, so that no other replica need be waited for.
+func (v *Vacancy) HasEveryWrite(o *Offer) bool {
+	return v.Reaches(o) && (v.Final || v.Quorum.Set())
+}
+
+// Sure returns how much of the shard's history an offer is known to have, in the terms in which this vacancy compares offers.
+func (v *Vacancy) Sure(o *Offer) Position {
+	switch {
+	case v.byEpochs():
+		return o.Position
+	case o.Suspect && o.Kind == Bare:
+		return Position{}
+	}
+	return Position{Offset: v.Proven(o.Node, o.Reading)}
+}
+
+// claim returns a position in those terms.
+func (v *Vacancy) claim(p Position) Position {
+	if v.byEpochs() {
+		return p
+	}
+	return p.bare()
+}
+
+// byEpochs reports whether epochs decide. Until they have taken over for good, that takes offers which all have one, and a replica that
+// has the token of the last grant which left marks. That holder may have stored no token, and then epochs would not show the fork.
+func (v *Vacancy) byEpochs() bool {
+	if v.Kind == Paired {
+		return true
+	}
+	recent := !v.Marked()
+	for i := range v.Offers {
+		o := &v.Offers[i]
+		if o.Kind != Paired {
+			return false
+		}
+		recent = recent || o.Role <= Spent && o.Epoch >= v.MarkedAt && o.Epoch <= v.Ceiling
+	}
+	return recent
+}
+
+// Fits reports whether a reading can be compared with those of the shard's other replicas. An epoch above the ceiling is of another
+// shard or cluster. A bare number may be of a fork, and a shard that has epochs or a quorum keeps no marks that would show that.
+func (r *Record) Fits(reading Reading, ceiling uint64) bool {
+	if reading.Kind == Paired {
+		return reading.Epoch <= ceiling
+	}
+	return r.Kind != Paired && (reading.Kind == Ordered || !r.Quorum.Set())
+}
+
+func (v *Vacancy) fits(o *Offer) bool { return v.Fits(o.Reading, v.Ceiling) }
+
+// outnumberedBy returns an offer that does not fit, unless all such can be taken for declines. If they are the most, or the shard has
+// had no lease here, it is more likely the cluster that lacks their history, and the offers that do fit are the stale or empty ones.
+func (v *Vacancy) outnumberedBy() (misfit *Offer) {
+	count := 0
+	for i := range v.Offers {
+		if o := &v.Offers[i]; !v.fits(o) {
+			misfit = o
+			count++
+		}
+	}
+	if v.Fresh || 2*count > len(v.Offers) {
+		return misfit
+	}
+	return nil
+}
+
+func (v *Vacancy) hasOffered(node string) bool {
+	return slices.ContainsFunc(v.Offers, func(o Offer) bool { return o.Node == node && o.Role != Unfit && v.fits(&o) })
+}
+
+// Heir returns the offer that should have the shard if its loss is accepted, or nil. It is the one that is sure of the most.
+func (v *Vacancy) Heir() (best *Offer) {
+	trustMisfits := v.outnumberedBy() != nil
+	for i := range v.Offers {
+		o := &v.Offers[i]
+		if o.Role > Spent || !trustMisfits && !v.fits(o) {
+			continue
+		}
+		if best == nil || o.Role < best.Role || o.Role == best.Role && v.ahead(o, best) {
+			best = o
+		}
+	}
+	return best
+}
+
+func (v *Vacancy) ahead(a, b *Offer) bool {
+	if v.Sure(a) != v.Sure(b) {
+		return v.Sure(b).Below(v.Sure(a))
+	}
+	return b.Below(a.Position)
+}

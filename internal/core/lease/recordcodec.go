@@ -93,11 +93,11 @@ func decodeChoice(c *wire.Choice) succession.Choice {
 	return succession.Choice{Reading: readingOf(c.Kind, c.Epoch, c.Offset), Parted: c.Parted, Covered: c.Covered, First: c.First, MaxLag: c.MaxLag}
 }
 
-// Outliving returns what a backup keeps of a shard's history, or nil. It takes the shard's stored records, of which the second may be nil.
+// Outliving returns what a backup keeps of a shard's history, or nil. It takes the shard's stored records, of which the second may be empty.
 func Outliving(s *wire.Shard, h *wire.History) *wire.History {
 	var r *stored
 	switch {
-	case h != nil:
+	case h.Shard != "":
 		r = decodeRecord(h, func(name string) string { return name })
 	case s.Known != nil || s.Succession != nil:
 		r = migrate(s.Known, s.Succession, Token(s.Token), max(s.MovedAt, s.Token))

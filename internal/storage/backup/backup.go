@@ -1,12 +1,13 @@
 // Package backup gets a cluster's metadata out of a disaster: into a file, from a running cluster or
 // from the disk of a survivor, and out of that file into the seed of a new cluster.
 //
-// A backup holds the metadata, etcd's keyspace, the revision and the bans. It leaves out the servers, the nodes and the shards' leases,
-// all of which a new cluster must learn afresh.
+// A backup holds the metadata, etcd's keyspace, the revision, the bans, the drains, the policies and each shard's history. It leaves out
+// the servers, the nodes and the shards' leases, all of which a new cluster must learn afresh. Its records are always in the forms
+// of the build's newest version.
 //
 //	"tenure backup 6\n"
 //	frame      a wire.BackupHeader
-//	frames     records, in the order of their keys:  uvarint length, key, uvarint length, value
+//	frames     records:  uvarint length, key, uvarint length, value
 //	frame      empty
 //	32 bytes   SHA-256 of all the above, which is also the backup's name
 //
@@ -81,7 +82,7 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	header := &wire.BackupHeader{ClusterId: config.ClusterId, Version: wire.ServedAt(config.Version), Revision: head.Revision, TakenAtUnix: takenAt}
+	header := &wire.BackupHeader{ClusterId: config.ClusterId, Version: wire.Version, Revision: head.Revision, TakenAtUnix: takenAt}
 	banned, err := state.Bans(from)
 	if err != nil {
 		return Summary{}, err

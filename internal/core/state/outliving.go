@@ -1,0 +1,51 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"tenure/internal/core/keyspace"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+// Outlives reports whether a record is of the part of the state that outlives a cluster: the metadata, the keyspace, and all
+// that says which replica may lead a shard.
+func Outlives(key []byte) bool {
+	return IsMetadata(key) || keyspace.Outlives(key) || bytes.Equal(key, policiesKey) ||
+		len(key) > 1 && strings.Contains(nodePrefix+shardPrefix+recordPrefix, string(key[:1]))
+}
+
+// IsCallers reports whether such a record counts as a key in a backup.
+func IsCallers(key []byte) bool { return IsMetadata(key) || keyspace.IsKey(key) }
+
+// ScanOutliving visits every record that Outlives, until visit returns false. Of a node that is only its drain, and of a shard only its history.
+func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
+	more := true
+	keep := func(key, record []byte) bool {
+		more = more && visit(key, record)
+		return more
+	}
+	for _, prefix := range []string{keyspace.Prefix, metaPrefix, string(policiesKey)} {
+		if err := r.Scan([]byte(prefix), []byte(prefix+"\xff"), keep); err != nil || !more {
+			return err
+		}
+	}
+	err := scan(r, nodePrefix, "", func(n *wire.Node) bool {
+		return !n.Drained || keep([]byte(nodePrefix+n.Name), wire.Encode(&wire.Node{Name: n.Name, Zone: n.Zone, Drained: true, Deregistered: true}))
+	})
+	if err != nil || !more {
+		return err
+	}
+	var bad error
+	err = scan(r, shardPrefix, "", func(s *wire.Shard) bool {
+		key, stored := []byte(recordPrefix+s.Name), &wire.History{}
+		if bad = get(r, key, stored); bad != nil {
+			return false
+		}
+		history := lease.Outliving(s, stored)
+		return history == nil || keep(key, wire.Encode(history)) && keep([]byte(shardPrefix+s.Name), wire.Encode(&wire.Shard{Name: s.Name, Retired: s.Retired}))
+	})
+	return errors.Join(err, bad)
+}

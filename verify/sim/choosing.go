@@ -42,8 +42,9 @@ var mishaps = []mishap{
 	{"servers-away-and-fleet-scattered", (*trial).scatterFleet, nil},
 	{"zone-lost", (*trial).loseZone, nil},
 	{"hiccup", (*trial).hiccup, nil},
-	{"some-fail", (*trial).failSome, nil},
-	{"all-fail", (*trial).failAll, nil},
+	{"some-fail", (*trial).failSome, new(uint64(1000))},
+	{"all-fail", (*trial).failAll, new(uint64(1000))},
+	{"the-furthest-keeps-failing", (*trial).failFurthest, nil},
 	{"only-laggards-left", (*trial).leaveLaggards, new(uint64(50))},
 	{"handover-to-a-laggard", (*trial).handOver, nil},
 	{"slow-position", (*trial).slowDown, nil},
@@ -199,6 +200,7 @@ func (t *trial) hiccup() {
 
 // failSome leaves one sound replica. It is behind the others, or else level with them.
 func (t *trial) failSome() {
+	t.db.Ordered = true
 	level, failsAfter := t.Chance(0.5), pick(t.run, 0, 1500*ms, 12*time.Second)
 	sick := t.db.Replicas[:len(t.db.Replicas)-1]
 	for _, r := range t.db.Replicas {
@@ -217,8 +219,20 @@ func (t *trial) failSome() {
 	t.requirePrimary(time.Duration(len(sick)) * each)
 }
 
+// failFurthest has the only replica with the last writes fail at each try. With no bound, nobody may take its place.
+func (t *trial) failFurthest() {
+	furthest := t.db.Replicas[0]
+	furthest.FailsAfter, furthest.Rest = pick(t.run, 0, time.Second), 0
+	furthest.Sicken()
+	t.Run(8 * time.Second)
+	t.requireUnled(t.between(5*time.Second, 40*time.Second), "--accept-loss")
+	furthest.Cure()
+	t.requirePrimary(returnTime)
+}
+
 // failAll makes the shard change hands for a while, and then mends one replica.
 func (t *trial) failAll() {
+	t.db.Ordered = true
 	failsAfter := pick(t.run, 0, time.Second)
 	for _, r := range t.db.Replicas {
 		r.FailsAfter = failsAfter
@@ -270,7 +284,7 @@ func (t *trial) leaveLaggards() {
 		return
 	}
 	t.db.Named = next
-	t.ask(&pb.MoveRequest{Shard: t.db.Shard, Node: next.Name})
+	t.ask(&pb.MoveRequest{Shard: t.db.Shard, Node: next.Name, AcceptLoss: new(true)})
 	t.requirePrimary(world.Promptly)
 	// The loss has been accepted, so it does not stand in the way of the next failover.
 	t.Run(world.Promptly)

@@ -140,7 +140,8 @@ func (t *trial) bringBackAbandoned() {
 		second.Kill()
 		t.Run(3*t.ttl + returnTime)
 		t.requireUnled(time.Second, "an earlier failover gave up") // A rebuilt replica beside an old reading would look the same.
-		t.ask(&pb.DrainRequest{Node: first.Name})
+		first.Gone = true
+		first.Kill()
 	}
 	t.Run(world.Promptly)
 	t.requirePrimary(2*t.ttl + returnTime)

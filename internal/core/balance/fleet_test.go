@@ -57,8 +57,8 @@ func (f *fleet) elect() {
 	f.balancer = New(f.now, f.office, f.chooser)
 }
 
-func (f *fleet) apply(c *pb.Call) {
-	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: c}})
+func (f *fleet) apply(c *pb.Call, choices ...*wire.Choice) {
+	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: c}, Choices: choices})
 	f.commit()
 }
 
@@ -91,8 +91,8 @@ func (f *fleet) stand(node string, c *pb.Candidacy) {
 	f.apply(&pb.Call{Request: &pb.Call_Stand{Stand: &pb.StandRequest{Node: node, Incarnation: f.incarnation(node), Candidacies: []*pb.Candidacy{c}}}})
 }
 
-func (f *fleet) acquire(node, shard string) {
-	f.apply(&pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: shard, Node: node, Incarnation: f.incarnation(node), Ttl: durationpb.New(10 * time.Second)}}})
+func (f *fleet) acquire(node, shard string, choices ...*wire.Choice) {
+	f.apply(&pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: shard, Node: node, Incarnation: f.incarnation(node), Ttl: durationpb.New(10 * time.Second)}}}, choices...)
 }
 
 func (f *fleet) release(shard string) {
@@ -180,8 +180,8 @@ func (f *fleet) hear(n *lease.Node, notice *pb.Notice) {
 		f.balancer.Bid(f.now, n, bids)
 	}
 	for _, shard := range notice.Invite {
-		if f.chooser.Permits(f.now, f.office.ShardNamed(shard), n.ID) {
-			f.acquire(n.Name, shard)
+		if verdicts, choices := f.chooser.Permits(f.now, []lease.ShardID{f.office.ShardNamed(shard)}, n.ID); verdicts[0] {
+			f.acquire(n.Name, shard, choices...)
 		}
 	}
 	for _, token := range notice.Yield {

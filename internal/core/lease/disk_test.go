@@ -18,10 +18,11 @@ type disk struct {
 	shards    map[string]*wire.Shard
 	pages     map[string]*wire.CandidacyPage
 	forgotten map[uint64]*wire.Forgotten
+	records   map[string]*wire.History
 }
 
 func newDisk() disk {
-	return disk{map[string]*wire.Node{}, map[string]*wire.Shard{}, map[string]*wire.CandidacyPage{}, map[uint64]*wire.Forgotten{}}
+	return disk{map[string]*wire.Node{}, map[string]*wire.Shard{}, map[string]*wire.CandidacyPage{}, map[uint64]*wire.Forgotten{}, map[string]*wire.History{}}
 }
 
 func (d disk) store(c Changes) {
@@ -40,6 +41,11 @@ func (d disk) store(c Changes) {
 	}
 	for _, name := range c.Removed {
 		delete(d.shards, name)
+	}
+	for _, r := range c.Records {
+		if d.records[r.Shard] = r.Stored(); r.record == nil {
+			delete(d.records, r.Shard)
+		}
 	}
 	for _, s := range c.Pages {
 		d.pages[fmt.Sprintf("%s %9d", s.Node, s.Page)] = s
@@ -60,6 +66,11 @@ func (d disk) load(t *testing.T, like *Table) *Table {
 	for _, key := range slices.Sorted(maps.Keys(d.pages)) {
 		if !table.LoadPage(d.pages[key]) {
 			t.Fatalf("page %s does not load", key)
+		}
+	}
+	for _, r := range d.records {
+		if !table.LoadRecord(r) {
+			t.Fatalf("the record of %s does not load", r.Shard)
 		}
 	}
 	for _, revision := range slices.Sorted(maps.Keys(d.forgotten)) {

@@ -68,7 +68,10 @@ func (o *Office) reportInFormat9(m *wire.Reported) {
 		switch news.Occasion {
 		case wire.Reported_Shard_LED:
 			old.Promoting = new(false)
-		case wire.Reported_Shard_LEAVING, wire.Reported_Shard_FINAL:
+		case wire.Reported_Shard_LEAVING, wire.Reported_Shard_LEFT, wire.Reported_Shard_FINAL:
+			if news.Occasion == wire.Reported_Shard_LEAVING && o.ends(Token(news.Token)) {
+				continue // That end may be a failure, which leaves no floor.
+			}
 			old.Floor, old.Final = news.Offset, news.Occasion == wire.Reported_Shard_FINAL
 		case wire.Reported_Shard_UNMEASURED:
 			old.Unmeasured = new(true)

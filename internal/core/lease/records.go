@@ -137,10 +137,13 @@ func (t *Table) reported(m *wire.Reported) {
 
 func (t *Table) takeReport(r *stored, holder string, news *wire.Reported_Shard, late bool) {
 	reading := readingOf(news.Kind, news.Epoch, news.Offset)
+	if late && (news.Occasion == wire.Reported_Shard_LEAVING || news.Occasion == wire.Reported_Shard_MEASURED) {
+		return // The lease may have ended in a failure, and its successor may have been chosen without this.
+	}
 	switch news.Occasion {
 	case wire.Reported_Shard_LED:
 		r.Led(holder)
-	case wire.Reported_Shard_LEAVING:
+	case wire.Reported_Shard_LEAVING, wire.Reported_Shard_LEFT:
 		r.Leaves(news.Token, reading, late)
 	case wire.Reported_Shard_FINAL:
 		r.Stopped(holder, news.Token, reading, late)

@@ -28,9 +28,8 @@ type vacancy struct {
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
-	spurned     bool
-	obstacle    obstacle // Why its last canvass led to no invitation.
-	heardHolder bool     // The last holder's offer has been logged.
+	spurned  bool
+	obstacle obstacle // Why its last canvass led to no invitation.
 
 	room [3]bid // For the usual number of bids.
 
@@ -304,6 +303,10 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	}
 	if v.obstacle == noObstacle {
 		c.enter(now, v, v.bid(best.node), invited)
+		return
+	}
+	if v.obstacle == logging { // The answers stand, and are judged again when the shard's record has changed.
+		v.waitIn(&c.resting, now.Add(retryAfter))
 		return
 	}
 	v.ignored = !slices.ContainsFunc(v.bids, func(b bid) bool {

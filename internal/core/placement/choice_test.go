@@ -7,38 +7,29 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
-func TestTheRuleOfChoice(t *testing.T) {
-	within := func(lag, of uint64) lease.Bound { return lease.Bound{Set: true, MaxLag: lag, Position: of} }
-	for name, c := range map[string]struct {
-		winner, loser offer
-		bound         lease.Bound
-	}{
-		"position before failures":        {offer{position: 2, failures: 4, heldLast: true}, offer{position: 1, priority: 9}, lease.Bound{}},
-		"failures before priority":        {offer{failures: 1}, offer{failures: 2, priority: 9}, lease.Bound{}},
-		"the last holder after its equal": {offer{}, offer{heldLast: true, priority: 9}, lease.Bound{}},
-		"an operator has revoked it":      {offer{}, offer{priority: 9, standing: ousted}, lease.Bound{}},
-		"position before a revocation":    {offer{position: 1, standing: ousted}, offer{}, lease.Bound{}},
-		"an operator has drained it":      {offer{}, offer{priority: 9, standing: drained}, lease.Bound{}},
-		"position before a drain":         {offer{position: 1, standing: drained}, offer{}, lease.Bound{}},
-		"an operator has named it":        {offer{standing: named, failures: 9}, offer{priority: 9}, lease.Bound{}},
-		"position before a planned move":  {offer{position: 1}, offer{standing: named}, lease.Bound{}},
-		"it has had its tries":            {offer{standing: drained}, offer{position: 9, standing: spent}, lease.Bound{}},
-		"just within max_lag":             {offer{position: 4}, offer{position: 9, standing: spent}, within(5, 0)},
-		"max_lag before tries":            {offer{position: 9, standing: spent}, offer{position: 3}, within(5, 0)},
-		"max_lag before a drain":          {offer{position: 9, standing: drained}, offer{position: 8}, within(0, 0)},
+func TestTheOrderAmongWinners(t *testing.T) {
+	ahead := succession.Position{Offset: 9}
+	for name, c := range map[string]struct{ winner, loser offer }{
+		"position before failures":        {offer{position: ahead, failures: 4, heldLast: true}, offer{priority: 9}},
+		"failures before priority":        {offer{failures: 1}, offer{failures: 2, priority: 9}},
+		"the last holder after its equal": {offer{}, offer{heldLast: true, priority: 9}},
+		"an operator has revoked it":      {offer{}, offer{priority: 9, standing: ousted}},
+		"position before a revocation":    {offer{position: ahead, standing: ousted}, offer{}},
+		"an operator has drained it":      {offer{}, offer{priority: 9, standing: drained}},
+		"position before a drain":         {offer{position: ahead, standing: drained}, offer{}},
+		"an operator has named it":        {offer{standing: named, failures: 9}, offer{priority: 9}},
+		"position before a planned move":  {offer{position: ahead}, offer{standing: named}},
+		"it has had its tries":            {offer{standing: drained}, offer{position: ahead, standing: spent}},
 	} {
 		for _, offers := range [][]offer{{c.winner, c.loser}, {c.loser, c.winner}} {
-			if got := choose(offers, c.bound); got == nil || *got != c.winner {
-				t.Errorf("%s: chose %+v of %+v", name, got, offers)
+			if got := pick(offers, succession.Verdict{Winners: 0b11}); got == nil || *got != c.winner {
+				t.Errorf("%s: picked %+v of %+v", name, got, offers)
 			}
 		}
-	}
-	if got := choose([]offer{{position: 4}}, within(5, 10)); got != nil {
-		t.Errorf("chose %+v, which is 6 behind", got)
 	}
 }
 
@@ -134,7 +125,7 @@ func TestAHandoverEndsARunOfFailures(t *testing.T) {
 }
 
 func TestANodeThatDiesOfEachPromotionHasItsTries(t *testing.T) {
-	f := held(t)
+	f := lenient(t)
 	tries := 0
 	for holder := "n1"; holder == "n1" && tries < 10; tries++ {
 		f.run(3 * time.Second)
@@ -205,7 +196,8 @@ func bounded(t *testing.T) *fleet {
 
 func TestOnlyTheHoldersAnswerToAProbeIsLoggedAndOnlyIfItIsHigher(t *testing.T) {
 	f := bounded(t)
-	f.bid("a", 101) // Nobody has asked.
+	f.bid("a", 101, 1, 1) // Nobody has asked.
+	f.commit()
 	f.run(probeEvery)
 	f.bid("a", 99, 500, 500)
 	if f.commit() != 0 || f.explain().KnownPosition != 100 {
@@ -255,7 +247,7 @@ func TestANodeThatHasRestartedIsAwaitedUntilItStands(t *testing.T) {
 // restart has a new process of the node stand for "a".
 func (f *fleet) restart(node string) {
 	f.apply(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(f.office.Revision())}))
-	f.stand(&pb.Candidacy{Shard: "a"}, node)
+	f.stand(&pb.Candidacy{Shard: "a", MaxLag: f.maxLag}, node)
 }
 
 func (f *fleet) withdraw(node string) {
@@ -271,7 +263,7 @@ func TestNodesThatCrashAndAreRestartedDoNotTakeTurnsForEver(t *testing.T) {
 		"a will is carried out":         (*fleet).proveDead,
 		"a watchdog gives up one shard": func(f *fleet, node string) { f.withdraw(node); f.release("a") },
 	} {
-		f := held(t)
+		f := lenient(t)
 		for holder := "n1"; holder != "n3" && f.now.Sub(0) < time.Minute; {
 			crashed := holder
 			f.run(2 * time.Second)
@@ -291,11 +283,11 @@ func TestACandidateThatHadItsTriesHasAnotherOnceTheShardHasBeenLed(t *testing.T)
 		"hands over": func(f *fleet) { f.releaseAs(pb.ReleaseRequest_PLANNED) },
 		"fails":      func(f *fleet) { f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN) },
 	} {
-		f := held(t)
-		for holder := "n1"; holder == "n1"; holder = f.fill(9, 8, 1) {
+		f := lenient(t)
+		for holder := "n1"; holder == "n1" && f.now.Sub(0) < time.Minute; holder = f.fill(9, 8, 1) {
 			f.release("a")
 		}
-		f.run(turnEvery)
+		f.answer(turnEvery, mute, 8)
 		end(f)
 		f.withdraw("n2")
 		if f.fill(9, 8, 1) != "n1" {
@@ -308,7 +300,7 @@ func TestACandidateThatHadItsTriesHasAnotherOnceTheShardHasBeenLed(t *testing.T)
 
 func TestOnlyFailedPromotionsAddUpHoweverLongEachTakes(t *testing.T) {
 	for why, want := range map[pb.ReleaseRequest_Why]string{pb.ReleaseRequest_NEVER_LED: "n2", pb.ReleaseRequest_WHY_UNSPECIFIED: "n1"} {
-		f := held(t)
+		f := lenient(t)
 		f.releaseAs(pb.ReleaseRequest_NEVER_LED)
 		for tries := 1; f.fill(9, 8, 1) == "n1" && tries < maxStrikes; tries++ {
 			f.run(forgetAfter + troubleEvery)
@@ -346,7 +338,7 @@ func TestAfterAllCandidatesHaveStoppedTheFirstToStartDoesNotWin(t *testing.T) {
 }
 
 func TestAPromotionThatHangsIsTriedTwice(t *testing.T) {
-	f := held(t)
+	f := lenient(t)
 	for _, want := range []string{"n1", "n2"} {
 		f.run(time.Minute)
 		if f.releaseAs(pb.ReleaseRequest_NEVER_LED); f.fill(9, 8, 1) != want {

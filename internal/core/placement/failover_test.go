@@ -146,7 +146,10 @@ func (f *failover) serve(c *pb.Call) {
 	if bid := c.GetBid(); bid != nil {
 		f.chooser.Bid(f.now, f.office.NodeNamed(bid.Node), bid.Bids)
 	} else if !f.office.Repeats(c) {
-		permits := func(shards []lease.ShardID, n lease.NodeID) []bool { return f.chooser.PermitsEach(f.now, shards, n) }
+		permits := func(shards []lease.ShardID, n lease.NodeID) []bool {
+			verdicts, _ := f.chooser.Permits(f.now, shards, n)
+			return verdicts
+		}
 		f.office.Propose(command(pb.CallOf(f.office.Narrow(f.now, c.GetAccept(), permits))))
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/verify/known"
 )
 
 var histories = flag.Uint64("histories", 100, "how many of each kind TestNoGrantLosesWritesThatALiveReplicaHas plays")
@@ -38,7 +37,7 @@ type database struct {
 	story    []string
 
 	grants, losses int
-	waits          int // The vacancies that waited on a doubt of a sound replica.
+	waits          int // The vacancies that waited on the mark of a sound replica.
 }
 
 const step = 100 * time.Millisecond
@@ -55,7 +54,7 @@ func (d *database) note(format string, args ...any) {
 	for _, r := range d.replicas {
 		line += fmt.Sprintf(" %d/%d", shared(r.log, d.history), len(r.log))
 	}
-	d.story = append(d.story, fmt.Sprint(line, " ", d.office.Succession(d.office.ShardNamed("a"))))
+	d.story = append(d.story, fmt.Sprint(line, " ", *d.office.Record(d.office.ShardNamed("a"))))
 }
 
 func (d *database) position(r *replica) uint64 {
@@ -74,6 +73,9 @@ func (d *database) replicate() {
 		d.readings = append(d.readings, len(p.log))
 	}
 	for _, r := range d.replicas {
+		if d.tells && r.up && d.primary != nil && d.marked(r.name) && shared(r.log, d.history) == len(r.log) {
+			d.apply(pb.CallOf(&pb.FollowsRequest{Node: r.name, Incarnation: d.incarnation(r.name), Shards: []string{"a"}, Tokens: []uint64{d.explain().Token}}))
+		}
 		switch {
 		case !r.up, r == d.primary:
 		case r.replays > 0:
@@ -96,9 +98,7 @@ func (d *database) promote(r *replica) {
 	d.grants++
 	has := func(r *replica) int { return min(shared(r.log, d.history), int(d.position(r))) }
 	for _, other := range d.replicas {
-		disowned := d.office.NodeNamed(other.name).Drained && shared(other.log, d.history) < len(other.log)
-		tried := d.lenient && d.chooser.trouble(d.office.ShardNamed("a")).by(d.office.NodeNamed(other.name).ID).spent()
-		if other.up && other.replays == 0 && !disowned && !tried && has(other) > has(r) {
+		if other.up && other.replays == 0 && has(other) > has(r) {
 			d.losses = 1
 		}
 	}
@@ -151,7 +151,7 @@ func (d *database) befall() {
 	case !r.up:
 		if r.up = true; event < 5 {
 			r.log = slices.Clone(d.history[:max(1, len(d.history)-d.rng.IntN(300))])
-		} else if event < 7 && !d.lenient {
+		} else if event < 7 {
 			r.replays = d.rng.IntN(min(len(r.log), 600))
 		}
 		d.note("%s returns, with %d to replay", r.name, r.replays)
@@ -171,7 +171,7 @@ func (d *database) befall() {
 		d.proveDead(r.name)
 	case event < 6:
 		r.lag = []int{0, 7, 300, -1}[d.rng.IntN(4)]
-	case event == 6 && d.stale == 0: // A drain is an operator's word, which an old reading can make wrong.
+	case event == 6:
 		undo := d.office.NodeNamed(r.name).Drained
 		d.note("%s is drained: %v", r.name, !undo)
 		d.apply(pb.CallOf(&pb.DrainRequest{Node: r.name, Undo: undo}))
@@ -198,7 +198,7 @@ func (d *database) doubtsASoundReplica() bool {
 type kind struct {
 	stale   int  // The primary's own readings are so many steps old.
 	failing bool // Some promotions fail.
-	lenient bool // No replica replays, and one that has had its tries may be passed over.
+	tells   bool // A standby that follows says so.
 }
 
 func playHistory(t *testing.T, seed uint64, k kind) *database {
@@ -224,7 +224,10 @@ func playHistory(t *testing.T, seed uint64, k kind) *database {
 }
 
 func TestNoGrantLosesWritesThatALiveReplicaHas(t *testing.T) {
-	for name, c := range map[string]kind{"fresh readings": {}, "the holder's readings are 3 s old": {stale: 30}, "promotions fail": {failing: true, lenient: true}} {
+	for name, c := range map[string]kind{
+		"fresh readings": {tells: true}, "the holder's readings are 3 s old": {stale: 30, tells: true}, "promotions fail": {failing: true, tells: true},
+		"no standby says that it follows": {},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var grants, losses, waits int
@@ -236,7 +239,7 @@ func TestNoGrantLosesWritesThatALiveReplicaHas(t *testing.T) {
 				}
 			}
 			t.Logf("%d grants, %d losses, %d needless waits", grants, losses, waits)
-			if grants < 3*int(*histories) || waits > grants/4 {
+			if grants < 3*int(*histories) || c.tells && waits > grants/4 {
 				t.Error("the shard is led too seldom")
 			}
 		})
@@ -252,11 +255,8 @@ func TestRareHistoriesLoseNoWrites(t *testing.T) {
 		"a fork replays past the holder":          {3799, kind{}},
 		"a fork that replays fails its promotion": {55, kind{failing: true}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			bug := known.Bug(t, "rare-histories-lose-writes")
-			if d := playHistory(t, c.seed, c.kind); d.losses > 0 {
-				bug.Errorf("%s", d.story[len(d.story)-1])
-			}
-		})
+		if d := playHistory(t, c.seed, c.kind); d.losses > 0 {
+			t.Errorf("%s: %s", name, d.story[len(d.story)-1])
+		}
 	}
 }

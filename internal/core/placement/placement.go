@@ -171,6 +171,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		v.bids = v.room[:0]
 		v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
 		c.vacancies.add(v)
+		c.noteRelease(now, v)
 	}
 	v.ignored = false // It may have a new candidate.
 	if vacated || len(v.bids) > 0 {

@@ -26,7 +26,9 @@ type fleet struct {
 	silent  []string
 	told    []string // Since the last expect.
 
-	canvassedAt uint64 // The revision of the last canvass.
+	epochs      map[string]uint64 // By node, if the fleet gives them.
+	maxLag      *uint64           // That of every candidacy which restart makes.
+	canvassedAt uint64            // The revision of the last canvass.
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -55,13 +57,26 @@ func held(t *testing.T) *fleet {
 	return f
 }
 
+// lenient is held, with a max_lag that lets a replica which is a little behind take over from one that has had its tries.
+func lenient(t *testing.T) *fleet {
+	f := held(t)
+	f.maxLag = new(uint64(10))
+	f.stand(&pb.Candidacy{Shard: "a", MaxLag: f.maxLag}, "n1", "n2", "n3")
+	f.apply(pb.CallOf(&pb.PolicyRequest{Policy: &pb.Policy{Ordered: true}}))
+	return f
+}
+
 func (f *fleet) elect() {
 	f.chooser = New(f.now, f.office, func(lease.NodeID) bool { return true })
 }
 
-func (f *fleet) apply(c *pb.Call) {
+func (f *fleet) apply(c *pb.Call, choices ...*wire.Choice) {
 	f.t.Helper()
-	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: c}})
+	cmd := &wire.Command{Kind: &wire.Command_Call{Call: c}}
+	if len(choices) > 0 {
+		f.office.Attach(cmd, choices)
+	}
+	f.office.Propose(cmd)
 	for _, cmd := range f.office.TakeProposals() {
 		if refusal := f.office.Apply(f.now, cmd).GetRefusal(); refusal != nil {
 			f.t.Fatal(refusal)
@@ -79,7 +94,8 @@ func (f *fleet) stand(c *pb.Candidacy, nodes ...string) {
 }
 
 func (f *fleet) acquire(node, shard string) {
-	f.apply(&pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: shard, Node: node, Incarnation: f.incarnation(node), Ttl: durationpb.New(pb.MaxTTL)}}})
+	_, choices := f.chooser.Permits(f.now, []lease.ShardID{f.office.ShardNamed(shard)}, f.office.NodeNamed(node).ID)
+	f.apply(pb.CallOf(&pb.AcquireRequest{Shard: shard, Node: node, Incarnation: f.incarnation(node), Ttl: durationpb.New(pb.MaxTTL)}), choices...)
 }
 
 func (f *fleet) release(shard string) {
@@ -95,7 +111,7 @@ func (f *fleet) bid(shard string, positions ...uint64) {
 }
 
 func (f *fleet) permits(shard, node string) bool {
-	return f.chooser.Permits(f.now, f.office.ShardNamed(shard), f.office.NodeNamed(node).ID)
+	return f.chooser.permits(f.now, f.office.ShardNamed(shard), f.office.NodeNamed(node).ID)
 }
 
 func (f *fleet) decline(node, shard string) {
@@ -133,6 +149,13 @@ func (f *fleet) takeNotices() {
 
 // expect takes the notices since the last call. It does not count repeats.
 func (f *fleet) expect(want ...string) {
+	f.t.Helper()
+	f.commit()
+	f.expectNow(want...)
+}
+
+// expectNow is expect, with nothing committed first.
+func (f *fleet) expectNow(want ...string) {
 	f.t.Helper()
 	f.takeNotices()
 	got := slices.Compact(slices.Sorted(slices.Values(f.told)))
@@ -430,8 +453,10 @@ func TestAShardThatTheOthersDeclineGoesBackToItsDrainedHolderForEverLonger(t *te
 		if stranded := f.chooser.Drain(f.now, f.office.NodeNamed("n1")); stranded != 1 {
 			t.Errorf("%d leases are stranded, want 1", stranded)
 		}
-		f.run(respite - tick)
-		f.expect()
+		if f.run(respite - tick); slices.Contains(f.told, "n1 yield 1") {
+			t.Fatalf("it is asked again within %v", respite)
+		}
+		f.told = nil
 		f.run(repeatEvery + tick)
 	}
 	f.drainedInVain()

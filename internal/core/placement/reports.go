@@ -16,8 +16,9 @@ import (
 type report struct {
 	token    lease.Token
 	reign    reign
-	stopped  bool         // It has taken its last write.
-	logAfter mono.Instant // A holder cannot fill the log with positions that nobody asked for.
+	reading  succession.Reading // The latest that it has given while it led.
+	stopped  bool               // It has taken its last write.
+	logAfter mono.Instant       // A holder cannot fill the log with positions that nobody asked for.
 }
 
 // A reign is how far a shard is from being led.
@@ -64,13 +65,17 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidR
 		if r.reign != promoting {
 			c.awaitPromotion(now, id) // It may have led, and be unable to finish stepping down.
 		}
-		r.reign = promoting
+		r.reign, c.node(s.Holder).tells = promoting, true
 	default:
 		r.reign = led
-		unasked := byToken && !c.probes.of[id].open && now >= r.logAfter
-		if (unasked || c.soundings[id].token == s.Token && now >= r.logAfter) && answer.Position > 0 && !answer.Decline {
+		if answer.Decline {
+			break
+		}
+		r.reading = c.readingOf(id, answer)
+		leaving := byToken && !c.probes.of[id].open || c.soundings[id].token == s.Token
+		if leaving && now >= r.logAfter && !r.reading.IsZero() { // This leader may not be there for the release.
 			r.logAfter = now.Add(probeEvery)
-			c.log(id, s.Token, wire.Reported_Shard_LEAVING, c.readingOf(id, answer))
+			c.log(id, s.Token, wire.Reported_Shard_LEAVING, r.reading)
 		}
 	}
 	c.reports[id] = r
@@ -85,27 +90,34 @@ func (c *Chooser) logLast(id lease.ShardID, token lease.Token, answer *pb.BidReq
 	}
 }
 
-// takeLateReport takes a bid for a vacant shard. The last holder's release may have overtaken its last position, or it may be making
-// an offer after giving the shard up by plan. Either says what the next holder must have.
+// noteRelease takes a shard that has just fallen vacant. If that was by plan, the next holder must have all that the last has told of.
+func (c *Chooser) noteRelease(now mono.Instant, v *vacancy) {
+	r := c.reports[v.shard]
+	if r.token != v.ended || r.stopped || r.reading.IsZero() || !c.planned(now, v) {
+		return
+	}
+	if record := c.office.Record(v.shard); record.Known.Below(r.reading.Position) && !record.Final {
+		c.log(v.shard, r.token, wire.Reported_Shard_LEFT, r.reading)
+		c.logFor(c.office.Shard(v.shard).LastHolder)
+	}
+}
+
+// takeLateReport takes a bid for a vacant shard. The last holder's release may have overtaken its last position. Or it has given the
+// shard up by plan and now makes an offer, which says the same, unless a quorum has confirmed writes that its demotion may have cost it.
 func (c *Chooser) takeLateReport(now mono.Instant, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) {
 	s := c.office.Shard(v.shard)
 	if n != s.LastHolder {
 		return
 	}
-	token, record := v.lastToken(s), c.office.Record(v.shard)
-	if token == 0 || answer.CanvassedAt < uint64(token) || record.Final || c.office.Reporting(token) {
+	token, record, r := v.lastToken(s), c.office.Record(v.shard), c.reports[v.shard]
+	if token == 0 || record.Final || r.token == token && r.stopped {
 		return
 	}
-	reading := c.readingOf(v.shard, answer)
-	switch p, own := record.Own(reading, uint64(token)); {
-	case answer.Last && answer.CanvassedAt == uint64(token):
-		if r := c.reports[v.shard]; r.token != token || !r.stopped {
-			c.reports[v.shard] = report{token: token, stopped: true}
-			c.logLast(v.shard, token, answer)
-		}
-	case own && !answer.Decline && !v.heardHolder && record.Known.Below(p) && c.spokeForShard(now, v) && c.planned(now, v):
-		v.heardHolder = true
-		c.log(v.shard, token, wire.Reported_Shard_LEAVING, reading)
+	last := answer.Last && answer.CanvassedAt == uint64(token)
+	offers := answer.CanvassedAt >= v.since && !answer.Decline && answer.Position > 0 && !record.Quorum.Set()
+	if last || offers && c.spokeForShard(now, v) && c.planned(now, v) {
+		c.reports[v.shard] = report{token: token, stopped: true}
+		c.logLast(v.shard, token, answer)
 	}
 }
 

@@ -123,7 +123,10 @@ func (s *storm) serve(c timed[*pb.Call]) {
 		s.chooser.Bid(s.now, s.office.NodeNamed(bid.Node), bid.Bids)
 		return
 	}
-	permits := func(shards []lease.ShardID, n lease.NodeID) []bool { return s.chooser.PermitsEach(s.now, shards, n) }
+	permits := func(shards []lease.ShardID, n lease.NodeID) []bool {
+		verdicts, _ := s.chooser.Permits(s.now, shards, n)
+		return verdicts
+	}
 	s.office.Propose(command(&pb.Call{Request: &pb.Call_Accept{Accept: s.office.Narrow(s.now, accept, permits)}}))
 }
 
@@ -247,9 +250,9 @@ func TestOtherCallsCannotShutTheWindow(t *testing.T) {
 	for f.office.Backlog().Weight < 2*windowSize {
 		f.office.Propose(command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
 	}
-	f.expect("n1 canvass a")
+	f.expectNow("n1 canvass a")
 	f.bid("a", 1)
-	f.expect("n2 canvass a")
+	f.expectNow("n2 canvass a")
 }
 
 // The shards that have only live candidates must not wait for anyone to find out about the dead.

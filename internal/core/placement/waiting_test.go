@@ -34,8 +34,11 @@ func (f *fleet) answer(lasts time.Duration, positions ...int) (holder string) {
 	return ""
 }
 
-// send fills in the shard "a", and the date of a bid that has none.
+// send fills in the shard "a", the date of a bid that has none, and the node's epoch if it has one.
 func (f *fleet) send(node string, b *pb.BidRequest_Bid) {
+	if epoch, gives := f.epochs[node]; gives && !b.Decline {
+		b.Epoch = &epoch
+	}
 	if b.Shard = "a"; b.CanvassedAt == 0 {
 		b.CanvassedAt = f.office.Revision()
 	}
@@ -68,7 +71,7 @@ func (f *fleet) stop(last ...uint64) {
 	f.release("a")
 }
 
-func (f *fleet) move(node string)  { f.apply(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: node})) }
+func (f *fleet) move(node string)  { f.moveAccepting(node, false) }
 func (f *fleet) drain(node string) { f.apply(pb.CallOf(&pb.DrainRequest{Node: node})); f.run(tick) }
 func (f *fleet) pause() {
 	f.apply(pb.CallOf(&pb.PauseRequest{Prefix: "a", Duration: durationpb.New(time.Hour)}))
@@ -259,7 +262,7 @@ func TestAPauseKeepsNoShardForATargetThatNeverLed(t *testing.T) {
 
 func TestAnInvitationBeatsNoNewerFact(t *testing.T) {
 	for name, fact := range map[string]func(*fleet){
-		"a move": func(f *fleet) { f.move("n2") },
+		"a move": func(f *fleet) { f.moveAccepting("n2", true) },
 		"a move that is on its way through the log": func(f *fleet) {
 			f.office.Propose(command(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n2"})))
 		},
@@ -276,9 +279,10 @@ func TestAnInvitationBeatsNoNewerFact(t *testing.T) {
 		}
 	}
 	f := canvassed(t)
-	f.move("n3")
+	f.moveAccepting("n3", true)
+	f.bid("a", 9, 8, 7)
 	f.expect("n3 invite a")
-	if f.move("n2"); f.permits("a", "n3") || !f.permits("a", "n2") {
+	if f.moveAccepting("n2", true); f.permits("a", "n3") || !f.permits("a", "n2") {
 		t.Error("the first of two moves wins")
 	}
 }
@@ -297,20 +301,12 @@ func TestAKnownPositionOutlastsAMomentInWhichNobodyAsksForABound(t *testing.T) {
 	}
 }
 
-func TestOnlyTheProcessForWhichALossWasAcceptedLowersTheKnownPosition(t *testing.T) {
-	for restarts, want := range map[bool]uint64{false: 5, true: 100} {
-		f := bounded(t)
-		f.expire()
-		f.move("n3")
-		f.acquire("n3", "a")
-		if restarts {
-			f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n3", IfNoneSince: new(f.office.Revision())}))
-			f.stand(&pb.Candidacy{Shard: "a", MaxLag: new(uint64(10))}, "n3")
-		}
-		f.send("n3", &pb.BidRequest_Bid{Position: 5})
-		if f.commit(); f.explain().KnownPosition != want {
-			t.Errorf("want %d: %v", want, f.explain())
-		}
+func TestOnlyTheHeirsOfferLowersTheKnownPosition(t *testing.T) {
+	f := bounded(t)
+	f.expire()
+	f.name("n3", mute, mute, 5)
+	if f.answer(3*probeEvery, mute, mute, 1); f.explain().KnownPosition != 5 {
+		t.Error(f.explain())
 	}
 }
 
@@ -411,9 +407,6 @@ func TestAHolderThatYieldedIsWaitedForWhileTheOthersLackWhatItHad(t *testing.T) 
 	f.send("n1", &pb.BidRequest_Bid{Position: 9})
 	f.release("a")
 	f.waits("writes that the others lack", time.Minute, declines, 8, 1)
-	if !f.office.RepeatsHandover(&pb.MoveRequest{Shard: "a", Node: "n2"}) {
-		t.Error("to type the move again would accept the loss")
-	}
 	f.goesTo("n2", time.Second, declines, 9, 1)
 }
 

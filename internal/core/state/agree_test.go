@@ -78,7 +78,7 @@ func (s *scribbler) stand(node string) *pb.StandRequest {
 			r.Candidacies = append(r.Candidacies, c)
 		}
 		if s.sometimes() {
-			r.Withdrawn = s.shards()
+			r.Withdrawn, r.Restarted = s.shards(), s.shards()
 		}
 		s.stood[node] = r.Candidacies
 	}
@@ -89,9 +89,9 @@ func (s *scribbler) call() proto.Message {
 	s.requests++
 	node, l, some := s.node(), s.table.Lease(s.shard()), s.shards()
 	incarnation, ttl := s.incarnation(node), durationpb.New(pb.MinTTL)
-	switch s.IntN(24) {
+	switch s.IntN(28) {
 	case 0, 1, 2:
-		return &pb.RegisterRequest{Node: node, Zone: s.prefix(), Address: s.shard(), RequestId: s.requests, IfNoneSince: s.date()}
+		return &pb.RegisterRequest{Node: node, Zone: s.prefix(), Address: s.shard(), Generation: s.Uint64N(3), RequestId: s.requests, IfNoneSince: s.date()}
 	case 3:
 		return &pb.DeregisterRequest{Node: node, Incarnation: incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: s.sometimes()}}
 	case 4, 5:
@@ -126,13 +126,21 @@ func (s *scribbler) call() proto.Message {
 		return &pb.ForgetRequest{Node: node, IfNoneSince: s.date()}
 	case 15:
 		return &pb.PutRequest{Shard: l.Shard, Token: l.Token, Node: l.Holder, Incarnation: s.incarnation(l.Holder), Key: "k", Value: []byte(node), RequestId: s.requests}
+	case 24:
+		return &pb.RebuiltRequest{Node: node, Prefix: s.prefix(), IfNoneSince: s.date()}
+	case 25:
+		return &pb.FollowsRequest{Node: node, Incarnation: incarnation, Shards: some, Tokens: s.tokens(some)}
+	case 26:
+		return &pb.PolicyRequest{Policy: &pb.Policy{Prefix: s.prefix(), Ordered: true}, Remove: s.sometimes(), IfNoneSince: s.date()}
+	case 27:
+		return &pb.AcceptShardLossRequest{Shards: []string{l.Shard}, Heirs: []string{node}, IfNoneSince: s.date()}
 	}
 	return s.stand(node)
 }
 
 func (s *scribbler) command() *wire.Command {
 	node, l := s.node(), s.table.Lease(s.shard())
-	switch s.IntN(36) {
+	switch s.IntN(42) {
 	case 0, 1:
 		return &wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{Node: node, Incarnation: s.incarnation(node), RemainingNs: 1, AsOf: s.table.Revision()}}}
 	case 2:
@@ -143,19 +151,30 @@ func (s *scribbler) command() *wire.Command {
 		return &wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: l.Holder, Tokens: []uint64{l.Token}, Late: s.sometimes()}}}
 	case 6:
 		return &wire.Command{Kind: &wire.Command_Evict{Evict: &wire.Evict{Nodes: []string{node}, Forget: s.sometimes(), OnlyKept: s.sometimes()}}}
-	case 7:
-		reached := &wire.Reached_Shard{Name: l.Shard, Token: l.Token, Position: s.Uint64N(9)}
-		if s.sometimes() {
-			reached.MaxLag = new(s.Uint64N(2))
-		}
-		return &wire.Command{Kind: &wire.Command_Reached{Reached: &wire.Reached{Node: node, Shards: []*wire.Reached_Shard{reached}}}}
 	case 8:
 		return &wire.Command{Kind: &wire.Command_EndUnconfirmed{EndUnconfirmed: &wire.EndUnconfirmed{Nodes: []string{node}}}}
 	case 9:
 		pin := &wire.Pin{AsOf: s.pausedAt, Shards: []*wire.Pin_Shard{{Name: l.Shard, Node: node}}}
 		return &wire.Command{Kind: &wire.Command_Pin{Pin: pin}}
+	case 7, 36, 37, 38:
+		news := &wire.Reported_Shard{
+			Name: l.Shard, Token: uint64(s.table.Shard(s.table.ShardNamed(l.Shard)).LastToken()), Occasion: wire.Reported_Shard_Occasion(s.IntN(6)),
+			Kind: wire.PositionKind(s.IntN(4)), Epoch: l.Token, Offset: s.Uint64N(9), ReadAt: *s.date(),
+		}
+		if s.sometimes() {
+			news.MaxLag = new(s.Uint64N(2))
+		} else if s.sometimes() {
+			news.Quorum, news.IfNoneSince = &pb.Quorum{Members: []string{node}, Copies: 1}, s.date()
+		}
+		return &wire.Command{Kind: &wire.Command_Reported{Reported: &wire.Reported{Node: node, Shards: []*wire.Reported_Shard{news}, Proven: s.shards(), ProvenAt: *s.date()}}}
 	}
-	return &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(s.call())}}
+	cmd := &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(s.call())}}
+	for _, shard := range append(cmd.GetCall().GetAccept().GetShards(), cmd.GetCall().GetAcquire().GetShard()) {
+		if shard != "" && s.IntN(2) == 0 {
+			cmd.Choices = append(cmd.Choices, &wire.Choice{Shard: shard, Kind: wire.PositionKind(s.IntN(4)), Offset: 5, Parted: s.Uint64N(6), Covered: []string{s.node()}})
+		}
+	}
+	return cmd
 }
 
 // One server stores each entry, and never restarts. Another has a different clock, stores now and then, and restarts from what it has stored.

@@ -56,6 +56,8 @@ var (
 	unban      = &pb.BanRequest{Role: "node", Name: "n3", Undo: true}
 	spares     = &pb.SetSparesRequest{Spares: []string{"spare:1"}}
 	noSpares   = &pb.SetSparesRequest{Off: true}
+	policy     = &pb.PolicyRequest{Policy: &pb.Policy{Prefix: "a", Ordered: true}}
+	noPolicy   = &pb.PolicyRequest{Policy: &pb.Policy{Prefix: "a"}, Remove: true}
 	rebalance  = &pb.RebalanceRequest{Mode: pb.RebalanceRequest_AUTOMATIC}
 )
 
@@ -83,6 +85,8 @@ var overtakings = map[string]struct {
 	"unban, then ban":           {requests{ban}, unban, requests{ban}},
 	"spares, then none":         {nil, spares, requests{noSpares}},
 	"no spares, then some":      {requests{spares}, noSpares, requests{spares}},
+	"policy, then none":         {requests{policy}, policy, requests{noPolicy}},
+	"no policy, then one":       {requests{policy}, noPolicy, requests{policy}},
 	"rebalance, then stop":      {nil, rebalance, requests{&pb.RebalanceRequest{Mode: pb.RebalanceRequest_STOP}}},
 }
 
@@ -115,6 +119,10 @@ func TestEveryDatedCommandIsTriedLate(t *testing.T) {
 	for _, c := range overtakings {
 		tried[c.late.ProtoReflect().Descriptor()] = true
 	}
+	// These judge each shard by itself, and so are not refused whole. Package placement tries the first two, and a test below the last.
+	for _, request := range (requests{&pb.QuorumRequest{}, &pb.RebuiltRequest{}, &pb.AcceptShardLossRequest{}}) {
+		tried[request.ProtoReflect().Descriptor()] = true
+	}
 	fields := new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
 	for i := range fields.Len() {
 		call := &pb.Call{}
@@ -130,6 +138,18 @@ func TestAMoveDoesNotOutliveTheLeaseThatItWasMeantFor(t *testing.T) {
 	late := s.dated(move)
 	s.release()
 	s.answers(late, pb.Reason_TOO_OLD)
+}
+
+func TestALateAcceptanceNamesNoHeirForALaterVacancy(t *testing.T) {
+	s, accept := withFleet(t), &pb.AcceptShardLossRequest{Shards: []string{"a"}, Heirs: []string{"n2"}}
+	late := s.dated(accept)
+	s.release()
+	fresh := s.dated(accept)
+	for i, want := range []string{"", "n2", "n2"} {
+		if got := s.answers((requests{late, fresh, fresh})[i], 0).GetAcceptShardLoss().Heirs[0]; got != want {
+			t.Errorf("request %d names %q, want %q", i, got, want)
+		}
+	}
 }
 
 func TestAMistypedNameIsNotTakenForACopy(t *testing.T) {

@@ -25,4 +25,3 @@ func (m *Memory) KeyspaceShut() bool {
 	_, all := m.Keyspace.Opened()
 	return m.Leases.Shut() && (!all || m.Keyspace.Raising())
 }
-

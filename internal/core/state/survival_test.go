@@ -11,6 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
@@ -27,9 +28,13 @@ func withEveryRecord(t *testing.T) *server {
 		pb.CallOf(&pb.StandRequest{Node: "n1", Incarnation: s.incarnation, Candidacies: []*pb.Candidacy{{Shard: "a", MaxLag: lag}}}),
 		pb.CallOf(&pb.PauseRequest{Prefix: "a", Duration: durationpb.New(time.Hour)}),
 		pb.CallOf(&pb.DrainRequest{Node: "n1"}),
+		pb.CallOf(&pb.PolicyRequest{Policy: &pb.Policy{Ordered: true}}),
 		pb.CallOf(&pb.RetireRequest{Shards: []string{"old"}}),
 	)
-	s.order(&wire.Command{Kind: &wire.Command_Reached{Reached: &wire.Reached{Node: "n1", Shards: []*wire.Reached_Shard{{Name: "a", Token: s.token, Position: 100, MaxLag: lag}}}}})
+	s.order(&wire.Command{Kind: &wire.Command_Reported{Reported: &wire.Reported{Node: "n1", Shards: []*wire.Reported_Shard{{
+		Name: "a", Token: s.token, Occasion: wire.Reported_Shard_MEASURED, Kind: wire.PositionKind_PAIRED, Epoch: s.token, Offset: 100, MaxLag: lag,
+		Quorum: &pb.Quorum{Members: []string{"n1"}, Copies: 1}, IfNoneSince: new(s.token),
+	}}}}})
 	s.do(pb.CallOf(&pb.DeregisterRequest{Node: "n1", Incarnation: s.incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}))
 	s.restart()
 	return s
@@ -52,8 +57,11 @@ func (s *server) restore() {
 func TestWhatEachKindOfRecordSurvives(t *testing.T) {
 	kinds := map[string]func(*server) bool{
 		"position": func(s *server) bool {
-			return s.Leases.Bound(s.Leases.ShardNamed("a")) == lease.Bound{Set: true, MaxLag: 7, Position: 100}
+			r := s.Leases.Record(s.Leases.ShardNamed("a"))
+			return r.Bounded && r.MaxLag == 7 && r.Known == succession.Position{Epoch: s.token, Offset: 100}
 		},
+		"quorum":     func(s *server) bool { return s.Leases.Record(s.Leases.ShardNamed("a")).Quorum.Has("n1") },
+		"policy":     func(s *server) bool { return len(s.Leases.Policies()) == 1 },
 		"metadata":   func(s *server) bool { return s.disk[string(appendMetaKey(nil, "a", "k"))] != "" },
 		"promotion":  func(s *server) bool { return s.disk[string(appendMetaKey(nil, "a", pb.IntentKey))] != "" },
 		"retirement": func(s *server) bool { return s.Leases.Retired("old") },
@@ -77,9 +85,9 @@ func TestWhatEachKindOfRecordSurvives(t *testing.T) {
 		"forget":                   {func(s *server) { s.do(pb.CallOf(&pb.ForgetRequest{Node: "n1"})) }, "pin drain"},
 		"a split that is undone":   {func(s *server) { s.do(pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}, KeepMetadata: true}), undo) }, ""},
 		"retire and undo":          {func(s *server) { s.retire("a"); s.do(undo) }, "metadata"},
-		"restore":                  {(*server).restore, "pause pin drain"},
-		"two restores":             {func(s *server) { s.restore(); s.restore() }, "pause pin drain"},
-		"retire, restore and undo": {func(s *server) { s.retire("a"); s.restore(); s.do(undo) }, "metadata pause pin drain"},
+		"restore":                  {(*server).restore, "pause pin"},
+		"two restores":             {func(s *server) { s.restore(); s.restore() }, "pause pin"},
+		"retire, restore and undo": {func(s *server) { s.retire("a"); s.restore(); s.do(undo) }, "metadata pause pin"},
 	} {
 		s := withEveryRecord(t)
 		c.befall(s)
@@ -94,14 +102,15 @@ func TestWhatEachKindOfRecordSurvives(t *testing.T) {
 	}
 }
 
-func TestAFloorSurvivesARestoreAsABound(t *testing.T) {
-	for _, stopped := range []bool{false, true} {
+func TestAFloorAndADoubtOfFormat9SurviveARestore(t *testing.T) {
+	for stopped, want := range map[bool]uint64{false: 0, true: 100} {
 		s := newServer(t)
-		s.order(&wire.Command{Kind: &wire.Command_Learned{Learned: &wire.Learned{Shards: []*wire.Learned_Shard{{Name: "a", Token: s.token, Floor: 100, Final: stopped}}}}})
+		learned := &wire.Learned_Shard{Name: "a", Token: s.token, Floor: 100, Final: stopped, Doubts: []*wire.Doubt{{Node: "n2", Beyond: 5}}}
+		s.order(&wire.Command{Kind: &wire.Command_Learned{Learned: &wire.Learned{Shards: []*wire.Learned_Shard{learned}}}})
 		s.restart()
 		s.restore()
-		if bound := s.Leases.Bound(s.Leases.ShardNamed("a")); bound.Allows(99) == stopped || !bound.Allows(100) {
-			t.Errorf("the holder had stopped: %v, and the bound is %+v", stopped, bound)
+		if r := s.Leases.Record(s.Leases.ShardNamed("a")); r.Known.Offset != want || r.Final || r.ProvenTo("n2") != 5 {
+			t.Errorf("the holder had stopped: %v, and the record is %+v", stopped, r)
 		}
 	}
 }

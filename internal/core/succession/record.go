@@ -164,7 +164,7 @@ func (r *Record) Stopped(holder string, token uint64, reading Reading, late bool
 	r.raise(p)
 	r.raise(r.Leaving)
 	// A demotion that has cost the replica data leaves it unable to say what was the last write.
-	r.Final = r.Final || !p.bare().Below(r.Leaving.bare()) && !r.RestartedSince(holder, token)
+	r.Final = r.Final || p.Offset >= r.Known.Offset && !r.RestartedSince(holder, token)
 	r.Unmeasured = ""
 }
 

@@ -122,7 +122,7 @@ func (v *Vacancy) rivalAhead(o *Offer) *Offer {
 		switch {
 		case rival.Role != Willing && rival.Had != nil:
 			claim = v.claim(*rival.Had)
-		case whole: // Whatever a marked replica has beyond the last holder's last write was given up earlier.
+		case whole && v.Sure(rival).Offset < v.Known.Offset: // The last holder wrote beyond its mark, so what it has beyond that holder was given up.
 			claim = v.Sure(rival)
 		}
 		bounded := whole || v.Quorum.Set() || v.Lag != nil && sure.Within(*v.Lag, claim)

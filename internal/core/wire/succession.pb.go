@@ -87,6 +87,8 @@ const (
 	Reported_Shard_FINAL Reported_Shard_Occasion = 3
 	// It may have got anywhere.
 	Reported_Shard_UNMEASURED Reported_Shard_Occasion = 4
+	// It has given the shard up by plan, and had got at least this far.
+	Reported_Shard_LEFT Reported_Shard_Occasion = 5
 )
 
 // Enum value maps for Reported_Shard_Occasion.
@@ -97,6 +99,7 @@ var (
 		2: "LEAVING",
 		3: "FINAL",
 		4: "UNMEASURED",
+		5: "LEFT",
 	}
 	Reported_Shard_Occasion_value = map[string]int32{
 		"LED":        0,
@@ -104,6 +107,7 @@ var (
 		"LEAVING":    2,
 		"FINAL":      3,
 		"UNMEASURED": 4,
+		"LEFT":       5,
 	}
 )
 
@@ -639,7 +643,7 @@ func (x *History_Restart) GetRevision() uint64 {
 	return 0
 }
 
-// It is void unless its token is still the shard's last.
+// It is void unless its token is still the shard's last. MEASURED and LEAVING are void once that lease has ended.
 type Reported_Shard struct {
 	state    protoimpl.MessageState  `protogen:"open.v1"`
 	Name     string                  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -795,12 +799,12 @@ const file_wire_succession_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevisionB\n" +
 	"\n" +
-	"\b_max_lag\"\xcf\x04\n" +
+	"\b_max_lag\"\xd9\x04\n" +
 	"\bReported\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.tenure.wire.Reported.ShardR\x06shards\x12\x16\n" +
 	"\x06proven\x18\x03 \x03(\tR\x06proven\x12\x1b\n" +
-	"\tproven_at\x18\x04 \x01(\x04R\bprovenAt\x1a\xc4\x03\n" +
+	"\tproven_at\x18\x04 \x01(\x04R\bprovenAt\x1a\xce\x03\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12@\n" +
@@ -812,14 +816,15 @@ const file_wire_succession_proto_rawDesc = "" +
 	"\amax_lag\x18\b \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12'\n" +
 	"\rif_none_since\x18\t \x01(\x04H\x01R\vifNoneSince\x88\x01\x01\x12)\n" +
 	"\x06quorum\x18\n" +
-	" \x01(\v2\x11.tenure.v1.QuorumR\x06quorum\"I\n" +
+	" \x01(\v2\x11.tenure.v1.QuorumR\x06quorum\"S\n" +
 	"\bOccasion\x12\a\n" +
 	"\x03LED\x10\x00\x12\f\n" +
 	"\bMEASURED\x10\x01\x12\v\n" +
 	"\aLEAVING\x10\x02\x12\t\n" +
 	"\x05FINAL\x10\x03\x12\x0e\n" +
 	"\n" +
-	"UNMEASURED\x10\x04B\n" +
+	"UNMEASURED\x10\x04\x12\b\n" +
+	"\x04LEFT\x10\x05B\n" +
 	"\n" +
 	"\b_max_lagB\x10\n" +
 	"\x0e_if_none_since\"\xed\x01\n" +

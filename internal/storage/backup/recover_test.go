@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"fmt"
 	"errors"
 	"slices"
 	"testing"
@@ -39,8 +40,8 @@ func TestARestoreLeavesTheDirectoryAtTheBackupsVersion(t *testing.T) {
 	d := disktest.On(vfs.NewMem())
 	_, err := Restore(d, bytes.NewReader(file), "new", takenAt)
 	must(t, err)
-	if names, _ := d.FS.List("new"); !slices.Contains(names, "tenure-format-9") {
-		t.Errorf("a backup of version 9 has left %v", names)
+	if names, _ := d.FS.List("new"); !slices.Contains(names, fmt.Sprint("tenure-format-", wire.Version)) {
+		t.Errorf("the restore has left %v", names)
 	}
 }
 
@@ -81,7 +82,8 @@ func TestABackupAtVersion8KeepsTheKnownPositions(t *testing.T) {
 	must(t, err)
 	restored := found(t, d, "new", "new-cluster")
 	defer restored.Close()
-	if got, _, err := restored.Store().Get(key); !bytes.Equal(got, record) {
+	want := &wire.History{Shard: "orders", Kind: wire.PositionKind_BARE, KnownOffset: 1000, MaxLag: new(uint64(100)), Restored: true}
+	if got, _, err := restored.Store().Get([]byte("oorders")); !bytes.Equal(got, wire.Encode(want)) {
 		t.Errorf("the shard's record is %q (%v)", got, err)
 	}
 }

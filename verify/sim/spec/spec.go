@@ -372,6 +372,9 @@ func identify(call *pb.Call) string {
 	if r := call.GetRelease(); r.GetWhy() == pb.ReleaseRequest_PLANNED { // The leader says so of one that it has asked for.
 		call = pb.CallOf(&pb.ReleaseRequest{Shard: r.Shard, Token: r.Token, Node: r.Node, Incarnation: r.Incarnation})
 	}
+	if r := call.GetMove(); r != nil && !r.GetAcceptLoss() { // The leader says so of one that does not say.
+		call = pb.CallOf(&pb.MoveRequest{Shard: r.Shard, Node: r.Node, IfNoneSince: r.IfNoneSince})
+	}
 	return string(wire.Encode(&pb.Call{Request: call.Request}))
 }
 

@@ -28,6 +28,8 @@ type Database struct {
 	Shard    string
 	Replicas []*Replica
 	MaxLag   *uint64
+	// Ordered says that the replicas call their numbers that.
+	Ordered bool
 	// Known is a position that the cluster has had time to learn.
 	Known uint64
 	// Named is the replica that an operator has chosen, if any.
@@ -53,6 +55,7 @@ type Replica struct {
 	// Slowness is how long it takes to find its position.
 	Slowness time.Duration
 
+	db               *Database
 	sick             bool
 	grants, failures []Time
 	failedIn         uint64 // The term of its last failure.
@@ -70,7 +73,7 @@ func (db *Database) Start(w *World, r *Replica, cfg holder.Config, standAfter ti
 	cfg.Positions = true
 	n := w.StartNode(cfg, 0)
 	n.replica = r
-	r.Node = n
+	r.Node, r.db = n, db
 	if !slices.Contains(db.Replicas, r) {
 		db.Replicas = append(db.Replicas, r)
 	}
@@ -87,16 +90,20 @@ func (db *Database) Start(w *World, r *Replica, cfg holder.Config, standAfter ti
 func (r *Replica) Stop() {
 	r.Do(func(h *holder.Node, now mono.Instant) {
 		for _, t := range r.Acting() {
-			h.TellLast(holder.Token(t.Token), holder.Reading{Position: r.Position})
+			h.TellLast(holder.Token(t.Token), r.reading())
 		}
 		h.Close(now)
 	})
 }
 
+func (r *Replica) reading() holder.Reading {
+	return holder.Reading{Position: r.Position, Ordered: r.db.Ordered}
+}
+
 // demote takes a replica, which may be nil, that is about to yield.
 func (r *Replica) demote(h *holder.Node, token uint64) {
 	if r != nil && r.Demotion > 0 && !r.Down {
-		h.TellLast(holder.Token(token), holder.Reading{Position: r.Position})
+		h.TellLast(holder.Token(token), r.reading())
 		r.Down = true
 		r.w.After(r.Demotion, func() { r.Down = false })
 	}
@@ -164,7 +171,7 @@ func (w *World) checkChosen(db *Database, chosen *Replica, term uint64) {
 	for _, other := range db.Replicas {
 		switch {
 		case other.Gone, other.Abandoned:
-		case other.Position > chosen.Position && !other.hadItsTries(w.now):
+		case other.Position > chosen.Position && !(other.hadItsTries(w.now) && db.MaxLag != nil && other.Position-chosen.Position <= *db.MaxLag):
 			w.Violate(furthestChosen, "%s goes to %s at position %d, past %s at %d", db.Shard, chosen, chosen.Position, other, other.Position)
 		case other.Position == chosen.Position && len(other.failures) == 0 && chosen.failedIn == term:
 			w.Violate(everyoneTries, "%s goes to %s again, past %s", db.Shard, chosen, other)

@@ -139,9 +139,11 @@ func (n *Node) flush() {
 
 func (n *Node) bid(h *holder.Node, shard string) {
 	if n.replica == nil {
-		h.Answer(shard, holder.Reading{Position: n.drawPosition(shard)})
+		h.Answer(shard, holder.Reading{Position: n.drawPosition(shard), Ordered: true}) // These are of no history, so they cannot fork.
 	} else {
-		h.Answer(shard, holder.Reading{Position: n.replica.Position, Failed: !n.replica.willing()})
+		reading := n.replica.reading()
+		reading.Failed = !n.replica.willing()
+		h.Answer(shard, reading)
 	}
 }
 

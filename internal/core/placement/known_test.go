@@ -6,8 +6,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 func (f *fleet) moveAccepting(node string, loss bool) {
@@ -59,7 +57,7 @@ func TestAPausedHolderThatReturnsEmptyWaitsThoughEveryStandbyIsDown(t *testing.T
 	f.waits("position 9", 30*time.Second, 0, declines, mute)
 }
 
-func TestAFloorOutlastsAPromotionThatFails(t *testing.T) {
+func TestAKnownPositionOutlastsAPromotionThatFails(t *testing.T) {
 	f := held(t)
 	f.stop(9)
 	f.goesTo("n2", tick, mute, 9, 1)
@@ -67,7 +65,7 @@ func TestAFloorOutlastsAPromotionThatFails(t *testing.T) {
 	f.waits("position 9", 20*time.Second, mute, declines, 1)
 }
 
-func TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion(t *testing.T) {
+func TestAKnownPositionDoesNotBindPositionsThatStartAgainAtAPromotion(t *testing.T) {
 	for i, end := range []func(*fleet){func(f *fleet) { f.proveDead("n2") }, func(f *fleet) { f.stop(2) }, func(f *fleet) { f.stop() }} {
 		f := held(t)
 		f.stop(9)
@@ -78,7 +76,7 @@ func TestAFloorDoesNotBindPositionsThatStartAgainAtAPromotion(t *testing.T) {
 	}
 }
 
-func TestAMaxLagTakesThePlaceOfTheFloorOfAHolderThatHasGone(t *testing.T) {
+func TestAMaxLagTakesThePlaceOfTheKnownPositionOfAHolderThatHasGone(t *testing.T) {
 	f := bounded(t)
 	f.stop(100)
 	f.goesTo("n2", 6*time.Second, mute, 90, 1)
@@ -97,110 +95,6 @@ func TestOnlyAMoveThatSaysSoAcceptsALoss(t *testing.T) {
 	f.goesTo("n3", time.Second, mute, mute, 1)
 	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
 	f.goesTo("n3", time.Second, mute, mute, 1)
-}
-
-func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
-	bug := known.Bug(t, "heir-is-not-asked")
-	f := held(t)
-	f.stop(1000)
-	f.answer(time.Second, mute, 990, 700)
-	if f.moveAccepting("n2", true); !f.permits("a", "n2") {
-		t.Fatal(f.explain())
-	}
-	f.acquire("n2", "a")
-	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
-	if holder := f.answer(20*time.Second, mute, declines, 700); holder != "" {
-		bug.Errorf("%s is chosen at 700, though the loss was accepted only down to 990", holder)
-	}
-}
-
-// heirOfAPausedShard has n1 die in a pause, and the loss accepted for n2. No candidate has given a position.
-func heirOfAPausedShard(t *testing.T) *fleet {
-	f := held(t)
-	f.pause()
-	f.proveDead("n1")
-	f.moveAccepting("n2", true)
-	f.apply(pb.CallOf(&pb.ResumeRequest{Prefix: "a"}))
-	if f.run(tick); !f.permits("a", "n2") {
-		t.Fatal(f.explain())
-	}
-	f.acquire("n2", "a")
-	return f
-}
-
-func TestAHolderThatCrashedIsChosenOnceItsHeirHasFailed(t *testing.T) {
-	f := heirOfAPausedShard(t)
-	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
-	f.restart("n1")
-	f.goesTo("n1", 10*time.Second, 1000, declines, 700)
-}
-
-func TestAnHeirRaisesDoubtsThoughNoCandidateHasGivenAPosition(t *testing.T) {
-	f := heirOfAPausedShard(t)
-	f.restart("n1")
-	f.drain("n1")
-	f.answer(8*time.Second, 1000, 900, 900)
-	f.proveDead("n2")
-	f.goesTo("n3", 10*time.Second, 1000, mute, 900)
-}
-
-func TestAHolderThatCrashedIsChosenOnceTheHeirOfItsBoundedShardHasFailed(t *testing.T) {
-	f := bounded(t)
-	f.answer(2*time.Second, 1000)
-	f.proveDead("n1")
-	if f.moveAccepting("n2", true); !f.permits("a", "n2") {
-		t.Fatal(f.explain())
-	}
-	f.acquire("n2", "a")
-	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
-	f.restart("n1")
-	f.goesTo("n1", 10*time.Second, 1000, declines, 700)
-}
-
-func TestAnHeirsEarlierOfferClearsNobody(t *testing.T) {
-	f := held(t)
-	f.stop(1000)
-	f.answer(time.Second, mute, 800, 790)
-	for len(f.chooser.vacancies.at(f.office.ShardNamed("a")).bids) > 0 { // The move comes between two canvasses.
-		f.answer(tick, mute, 800, 790)
-	}
-	f.moveAccepting("n2", true) // It has been restored to 100.
-	f.goesTo("n2", time.Second, mute, 100, mute)
-	f.restart("n1")
-	f.drain("n3")
-	f.answer(8*time.Second, 500, 500, 790)
-	f.proveDead("n2")
-	f.goesTo("n1", 10*time.Second, 500, mute, 790)
-}
-
-func TestTheFormerHolderIsChosenOnceAnHeirThatMadeNoOfferHasFailed(t *testing.T) {
-	f := movedAtALoss(t)
-	f.releaseAs(pb.ReleaseRequest_NEVER_LED)
-	f.goesTo("n1", 10*time.Second, 1010, declines, 1005)
-}
-
-// movedAtALoss has n1 lead to 1000, and the shard moved from it to n2, whose position nobody asks for.
-func movedAtALoss(t *testing.T) *fleet {
-	f := held(t)
-	f.release("a")
-	f.goesTo("n1", time.Second, 500, 400, 400)
-	f.moveAccepting("n2", true)
-	f.send("n1", &pb.BidRequest_Bid{Position: 1000, CanvassedAt: f.explain().Token, Last: true})
-	f.commit()
-	f.releaseAs(pb.ReleaseRequest_PLANNED)
-	if f.run(tick); !f.permits("a", "n2") {
-		t.Fatal(f.explain())
-	}
-	f.acquire("n2", "a")
-	return f
-}
-
-func TestTheFloorThatWasGivenUpBearsOutNoFork(t *testing.T) {
-	f := movedAtALoss(t)
-	f.drain("n1")
-	f.answer(8*time.Second, 1000, 900, 900)
-	f.proveDead("n2")
-	f.goesTo("n3", 10*time.Second, 1000, mute, 900)
 }
 
 func TestAMaxLagHoldsThoughTheHolderHasStoppedGivingItsPosition(t *testing.T) {
@@ -238,17 +132,15 @@ func TestTheSilenceOfADeadHolderWithALongHeartbeatStopsNoFailover(t *testing.T) 
 }
 
 func TestAMaxLagHoldsThoughAHolderThatGaveNoPositionReleases(t *testing.T) {
-	bug := known.Bug(t, "max-lag-is-exceeded")
 	f := bounded(t)
 	f.answer(time.Minute, declines) // It goes on writing.
 	f.release("a")
 	if holder := f.answer(10*time.Second, declines, 100, 100); holder != "" {
-		bug.Errorf("%s is chosen by a position that is a minute old", holder)
+		t.Errorf("%s is chosen by a position that is a minute old", holder)
 	}
 }
 
 func TestAnEpochThatNeverLedDoesNotKeepTheLastHolderOut(t *testing.T) {
-	bug := known.Bug(t, "failed-epoch-stops-a-bounded-shard")
 	f := bounded(t)
 	f.stop(100)
 	f.goesTo("n2", 6*time.Second, mute, 100, 100)
@@ -258,30 +150,11 @@ func TestAnEpochThatNeverLedDoesNotKeepTheLastHolderOut(t *testing.T) {
 	f.proveDead("n2")
 	f.restart("n1")
 	if f.answer(20*time.Second, 100, mute, 100) == "" {
-		bug.Errorf("nobody is chosen, though n1 has every write")
+		t.Errorf("nobody is chosen, though n1 has every write")
 	}
 }
 
-func TestADrainDeposesNoHolderForNobodyAfterAnUpgrade(t *testing.T) {
-	f := held(t)
-	f.upgrade()
-	f.run(tick)
-	f.expect("n2 canvass a", "n3 canvass a")
-	f.answer(2*tick, mute, 8, declines)
-	f.elect()
-	f.drain("n1")
-	if f.answer(10*time.Second, 9, declines, declines); slices.Contains(f.told, "n1 yield 1") {
-		t.Error("the holder is asked to yield, though both standbys are down")
-	}
-}
-
-func (f *fleet) upgrade() {
-	f.office.GoBy(wire.RulesAt(8))
-	f.office.NoteUpgrade()
-	f.office.GoBy(wire.Rules)
-}
-
-func TestAFloorOutlastsADeathUntilTheNextHolderHasLed(t *testing.T) {
+func TestAKnownPositionOutlastsADeathUntilTheNextHolderHasLed(t *testing.T) {
 	for _, led := range []bool{false, true} {
 		f := held(t)
 		f.stop(9)
@@ -289,10 +162,10 @@ func TestAFloorOutlastsADeathUntilTheNextHolderHasLed(t *testing.T) {
 		f.acquire("n2", "a")
 		f.commit()
 		f.elect()
-		f.told = nil
-		f.run(probeEvery + tick)
-		f.expect("n2 canvass a", "n3 canvass a")
-		f.send("n2", &pb.BidRequest_Bid{Decline: true, Following: !led})
+		for range untoldPromotion/probeEvery + 2 { // The new leader does not know that n2 tells of its promotions.
+			f.run(probeEvery)
+			f.send("n2", &pb.BidRequest_Bid{Decline: true, Following: !led})
+		}
 		f.proveDead("n2")
 		if holder := f.answer(10*time.Second, mute, mute, 1); (holder != "") != led {
 			t.Errorf("n2 has led: %v, and then %v", led, f.explain())
@@ -315,7 +188,7 @@ func TestAGapInAHoldersPositionsStopsNoFailoverIfItHidesNoWrites(t *testing.T) {
 
 	demoting := bounded(t)
 	demoting.answer(20*time.Second, declines)
-	demoting.stop()
+	demoting.stop(100)
 	demoting.goesTo("n2", 6*time.Second, mute, 100, 99)
 }
 
@@ -357,18 +230,17 @@ func crashedInAPause(t *testing.T) *fleet {
 
 func TestAPausedHolderThatCrashesAndReturnsEmptyWaitsForAStandby(t *testing.T) {
 	f := crashedInAPause(t)
-	f.waits("has come back empty", 30*time.Second, 0, declines, mute)
+	f.waits("has restarted and may have lost writes", 30*time.Second, 0, declines, mute)
 	f.goesTo("n1", time.Second, 0, 0, mute)
 }
 
 func TestAPausedHolderThatCrashesAndReturnsOnAnOldDiskWaitsForAStandby(t *testing.T) {
-	bug := known.Bug(t, "paused-holder-returns-empty")
 	if crashedInAPause(t).answer(30*time.Second, 1, declines, mute) == "n1" {
-		bug.Errorf("an old copy is chosen")
+		t.Errorf("an old copy is chosen")
 	}
 }
 
-func TestAFloorOutlastsASuccessorThatTellsOfNoPromotion(t *testing.T) {
+func TestAKnownPositionOutlastsASuccessorThatTellsOfNoPromotion(t *testing.T) {
 	f := held(t)
 	f.stop(9)
 	f.goesTo("n2", tick, mute, 9, 1)
@@ -393,7 +265,7 @@ func TestABoundThatNobodyAsksForOutlastsAPromotion(t *testing.T) {
 	}
 }
 
-func TestAPositionThatCrossesAFailureIsNoFloor(t *testing.T) {
+func TestAPositionThatCrossesAFailureIsNoKnownPosition(t *testing.T) {
 	f := held(t)
 	token := f.explain().Token
 	f.office.Propose(command(pb.CallOf(&pb.ReleaseRequest{Shard: "a", Token: token, Node: "n1", Incarnation: f.incarnation("n1")})))

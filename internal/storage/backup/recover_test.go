@@ -2,8 +2,8 @@ package backup
 
 import (
 	"bytes"
-	"fmt"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 

@@ -114,7 +114,7 @@ func (c Caller) HasRight(right pb.Right) *pb.Refusal {
 	switch {
 	case right == pb.ByAnyone:
 		return c.MayRead()
-	case right == pb.ByOperator:
+	case right == pb.ByOperator, right == pb.ByNodeOrOperator && c.Role != Node:
 		return c.MayOperate()
 	case c.Role != Node:
 		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not act as a node; use that node's certificate", c)

@@ -130,6 +130,9 @@ var rights = func() map[protowire.Number]pb.Right {
 		call := new(pb.Call)
 		call.ProtoReflect().Mutable(requests.Get(i))
 		rights[requests.Get(i).Number()] = call.Kind().By
+		if call.GetQuorum() != nil { // It is a node's if it names one.
+			rights[requests.Get(i).Number()] = pb.ByNodeOrOperator
+		}
 	}
 	return rights
 }()

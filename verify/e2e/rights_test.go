@@ -26,9 +26,10 @@ import (
 var rights = map[string]string{
 	"anybody": `cluster/status cluster/history cluster/describe lease/get lease/check lease/list lease/find lease/failovers lease/watch meta/get meta/list node/list`,
 	"node": `node/register node/deregister node/heartbeat node/stand node/bid lease/acquire lease/accept lease/renew lease/release lease/releasemany node/leave
-		meta/put meta/delete`,
-	"operator": `cluster/reshape cluster/setspares cluster/upgrade cluster/cancel cluster/transfer cluster/ban cluster/bans cluster/seen cluster/acceptrisk cluster/acceptloss cluster/openetcd cluster/reserve cluster/found lease/move lease/revoke lease/rebalance lease/pause lease/resume lease/retire node/forget node/drain`,
-	"backup":   `cluster/backup cluster/notebackup`,
+		meta/put meta/delete node/follows lease/quorum`,
+	"operator": `cluster/reshape cluster/setspares cluster/upgrade cluster/cancel cluster/transfer cluster/ban cluster/bans cluster/seen cluster/acceptrisk cluster/acceptloss cluster/openetcd cluster/reserve cluster/found lease/move lease/revoke lease/rebalance lease/pause lease/resume lease/retire node/forget node/drain
+		lease/policy lease/acceptloss node/rebuilt`,
+	"backup": `cluster/backup cluster/notebackup`,
 }
 
 // everyMethod leaves out sessions, whose calls are judged one by one; see TestLoadGivesNobodyMoreRights.
@@ -85,7 +86,11 @@ func TestEveryMethodIsOpenToItsRolesAndNoOthers(t *testing.T) {
 					t.Errorf("%v calls %s at %s, and the refusal is %v", caller, name, m.name, reason)
 				}
 				if forbidden && !method.IsStreamingServer() {
-					web.post(m, name, "").refused(http.StatusForbidden, "FORBIDDEN")
+					body := ""
+					if name == "lease/quorum" { // With no node it is an operator's.
+						body = `{"node": "n"}`
+					}
+					web.post(m, name, body).refused(http.StatusForbidden, "FORBIDDEN")
 				}
 			}
 			for _, path := range []string{"/", "/metrics", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/trace?seconds=0.01", "/debug/pprof/profile?seconds=1"} {

@@ -44,6 +44,9 @@ func requestFor(method protoreflect.MethodDescriptor, incarnation any, shard str
 	request = must(protoregistry.GlobalTypes.FindMessageByName(method.Input().FullName())).New().Interface()
 	text := fmt.Sprintf(`{"node": "n", "incarnation": %q, "ttl": "60s", "key": "k", "request_id": 1, "if_none_since": 1, "explain": true, "prefix": %q, "shard": %q,
 		"shards": [%[3]q], "candidacies": [{"shard": %[3]q}], "bids": [{"shard": %[3]q}], "leases": [{"shard": %[3]q}]}`, incarnation, prefix, shard)
+	if shards := method.Input().Fields().ByName("shards"); shards != nil && shards.Message() != nil {
+		text = strings.Replace(text, fmt.Sprintf(`"shards": [%q]`, shard), fmt.Sprintf(`"shards": [{"shard": %q}]`, shard), 1)
+	}
 	must(0, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal([]byte(text), request))
 	return request, shard != "" && strings.Contains(fmt.Sprint(request), shard)
 }
@@ -92,7 +95,7 @@ func TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam(t *testing.T) {
 		for name, method := range everyMethod() {
 			for _, shard := range []string{"billing/1", "kv/1", ""} {
 				request, namesShard := requestFor(method, incarnation, shard)
-				forbidden := shard == "billing/1" || strings.Contains(rights["operator"], name)
+				forbidden := shard == "billing/1" || slices.Contains(strings.Fields(rights["operator"]), name)
 				for _, answer := range answersTo(m, conn, web, name, request) {
 					if strings.Contains(answer, "secret") || namesShard && strings.Contains(answer, "FORBIDDEN") != forbidden {
 						t.Errorf("%s {%v} at %s is answered with %s", name, request, m.name, answer)

@@ -145,6 +145,8 @@ const (
 	ByOperator Right = iota
 	ByNode           // Only the call's Actor.
 	ByAnyone         // Who has a certificate.
+	// ByNodeOrOperator is for a request that has yet to be read, and will then be one or the other.
+	ByNodeOrOperator
 )
 
 // Repeat says what a second copy of a call may do. Each value promises all that the one before does.

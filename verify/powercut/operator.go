@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/datadir"
 )
 
@@ -41,7 +42,7 @@ func (r *run) operate(ctx context.Context) {
 // foundByHand takes the steps of Init one at a time, and holds each answer against the disk of the server that gave it.
 func (r *run) foundByHand() {
 	founders := r.machines()
-	first := &pb.Configuration{ClusterId: "founded-by-hand", Number: 1}
+	first := &pb.Configuration{ClusterId: "founded-by-hand", Number: 1, Version: wire.Version}
 	for _, m := range founders {
 		var self *pb.Server
 		up := r.await(m.name+" answers", func() bool {

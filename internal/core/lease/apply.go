@@ -208,7 +208,7 @@ func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {
 	}
 	n := t.NodeNamed(r.Node)
 	if n == nil {
-		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has never registered", r.Node)
+		return t.NoSuchNode(r.Node)
 	}
 	if overtaken(r.IfNoneSince, n.DrainedAt) {
 		return tooLate("the drain of node "+r.Node, n.Drained != r.Undo)

@@ -47,6 +47,12 @@ func (n *Node) noteParting(now mono.Instant) {
 	}
 }
 
+// noteAsking takes a node that asks for a lease, and so is not leaving.
+func (n *Node) noteAsking() {
+	n.stays = true
+	n.leavingUntil = 0
+}
+
 func (n *Node) idle() bool {
 	standing, _ := n.Candidacies()
 	return n.usable == 0 && standing == 0

@@ -42,7 +42,7 @@ func (o *Office) proposeClear(n *Node) {
 	}
 }
 
-// An Interim renews leases for a leader that has yet to take office. It changes nothing, since TakeOffice starts
+// An Interim renews leases for a leader that has yet to take office. It notes only whom it has heard, since TakeOffice starts
 // every count again. Its answers are sound only if the caller keeps two rules:
 //
 //   - show Foresee every command of the log that the table had not applied at BeginInterim, before the first Renew;
@@ -59,6 +59,9 @@ type Interim struct {
 }
 
 func (t *Table) BeginInterim() *Interim {
+	for _, n := range t.Nodes() {
+		n.stays = false
+	}
 	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, unsummed: map[string]bool{}}
 }
 
@@ -129,6 +132,7 @@ func (i *Interim) Renew(c *pb.Call) *pb.Answer {
 	if n == nil {
 		return nil
 	}
+	n.stays = true
 	if r := c.GetRenew(); r != nil {
 		return i.renewByName(n, r.Leases)
 	}

@@ -92,7 +92,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 			n.kept = now // Our predecessor may have renewed its leases a moment ago, and so may our Interim.
 		}
 		n.heard = now
-		n.tenancy = tenancy{leavingUntil: n.leavingUntil}
+		n.tenancy = tenancy{stays: n.stays, leavingUntil: n.leavingUntil}
 		n.visit = visit{}
 		t.reschedule(n)
 	}
@@ -359,6 +359,9 @@ func (s *Shard) renew(now mono.Instant, n *Node, token Token) bool {
 func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
 	s := o.Shard(o.ShardNamed(r.Shard))
 	n, _ := o.hear(now, r.Node, r.Incarnation)
+	if n != nil {
+		n.noteAsking()
+	}
 	return n != nil && s.Token == 0 && o.refuseAcquire(n, s, r) == nil && o.Halted(r.Shard) == ""
 }
 

@@ -179,7 +179,7 @@ func (t *Table) dropKnownOfRetired(id ShardID) {
 func (t *Table) RefuseForget(r *pb.ForgetRequest) *pb.Refusal {
 	switch n := t.NodeNamed(r.Node); {
 	case n == nil:
-		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", r.Node)
+		return t.NoSuchNode(r.Node)
 	case overtaken(r.IfNoneSince, t.dateForForget(n)):
 		return tooLate("node "+r.Node, false)
 	case n.expected():

@@ -39,7 +39,7 @@ func (o *Office) Inherit(now mono.Instant, silences []*wire.Silence, crowd *wire
 	}
 	o.nodesAtFirst = o.NodeCount()
 	for place, n := range o.byName {
-		if !n.expected() {
+		if !n.expected() || n.stays { // Our Interim has heard that one, so no other process may take its name yet.
 			continue
 		}
 		silence := max(0, silentFor[n.Incarnation], o.silenceIn(crowd, place))

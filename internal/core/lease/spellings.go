@@ -53,7 +53,20 @@ func (o *Office) otherSpelling(text string, zone bool) string {
 	if len(known) == 0 || slices.ContainsFunc(known, func(s spelling) bool { return s.text == text }) {
 		return ""
 	}
+	return least(known)
+}
+
+// least picks the same spelling on every server, in whatever order it has learnt of them.
+func least(known []spelling) string {
 	return slices.MinFunc(known, func(a, b spelling) int { return strings.Compare(a.text, b.text) }).text
+}
+
+// NoSuchNode is the refusal of an order for a name that the table lacks.
+func (t *Table) NoSuchNode(name string) *pb.Refusal {
+	if known := t.spelt[word{fold(name), false}]; len(known) > 0 {
+		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s, but there is %s, which differs only in case", name, least(known))
+	}
+	return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", name)
 }
 
 // RefuseSpelling refuses a registration whose name or zone differs only in case from a known one.

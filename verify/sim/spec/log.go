@@ -89,7 +89,7 @@ func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool)
 	var o outcome
 	switch p := actor(call); r := call.Request.(type) {
 	case *pb.Call_Register:
-		o = s.register(r.Register)
+		o = s.register(at, r.Register)
 	case *pb.Call_Deregister:
 		o = s.deregister(p, r.Deregister)
 	case *pb.Call_Stand:
@@ -147,7 +147,7 @@ func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool)
 	}
 }
 
-func (s *Spec) register(r *pb.RegisterRequest) outcome {
+func (s *Spec) register(at time.Duration, r *pb.RegisterRequest) outcome {
 	told := func(incarnation uint64) func(*pb.Answer) bool {
 		return func(a *pb.Answer) bool { return a.GetRegister().GetIncarnation() == incarnation }
 	}
@@ -171,7 +171,12 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 			was.drainedAt = st.revision
 		}
 	}
-	st.nodes[r.Node] = node{incarnation: st.revision, since: was.since, address: r.Address, zone: r.Zone, drained: was.drained, drainedAt: was.drainedAt}
+	old, askedAt := process{r.Node, was.incarnation}, s.copiesOf(identify(pb.CallOf(r))).firstRevision
+	if st.current(old) && st.hasLedSince(old, askedAt) && at < s.liveUntil[old] {
+		s.violate(keptName, "{%v} superseded a holder at %v, which counted as live until %v", r, at, s.liveUntil[old])
+	}
+	patience := 2 * cmp.Or(r.HeartbeatInterval.AsDuration(), 500*time.Millisecond) * 98 / 100
+	st.nodes[r.Node] = node{incarnation: st.revision, patience: patience, since: was.since, address: r.Address, zone: r.Zone, drained: was.drained, drainedAt: was.drainedAt}
 	s.supersede(r.Node)
 	return outcome{true, told(st.revision)}
 }

@@ -39,6 +39,7 @@ const (
 	WholeTTL     = "a lease lasts its ttl"
 	noEffect     = "one effect a call, and none if refused"
 	NoFalseAlarm = "no false alarm of lost history"
+	keptName     = "a live process keeps its name"
 	wholeWatch   = "a watcher misses nothing"
 )
 
@@ -61,9 +62,10 @@ type Spec struct {
 
 	leaderStarts []uint64 // See Elected. The first stands for no leader.
 
-	copies   map[string]*copies // By request.
-	saidLate map[process]bool   // At any time.
-	told     uint64             // The highest revision in any answer.
+	copies    map[string]*copies        // By request.
+	saidLate  map[process]bool          // At any time.
+	liveUntil map[process]time.Duration // When each will have missed two heartbeats.
+	told      uint64                    // The highest revision in any answer.
 
 	Evicted   int // How many nodes have been.
 	Confirmed int // How many digests have matched.
@@ -92,6 +94,7 @@ type tenure struct {
 type copies struct {
 	sent, refused, effects int
 	firstArrived           time.Duration
+	firstRevision          uint64
 	// The last step before the first copy that was told that its outcome was unknown, or nil if none was.
 	unknownFrom *int
 }
@@ -101,7 +104,7 @@ func New(violate func(promise, format string, args ...any)) *Spec {
 	table := lease.NewTable(&wire.Head{})
 	return &Spec{
 		violate: violate, table: table, steps: []step{{state: emptyState(table.Revision())}},
-		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{}, saidLate: map[process]bool{},
+		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{}, saidLate: map[process]bool{}, liveUntil: map[process]time.Duration{},
 		leaderStarts: []uint64{0}, keyMemory: keyMemory{floors: map[uint64]uint64{}, outcomes: map[[2]uint64]*pb.KeyspaceResponse{}},
 	}
 }
@@ -139,6 +142,7 @@ func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 		c.sent++
 		if c.sent == 1 {
 			c.firstArrived = now
+			c.firstRevision = s.Revision()
 		}
 	}
 	if call.GetHeartbeat().GetLate() {
@@ -307,6 +311,8 @@ func (s *Spec) notePromises(now time.Duration, w Window, a *pb.Answer) {
 			}
 		}
 	case *pb.Call_Heartbeat:
+		p := actor(w.call)
+		s.liveUntil[p] = max(s.liveUntil[p], w.arrived+s.latest().nodes[p.name].patience)
 		withheld := a.GetHeartbeat().GetWithheld()
 		for _, token := range without(r.Heartbeat.Tokens, withheld) {
 			if !slices.Contains(a.GetHeartbeat().GetStale(), token) {

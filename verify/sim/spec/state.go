@@ -47,7 +47,8 @@ type node struct {
 	drained       bool
 	drainedAt     uint64
 	deregistered  bool
-	unconfirmed   bool // Its candidacies are an earlier incarnation's.
+	unconfirmed   bool          // Its candidacies are an earlier incarnation's.
+	patience      time.Duration // Two of its heartbeats, less what clocks may drift.
 	lastStand     uint64
 	lastAcquire   uint64 // The highest id of an acquire or accept of this incarnation that has won or renewed a lease.
 }
@@ -89,6 +90,16 @@ func actor(call *pb.Call) process {
 func (s *state) current(p process) bool {
 	n, registered := s.nodes[p.name]
 	return registered && n.incarnation == p.incarnation && !n.deregistered
+}
+
+// hasLedSince reports whether a process may use a lease that it already had at a revision. One that had nothing may have been leaving.
+func (s *state) hasLedSince(p process, revision uint64) bool {
+	for _, l := range s.leases {
+		if l.usableBy(p) && l.token <= revision {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *state) holds(p process, shard string, token uint64) bool {

@@ -226,6 +226,9 @@ func TestASecondSpellingIsRefused(t *testing.T) {
 	}
 	s.Run(time.Minute)
 	refuses(&pb.RegisterRequest{Node: "Db-1"}, "db-1")
+	if r := s.ask(s.Leader(), pb.CallOf(&pb.DrainRequest{Node: "DB-1"})).GetRefusal(); !strings.Contains(r.GetMessage(), "db-1") {
+		t.Errorf("a drain in capitals is answered {%v}", r)
+	}
 	refuses(&pb.RegisterRequest{Node: "ΟΔΌΣ"}, "οδός")
 	refuses(&pb.RegisterRequest{Node: "db-2", Zone: "east"}, "East")
 	refuses(&pb.RegisterRequest{Node: "east", Zone: "DB-1"}, "")

@@ -30,7 +30,7 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 	case req.Unled, req.AtRisk:
 		page.Leases, after = d.unledAfter(after, req)
 	case n == nil || !shows(c, n):
-		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", req.Node).Answer()
+		return d.office.NoSuchNode(req.Node).Answer()
 	default:
 		page.Leases, after = d.heldAfter(after, n, req)
 	}

@@ -2,12 +2,12 @@
 
 The ttl is so long that no lease runs out within a test's patience.
 """
-import asyncio, logging, os, signal, sys, threading, time
+import asyncio, contextlib, logging, os, signal, sys, threading, time
 from types import FrameType
 from typing import Any, Callable
 from unittest import mock
 
-from tenure_client import Node, Position, positions
+from tenure_client import Node, Position, Quorum, Refused, for_vacancy, positions
 from tenure_client.cluster import Cluster
 
 servers, story = sys.argv[1:]
@@ -237,6 +237,54 @@ def no_more_threads() -> None:
     mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")).start()
     a.close(timeout=30)
     leads(b, "s")
+
+
+def epochs_and_quorums() -> None:
+    """Node c is a fork, with the highest offset and no token."""
+    at, vacancies = {"a": (0, 100), "b": (0, 100), "c": (0, 900)}, set[str]()
+
+    def replica(name: str) -> Node:
+        def position(_: str) -> Position:
+            if for_vacancy():
+                vacancies.add(name)
+            return at[name]
+        return Node(servers, name, ["s"], position, ttl=60, margin=0, generation=7)
+
+    def lease() -> Any:
+        return asyncio.run_coroutine_threadsafe(b._cluster.call("lease/get", {"shard": "s", "explain": True}), b._loop).result()
+
+    def refused(reason: str, call: Callable[[], object]) -> None:
+        try:
+            call()
+        except Refused as refusal:
+            assert refusal.reason == reason, refusal
+        else:
+            sys.exit(f"it was not refused as {reason}")
+
+    leads(a := replica("a"), "s")
+    token = a.token("s") or 0
+    at["a"] = at["b"] = token, 100
+    b, c = replica("b"), replica("c")
+    a.set_quorum("s", ["a", "b", "c"], 3, timeout=None)
+    a.set_quorum("s", timeout=None)
+    assert "quorum" not in lease()
+    a.set_quorums({"s": Quorum(["a", "b", "c"], 2)}, timeout=None)
+    assert lease()["quorum"] == {"members": ["a", "b", "c"], "copies": 2}
+    refused("INVALID", lambda: a.set_quorum("s", ["a", "stranger"], 1, timeout=None))
+    refused("STALE_TOKEN", lambda: b.set_quorum("s"))
+    b.follows("s", token, timeout=None)
+
+    at["a"] = at["b"] = token, 200
+    b.restarted("s", timeout=None)
+    while lease()["known_position"] != "200":  # Only the restart makes the cluster ask.
+        time.sleep(0.05)
+    assert vacancies == {"a"}
+    a.close(timeout=30)
+    leads(b, "s")
+    assert "b" in vacancies and c.token("s") is None
+    with contextlib.suppress(RuntimeError):
+        a.restarted("s")
+        sys.exit("a node that has ended has reported a restart")
 
 
 def no_margin() -> None:

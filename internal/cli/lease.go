@@ -269,6 +269,8 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		case overdue:
 			return fmt.Errorf("%s has not reached %s yet. The move stands, but either that cannot lead, or the holder does not yield; "+
 				"see `tenure lease get %[1]s`. `tenure lease revoke %[1]s` takes the shard from its holder%[3]s", c.Shard, c.Node, atRisk(lease))
+		case lease.WhyAtRisk != "": // That may be what the move waits for.
+			progress.update("waiting for the move"+atRisk(lease), "")
 		}
 		if err := operator.Pause(ctx, pollEvery); err != nil {
 			return fmt.Errorf("the move goes on without this command: %w", err)

@@ -15,7 +15,8 @@ import (
 )
 
 type leaseQuorum struct {
-	Names  []string `arg:"" optional:"" name:"shard-and-nodes" sep:"none" help:"The shard, unless --prefix is given, and then the members (default: each shard's present candidates)."`
+	Shard  string   `arg:"" optional:"" help:"Leave it out with --prefix."`
+	Nodes  []string `arg:"" optional:"" name:"node" sep:"none" help:"The members (default: each shard's present candidates)."`
 	Prefix *string  `env:"-" help:"In place of a shard: all whose names begin with this. An empty one is for all shards."`
 	Copies uint32   `env:"-" placeholder:"K" help:"How many members have each write before it is confirmed. The holder's own copy counts."`
 	Remove bool     `env:"-" help:"Remove the quorum instead."`
@@ -42,7 +43,7 @@ type quorumsSet struct {
 
 func (c *leaseQuorum) Validate() error {
 	switch {
-	case c.Prefix == nil && len(c.Names) == 0:
+	case c.Prefix == nil && c.Shard == "":
 		return errors.New("name a shard, or else give --prefix")
 	case c.Remove && (c.Copies > 0 || len(c.members()) > 0):
 		return errors.New("--remove takes no members and no --copies")
@@ -53,9 +54,9 @@ func (c *leaseQuorum) Validate() error {
 }
 
 func (c *leaseQuorum) members() (members []string) {
-	names := c.Names
-	if c.Prefix == nil {
-		names = names[1:]
+	names := c.Nodes
+	if c.Prefix != nil && c.Shard != "" { // The first argument is then a node too.
+		names = append([]string{c.Shard}, names...)
 	}
 	for _, list := range names {
 		members = append(members, hostport.Split(list)...)
@@ -67,10 +68,10 @@ func (c *leaseQuorum) Run(ctx context.Context, p *program, o *operator.Operator)
 	if c.Prefix != nil {
 		return c.setMany(ctx, p, o)
 	}
-	if err := requireShard(ctx, o, c.Names[0]); err != nil {
+	if err := requireShard(ctx, o, c.Shard); err != nil {
 		return err
 	}
-	shard, err := c.wanted(ctx, o, c.Names[0])
+	shard, err := c.wanted(ctx, o, c.Shard)
 	if err != nil {
 		return err
 	}

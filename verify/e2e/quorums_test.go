@@ -223,10 +223,10 @@ func TestTheQuorumsOfAPrefixAreSetThoughSomeShardsCannotHaveOne(t *testing.T) {
 		shards = append(shards, fmt.Sprintf("s/%04d", i))
 	}
 	a := c.goReplica("a", client.Position{}, append([]string{"other", "s/lone"}, shards...)...)
-	a.reaches("s/0007", client.Position{Bare: true})
 	for _, shard := range append([]string{"other", "s/lone"}, shards...) {
 		a.comesToLead(t, shard)
 	}
+	a.reaches("s/0007", client.Position{Bare: true})
 	c.goReplica("b", client.Position{}, shards...)
 
 	set := c.tenure("lease", "quorum", "--prefix", "s/", "--copies", "2")
@@ -237,6 +237,8 @@ func TestTheQuorumsOfAPrefixAreSetThoughSomeShardsCannotHaveOne(t *testing.T) {
 	c.tenure("lease", "quorum", "--prefix", "s/10", "--remove", "--json").succeeds(`^{"shards":100}`)
 	equal(t, c.lease("s/1099").Quorum == nil, true)
 	c.tenure("lease", "quorum", "s/1099", "--copies", "1", "a,b").succeeds("on 1 of a, b")
+	c.tenure("lease", "quorum", "--prefix", "s/1099", "--copies", "1", "b", "a").succeeds()
+	c.tenure("lease", "get", "s/1099").succeeds("on 1 of (a, b|b, a)")
 	c.tenure("lease", "quorum", "s/1099", "--remove").succeeds("has no quorum")
 
 	c.tenure("lease", "quorum").fails("name a shard")
@@ -265,7 +267,10 @@ func TestEachWordEndsTheMarkOfABareNumber(t *testing.T) {
 			case "JSON":
 				c.call("node/follows", object{"node": "a", "incarnation": a.Incarnation(), "shards": []string{"orders/1"}, "tokens": []uint64{token}})
 			case "rebuilt":
-				c.tenure("lease", "move", "orders/1", "a").fails("tenure node rebuilt a")
+				move := c.tenure("lease", "move", "orders/1", "a")
+				move.prints("tenure node rebuilt a")
+				c.tenure("lease", "move", "orders/1", "b").succeeds()
+				move.fails(`no longer moving to a.*\nAt risk: .*tenure node rebuilt a`)
 				c.tenure("node", "rebuilt", "nobody").fails("nobody")
 				c.tenure("node", "rebuilt", "a", "--prefix", "users/").succeeds("in 0 shards")
 				c.tenure("node", "rebuilt", "a").succeeds("in 1 shard;")

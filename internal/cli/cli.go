@@ -21,6 +21,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -187,6 +189,8 @@ func (p *program) advice(err error) string {
 		return "Try again shortly. If it lasts, `tenure cluster status` shows which servers are missing."
 	case refusal.GetReason() == pb.Reason_REVISION_GONE:
 		return "Watch without --after, to start from the present holders."
+	case status.Code(err) == codes.Unimplemented:
+		return "The servers are older than this program. Upgrade them first."
 	case refusal != nil || !errors.Is(err, operator.ErrGaveUp):
 		return ""
 	case strings.Contains(err.Error(), "has set its data aside"):

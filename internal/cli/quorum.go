@@ -130,6 +130,8 @@ func (c *leaseQuorum) setMany(ctx context.Context, p *program, o *operator.Opera
 		return err
 	})
 	switch {
+	case err != nil && done.Shards == 0:
+		return err
 	case err != nil:
 		return fmt.Errorf("%w\nAt least %s had been done. The same command does the rest", err, count(done.Shards, "shard"))
 	case done.Shards+len(done.Left) == 0:

@@ -120,6 +120,16 @@ func TestAcceptanceStatusPageShowsLostHistory(t *testing.T) {
 	b.shows("#lost", `^$`)
 }
 
+func TestAcceptanceStatusPageNamesShardsThatCouldNotFailOver(t *testing.T) {
+	c, b := newCluster(t).steady().founded(), openBrowser(t)
+	_, _, d, token := c.threeUnderAQuorum()
+	c.dies(d)
+	b.do(chromedp.Navigate("http://" + c.servers[0].httpAddress() + "/"))
+	b.shows("#risks", `(?s)could not fail over.*orders\s+a failover needs 2`)
+	c.goReplica("d", client.Position{Epoch: token, Offset: 100}, "orders")
+	b.shows("#risks", `^$`)
+}
+
 func TestAcceptanceStatusPageNamesWhatIsWrong(t *testing.T) {
 	c, b := newCluster(t).steady().founded(), openBrowser(t)
 	lost := c.replica("db<b>1</b>", "east", "orders", "kv/<i>1</i>")

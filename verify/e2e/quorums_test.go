@@ -184,6 +184,36 @@ func TestAMemberThatHasRestartedCountsOnlyOnceTheHolderHasBeenReadAgain(t *testi
 	equal(t, c.lease("orders").WhyAtRisk, "")
 }
 
+func TestOrderedNumbersMayHaveAQuorumAndOnlyANewGenerationIsARestart(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	var unreadable atomic.Bool
+	leases := make(chan *client.Lease, 9)
+	join := func(name string, generation uint64) *client.Node {
+		node := c.join(client.Config{
+			Name: name, TTL: time.Minute, Ordered: true, Generation: generation, OnLease: func(l *client.Lease) { leases <- l },
+			Position: func(context.Context, string) (uint64, error) {
+				if unreadable.Load() {
+					return 0, errors.New("the replica is down")
+				}
+				return 100, nil
+			},
+		})
+		check(t, node.Stand(within(t, patience), client.Candidacy{Shard: "orders"}))
+		return node
+	}
+	join("a", 1)
+	lease := await(t, "a to lead", leases)
+	b := join("b", 1)
+	check(t, lease.SetQuorum(within(t, patience), client.Quorum{Members: []string{"a", "b"}, Copies: 2}))
+	unreadable.Store(true) // Or the holder would be read again, which makes up for a restart.
+	b.Drop()
+	b = join("b", 1)
+	c.tenure("lease", "get", "orders").succeeds(`\nb +live `)
+	b.Drop()
+	join("b", 2)
+	c.tenure("lease", "get", "orders").succeeds(`\nb +live,restarted `)
+}
+
 func TestAHolderChangesItsQuorumsFromManyGoroutines(t *testing.T) {
 	c := newCluster(t).steady().founded()
 	shards := []string{"s/1", "s/2", "s/3"}
@@ -263,7 +293,15 @@ func TestEachWordEndsTheMarkOfABareNumber(t *testing.T) {
 			c.tenure("lease", "get", "orders/1").succeeds(`\na +live .* 90\n`, "At risk: a missed a failover")
 			switch word {
 			case "follows":
-				check(t, a.Follows(within(t, patience), "orders/1", token))
+				var calls sync.WaitGroup
+				for i := range 20 { // They share requests.
+					calls.Go(func() {
+						if err := a.Follows(within(t, patience), fmt.Sprint("orders/", i), token); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				calls.Wait()
 			case "JSON":
 				c.call("node/follows", object{"node": "a", "incarnation": a.Incarnation(), "shards": []string{"orders/1"}, "tokens": []uint64{token}})
 			case "rebuilt":

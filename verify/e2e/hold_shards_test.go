@@ -127,3 +127,26 @@ func TestADatabaseThatHasRestartedSinceItsReadingIsNotPromoted(t *testing.T) {
 	a.prints("msg=leading|not leading.*restarted since it gave its position")
 	neverPrinted(t, a, "msg=leading")
 }
+
+func TestAHoldThatIsStartedTwiceLeavesThePrimaryAlone(t *testing.T) {
+	p := newPair(t)
+	p.node("a").prints("msg=leading")
+	second := p.node("a")
+	await(t, "the second to be refused", second.Exited())
+	if !p.has("a.leads") {
+		t.Error("the primary was demoted")
+	}
+	neverPrinted(t, second, "run the same command again")
+}
+
+func TestADatabaseThatIsStillStartingIsNotStoppedAndHoldsNoOtherShardBack(t *testing.T) {
+	p := newPair(t)
+	p.touch("starting")
+	a := p.nodeUnder(withUsers, "a", "--check-time=10m", "--promote", "true", "--demote", "[ $TENURE_SHARD = users ] || [ ! -e starting ]", "--stop", "touch stopped")
+	a.prints("msg=leading shard=users")
+	neverPrinted(t, a, "msg=leading shard=orders")
+	check(t, os.Remove(p.path("starting")))
+	if a.prints("msg=leading shard=orders"); p.has("stopped") {
+		t.Error("it was stopped")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +23,6 @@ type keeper struct {
 	// wished is how the node is to stand for the shard, and the bells ring when that may have changed.
 	wished            atomic.Pointer[Shard]
 	restand, requorum mailbox.Bell
-	// dropQuorum means that the shard has had a quorum among its wishes, and that the cluster may still have it.
-	dropQuorum atomic.Bool
 
 	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
 	busy    atomic.Bool
@@ -63,18 +62,20 @@ func (k *keeper) doubt(until client.Instant) {
 	k.doubtUntil.Store(max(k.doubtUntil.Load(), int64(until)))
 }
 
-// keepWatch keeps the database demoted while it has no lease. It calls started after the first demotion, and
+// keepWatch keeps the database demoted while it has no lease. It calls started when the node need wait no longer to register, and
 // returns once the keeper's life has ended, the database does not lead, and nothing that we began can make it.
 func (k *keeper) keepWatch(started func()) {
 	leavePost := k.takePost(k.life)
 	defer func() { leavePost() }()
 	defer k.db.demotions.look() // Which clears away what is left of strays that have ended.
-	// It may have been left leading, with no watchdog to say otherwise. But most likely it is a standby, and no lease sets a deadline.
-	k.db.queueingUntil(k.hurry).demote(func() time.Duration { return max(k.db.DemoteTime, k.db.CheckTime) })
-	if k.db.findPids(k.life) == nil { // If it fails, followInstances says so.
-		k.instance.isKnown(k.db.presentInstance())
+	// A hold that is started twice must not demote the primary of the first. The cluster gives us the name only once that is silent.
+	for !k.alone.Load() && !k.joined.happened() {
+		if started(); pause(k.life, retryEvery) != nil {
+			return
+		}
+		leavePost = k.takePost(k.life)
 	}
-	started()
+	k.demoteFirst(started)
 	for k.awaitWork() {
 		k.takeTurn()
 		if !k.alone.Load() {
@@ -89,6 +90,26 @@ func (k *keeper) keepWatch(started func()) {
 	k.takeTurn()
 	defer k.endTurn()
 	k.resolveDoubt(func() bool { return true })
+}
+
+// demoteFirst is needed because the database may have been left leading, with no watchdog to say otherwise. But most likely it is a
+// standby, perhaps one that is still starting, and no lease sets a deadline. So it is given long before it is stopped.
+func (k *keeper) demoteFirst(tried func()) {
+	k.takeTurn()
+	defer k.endTurn()
+	db := k.db.queueingUntil(k.hurry)
+	deadline := sync.OnceValue(func() client.Instant { return client.Now().Add(max(db.DemoteTime, db.CheckTime)) })
+	left := func() time.Duration { return deadline().Sub(client.Now()) }
+	err := db.tryDemote(left)
+	_ = db.findPids(k.life) // If it fails, followInstances says so.
+	tried()                 // If it has failed, this shard is declined, and the others need not wait.
+	for err != nil && pause(k.life, checkEvery) == nil && left() > 0 {
+		err = db.tryDemote(left)
+	}
+	if err != nil {
+		db.log().Warn("stopping the database: it was not demoted, and may have been left leading", "error", err)
+		db.stop()
+	}
 }
 
 // awaitWork returns when the next demotion is due, or false if the keeper's life has ended. A standby that has not led,
@@ -232,6 +253,7 @@ func (k *keeper) lead(lease *client.Lease) {
 		why = cmp.Or(lease.Err(), askedToGo(k.life, lease), k.obstacle())
 		if why == nil {
 			why = r.run()
+			r.noteRestart()
 		}
 		k.resolveDoubt(lease.Held) // Of an earlier reign, if this one never began.
 		if !k.inDoubt() {

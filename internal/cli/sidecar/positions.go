@@ -132,7 +132,7 @@ func (r *reign) position(ctx context.Context) (client.Position, error) {
 func (r *reign) measure(ctx context.Context) (client.Position, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(r.over, cancel)() // A hook that has hung would keep the cluster from hearing that the database leads no more.
+	defer context.AfterFunc(r.served, cancel)() // A hook that has hung would keep the cluster from hearing that the database leads no more.
 	position, err := r.db.askPosition(ctx, r.db.CheckTime)
 	if err != nil {
 		return position, err

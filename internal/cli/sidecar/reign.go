@@ -19,9 +19,9 @@ type reign struct {
 	db     database
 	lease  *client.Lease
 
-	// These are set once the database leads. over ends, with the reason, when it has to be demoted.
-	over context.Context
-	end  context.CancelCauseFunc
+	// These are set once the database leads. over ends, with the reason, when it has to be demoted, and served when the demotion begins.
+	over, served context.Context
+	end          context.CancelCauseFunc
 	// unmeasured counts the failures in a row to give a position. A hook that is late counts as checkTries.
 	unmeasured    atomic.Int32
 	firstPosition atomic.Pointer[client.Position]
@@ -92,26 +92,33 @@ func (r *reign) run() error {
 	k.notePromotion()
 	r.stepDown(promoter)
 	k.demotedAt = client.Now()
-	// The hooks may have restarted it in good order, and that is no reason to withhold its last position or to refuse a lease that resumes.
-	if len(r.sound.get()) > 0 && !r.died && db.findPids(lease.Context()) == nil {
-		k.instance.wasRead(db.presentInstance())
-		_ = k.noteInstance(lease.Context()) // If this fails, the next reading tries again.
-	}
 	return why
+}
+
+// noteRestart follows run. The hooks may have restarted the database in good order, and that is no reason to withhold its last
+// position or to refuse a lease that resumes.
+func (r *reign) noteRestart() {
+	k := r.keeper
+	if len(r.sound.get()) == 0 || r.died || k.inDoubt() || r.db.Position == "" || r.db.findPids(context.Background()) != nil {
+		return
+	}
+	k.instance.wasRead(r.db.presentInstance())
+	_ = k.noteInstance(r.lease.Context()) // If this fails, the next reading tries again.
 }
 
 // serve returns when the database has to be demoted, with the reason. It is told when a stray last stirred before the promotion.
 func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, stirred client.Instant) error {
 	k, db := r.keeper, r.db
 	r.over, r.end = context.WithCancelCause(monitored)
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	served, enough := context.WithCancel(r.lease.Context())
+	defer enough()
+	r.served = served
 	r.sound.set(db.named.get())
 	k.serving.Store(r)
 	defer k.serving.Store(nil)
-	var chores sync.WaitGroup
-	defer chores.Wait()
-	settling, enough := context.WithCancel(r.lease.Context())
-	defer enough()
-	chores.Go(func() { k.withdrawWhenSettled(settling, r.lease, p) })
+	chores.Go(func() { k.withdrawWhenSettled(served, r.lease, p) })
 	chores.Go(func() { _, _ = r.measure(r.over) }) // It shows at once whether the token has been stored.
 	chores.Go(r.keepQuorum)
 	chores.Go(func() { r.end(r.awaitOrderToGo(dog)) })
@@ -165,14 +172,13 @@ func (r *reign) keepQuorum() {
 	var warning sync.Once
 	for r.over.Err() == nil {
 		wanted := k.wish().Quorum
-		if reflect.DeepEqual(wanted, told) && (wanted.Copies > 0 || !k.dropQuorum.Load()) {
+		if reflect.DeepEqual(wanted, told) {
 			select {
 			case <-k.requorum:
 			case <-r.over.Done():
 			}
 		} else if err := r.lease.SetQuorum(r.over, wanted); err == nil {
 			told = wanted
-			k.dropQuorum.Store(wanted.Copies > 0)
 			r.db.log().Info("the quorum is set", "copies", wanted.Copies, "members", wanted.Members)
 		} else if pause(r.over, time.Second) == nil {
 			warning.Do(func() { r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err) })

@@ -88,7 +88,9 @@ func (k *keeper) noteInstance(ctx context.Context) error {
 		return fmt.Errorf("the pids hook: %w", errNoProcess)
 	case k.instance.known():
 	default:
-		k.db.log().Info("the database has restarted", "pid", present.pid)
+		if k.instance.known().pid != 0 {
+			k.db.log().Info("the database has restarted", "pid", present.pid)
+		}
 		if err := k.tellRestart(ctx); err != nil {
 			return fmt.Errorf("tell the cluster that the database has restarted: %w", err)
 		}
@@ -127,14 +129,18 @@ func (k *keeper) followInstances() {
 }
 
 // generation changes whenever the machine or any of the databases has restarted. It is zero if that could not be seen.
+// It is for the registration, which tells the cluster of the instances that run now.
 func generation(keepers []*keeper) uint64 {
 	var all []string
 	for _, k := range keepers {
-		i := k.instance.known()
-		if i.pid == 0 {
-			return 0
+		i := k.db.presentInstance()
+		k.instance.isKnown(i)
+		if i.pid != 0 {
+			all = append(all, fmt.Sprint(k.db.Shard, i))
 		}
-		all = append(all, fmt.Sprint(k.db.Shard, i))
+	}
+	if len(all) < len(keepers) {
+		return 0
 	}
 	slices.Sort(all)
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", machine(), all))

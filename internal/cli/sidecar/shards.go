@@ -27,6 +27,7 @@ type sidecar struct {
 	rounds   <-chan time.Time
 	node     *client.Node // Set before any keeper stands,
 	certs    *certs.Store // as is this, unless calls are in plain text.
+	joined   event
 
 	// keepers has, by shard, the keeper that answers the cluster. One that has left stays until another takes its place.
 	keepers sync.Map
@@ -48,7 +49,7 @@ func Run(ctx context.Context, o Options) error {
 		}
 	}
 	s := &sidecar{
-		options: o, running: ctx, queue: newQueue(), rounds: time.Tick(roundEvery), newest: map[string]*keeper{},
+		options: o, running: ctx, joined: make(event), queue: newQueue(), rounds: time.Tick(roundEvery), newest: map[string]*keeper{},
 		watchdog: &watchdogProcess{host: o.Host, mark: database{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()},
 	}
 	defer s.watchdog.close()
@@ -61,6 +62,7 @@ func Run(ctx context.Context, o Options) error {
 	starting.Wait()
 	err := s.join()
 	if err == nil {
+		close(s.joined)
 		err = s.stand()
 	}
 	leave()
@@ -100,7 +102,7 @@ func (k *keeper) start() {
 	started := make(event)
 	k.watching.Go(func() {
 		defer close(k.watched)
-		k.keepWatch(func() { close(started) })
+		k.keepWatch(sync.OnceFunc(func() { close(started) }))
 	})
 	<-started
 	k.db.awaitPromotions(k.life)
@@ -248,7 +250,7 @@ func (k *keeper) standAsWished(stood client.Candidacy) client.Candidacy {
 		return stood
 	}
 	var err error
-	if stood.Shard == "" && k.db.Position != "" { // The node's generation says nothing of a database that has come since.
+	if stood.Shard == "" && k.db.Position != "" && k.db.Pids == "" { // With no instance to go by, a database that has come may have lost anything.
 		err = k.change(func() error { return k.tellRestart(k.running) })
 	}
 	if err == nil {

@@ -29,6 +29,8 @@ type keeper struct {
 	serving atomic.Pointer[reign]
 	// ledUnder is the last token under which the database has led. It is used with the turn.
 	ledUnder uint64
+	// offered is the last position that it gave as a standby.
+	offered  atomic.Pointer[client.Position]
 	instance instances
 
 	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.

@@ -104,6 +104,7 @@ func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) 
 		trying.Wait()
 		if err = errors.Join(k.obstacle(), err); err == nil {
 			k.instance.wasRead(known)
+			k.offered.Store(&position)
 		}
 		return position, err
 	}

@@ -119,7 +119,11 @@ func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, sti
 	k.serving.Store(r)
 	defer k.serving.Store(nil)
 	chores.Go(func() { k.withdrawWhenSettled(served, r.lease, p) })
-	chores.Go(func() { _, _ = r.measure(r.over) }) // It shows at once whether the token has been stored.
+	if chosenAt := k.offered.Load(); chosenAt != nil && chosenAt.Bare {
+		r.firstPosition.CompareAndSwap(nil, chosenAt)
+	} else {
+		chores.Go(func() { _, _ = r.measure(r.over) }) // It shows at once whether the token has been stored.
+	}
 	chores.Go(r.keepQuorum)
 	chores.Go(func() { r.end(r.awaitOrderToGo(dog)) })
 	defer repeat(r.over, checkEvery, func(ctx context.Context) {

@@ -115,7 +115,7 @@ func (c *runCommand) hold(ctx context.Context, n *node) error {
 	servers := strings.Join(c.Tenure.Servers, ",")
 	args := []string{"hold", c.Shard, "--node", n.Name, "--address", n.Address, "--ttl", c.TTL.String(),
 		"--servers", servers, "--certs", c.Tenure.Certs, "--state-file", "servers.json",
-		"--promote-time", c.PromoteTime.String(), "--demote-time", hookTime, "--stop-time", hookTime, "--stop-is-final", "--check-time=6s"}
+		"--promote-time", c.PromoteTime.String(), "--demote-time", hookTime, "--stop-time", hookTime, "--stop-is-final", "--check-time=6s", "--watch-standbys"}
 	for _, hook := range []string{"position", "promote", "pids", "check", "monitor", "demote", "stop"} {
 		args = append(args, "--"+hook, `exec "$TENURE_POSTGRES" `+hook)
 	}

@@ -53,8 +53,11 @@ type holdCommand struct {
 	// Monitor gains a failover that waits for no three checks: commits resumed 0.19 s after a postmaster was killed. Turn it on if a command
 	// can wait for the database's death. See journal/postgres.md.
 	Monitor string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
-	Demote  string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
-	Stop    string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
+	Demote  string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. It is run without the lease too, so it must leave a follower alone."`
+	// WatchStandbys gains the undoing of a standby's promotion by hand, for up to ten more hooks a second. It is off because a standby at
+	// rest should cost nothing. Turn it on if anything but hold can promote the database. See journal/one-hold-for-a-machine.md.
+	WatchStandbys bool   `help:"Run --demote again and again on every standby, and not only on those that have led. That undoes a promotion by hand."`
+	Stop          string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
 	// One of these two is required. No hook runs once hold and its watchdog have both died or frozen, so either the kernel kills the
 	// database, or the database is harmless without a live token. See journal/bug-hold-and-watchdog-gone.md.
@@ -127,7 +130,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	}
 	p.reloadAtSIGHUP(ctx, host.Log, shards.reload)
 	o := sidecar.Options{
-		Host: host, Shards: shards.get, Changed: shards.changed,
+		Host: host, Shards: shards.get, Changed: shards.changed, WatchStandbys: c.WatchStandbys,
 		Hooks: sidecar.Hooks{
 			Position: c.Position, Ordered: c.Ordered, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Pids: c.Pids, Demote: c.Demote, Stop: c.Stop,
 			PromoteTime: c.PromoteTime, CheckTime: c.CheckTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime, StopIsFinal: c.StopIsFinal,

@@ -150,3 +150,62 @@ func TestADatabaseThatIsStillStartingIsNotStoppedAndHoldsNoOtherShardBack(t *tes
 		t.Error("it was stopped")
 	}
 }
+
+func TestThePositionHookIsToldOfAVacancyAndTheHigherEpochWins(t *testing.T) {
+	p := newPair(t)
+	const stores = "echo $TENURE_TOKEN >%[1]s.epoch; ./db promote %[1]s"
+	node := func(name string, offset int) *process {
+		p.write(name+".epoch", "0")
+		return p.node(name, "--promote", fmt.Sprintf(stores, name),
+			"--position", fmt.Sprintf(`[ -z "$TENURE_VACANT" ] || touch %[1]s.vacant; printf '%%s|%[2]d\r\n\n' $(cat %[1]s.epoch)`, name, offset))
+	}
+	a := node("a", 5)
+	a.prints("msg=leading")
+	node("b", 5).prints("standing")
+	node("c", 900).prints("standing")
+	p.write("b.epoch", string(must(os.ReadFile(p.path("a.epoch")))))
+	if p.has("b.vacant") {
+		t.Error("b was told of a vacancy while a led")
+	}
+	killed(p, a)
+	eventually(t, "a successor", func() bool { return p.has("b.leads") || p.has("c.leads") })
+	if !p.has("b.leads") || !p.has("b.vacant") {
+		t.Errorf("b leads: %v; it was told of the vacancy: %v", p.has("b.leads"), p.has("b.vacant"))
+	}
+}
+
+func TestAHolderThatCannotFinishSteppingDownCountsAsUnled(t *testing.T) {
+	p := newPair(t)
+	a := p.node("a", "--ttl=60s", "--check", "[ ! -e broken ]", "--demote", "[ ! -e broken ]", "--stop", "false")
+	a.prints("msg=leading")
+	p.touch("broken")
+	a.prints("the stop hook failed")
+	eventually(t, "the shard to be unled", func() bool {
+		return strings.Contains(p.tenure("lease", "list", "--unled").succeeds().stdout.String(), "orders")
+	})
+}
+
+func TestAHolderKeepsTheQuorumOfItsShardsFile(t *testing.T) {
+	p := newPair(t)
+	p.write("shards", "orders copies=2 members=a,b\n")
+	a := p.nodeUnder(withShardsFile, "a", "--position", "echo ${TENURE_TOKEN:-0} 5")
+	a.prints("msg=leading")
+	p.node("b", "--position", "echo 0 5")
+	a.prints("the quorum is set.* copies=2")
+	p.tenure("lease", "get", "orders", "--json").succeeds(`"copies":2`)
+	p.write("shards", "orders\nusers\n")
+	a.signal(syscall.SIGHUP)
+	a.prints("the quorum is set.* copies=0")
+	a.prints("msg=leading shard=users")
+	if shown := p.tenure("lease", "get", "orders", "--json").succeeds().stdout.String(); strings.Contains(shown, "copies") {
+		t.Errorf("the quorum stays: %s", shown)
+	}
+}
+
+func TestAWatchedStandbyThatIsPromotedByHandIsDemoted(t *testing.T) {
+	p := newPair(t)
+	p.node("b").prints("msg=leading")
+	p.node("a", "--watch-standbys").prints("standing")
+	p.touch("a.leads")
+	p.goes("a.leads")
+}

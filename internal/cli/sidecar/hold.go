@@ -113,4 +113,6 @@ type Options struct {
 	// Shards is called at the start, and whenever Changed is ready. That is nil if they never change.
 	Shards  func() []Shard
 	Changed <-chan struct{}
+	// WatchStandbys has even a database that has not led demoted from time to time.
+	WatchStandbys bool
 }

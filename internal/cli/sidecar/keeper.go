@@ -117,7 +117,7 @@ func (k *keeper) demoteFirst(tried func()) {
 // awaitWork returns when the next demotion is due, or false if the keeper's life has ended. A standby that has not led,
 // and has nothing wrong with it, is left alone.
 func (k *keeper) awaitWork() bool {
-	for k.promotedAt.Load() == 0 && k.alone.Load() && k.db.demotions.isCalm() {
+	for !k.options.WatchStandbys && k.promotedAt.Load() == 0 && k.alone.Load() && k.db.demotions.isCalm() {
 		select {
 		case <-k.stirred:
 		case <-k.life.Done():

@@ -302,9 +302,15 @@ func TestHoldWinsNoLeaseWhileItsHooksFail(t *testing.T) {
 	if strings.Contains(a.stderr.String(), "token=") {
 		t.Error("a won the lease first")
 	}
+}
 
-	p.force("a")
-	a.prints("not leading")
+// The demote hook works when the reading begins, and fails by the time that the lease comes.
+func TestHoldGivesBackALeaseThatComesWhileItsHooksFail(t *testing.T) {
+	p := newPair(t)
+	a := p.node("a", "--demote", "[ ! -e down ]", "--check-time=1s", "--position", "sleep 2; touch down; echo 9")
+	a.prints("msg=leading|because=.*the demote or stop hook is failing")
+	neverPrinted(t, a, "msg=leading")
+	p.node("c", "--position", "echo 9")
 	p.comes("c.leads")
 }
 
@@ -316,10 +322,4 @@ func TestHoldLeadsNothingWhileAnEarlierOneCouldDemoteIt(t *testing.T) {
 	p.node("a").prints("an earlier tenure hold is still running")
 	earlier.thaw()
 	p.comes("a.leads")
-}
-
-// force has the shard granted to a node without asking its opinion.
-func (p *pair) force(node string) {
-	p.tenure("lease", "revoke", "orders", "--no-wait").succeeds()
-	p.tenure("lease", "move", "orders", node, "--accept-loss", "--no-wait").succeeds()
 }

@@ -609,16 +609,14 @@ func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
 	equal(t, server.Wait().Sys().(syscall.WaitStatus).Signal(), syscall.SIGTERM)
 }
 
-// A forced move has no canvass, so the node cannot decline.
+// The hook works until the lease has come, so the node does not decline.
 func TestHoldDoesNotPromoteADatabaseThatTheKernelWouldNotKill(t *testing.T) {
 	t.Parallel()
 	for hook, why := range map[string]string{"echo 0": "is not the id of a process", "true": "names 0", "false": "exit status 1", "echo 1": "the first of its container"} {
 		t.Run(hook, func(t *testing.T) {
 			p := newPair(t)
-			p.node("b").prints("msg=leading")
-			a := p.node("a", "--pids", hook, "--promote", "touch promoted")
-			a.prints("standing")
-			p.force("a")
+			p.server()
+			a := p.node("a", "--pids", `[ -n "$TENURE_TOKEN" ] || exec cat a.pid; `+hook, "--promote", "touch promoted")
 			a.prints("not leading.*the pids hook: .*" + why)
 			if p.has("promoted") {
 				t.Error("it was promoted")

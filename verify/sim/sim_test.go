@@ -8,11 +8,18 @@ import (
 	"tenure/verify/sim/world"
 )
 
-// About five seconds on two cores. `make sim` runs many more.
+// `make sim` runs many more.
 func TestSeedsKeepThePromises(t *testing.T) {
-	tally, failures := Search(1, 1, 150, false)
+	seeds := 150
+	if testing.Short() {
+		seeds = 40
+	}
+	tally, failures := Search(1, 1, seeds, false)
 	for _, f := range failures {
 		t.Errorf("tenure-lab sim --seed %d: %v", f.Seed, f.Err)
+	}
+	if testing.Short() {
+		return // So few need not cover everything.
 	}
 	if tally.Done < tally.Runs || tally.Swaps == 0 || tally.Repairs == 0 || tally.Healed == 0 || tally.Cancelled == 0 || tally.Grants < tally.Runs {
 		t.Errorf("the seeds covered too little: %+v", tally)

@@ -14,6 +14,7 @@ A directory of formats 5 to 8 must still open, and it opens at version 8.
 
 While a cluster is outdated its leader renews leases, answers for the status, and takes a cancel. It expires nothing and chooses nobody.
 It raises the cluster to the oldest version that it serves, and no further, so the release before can still take the directories over.
+Backups are the exception. They are written at the newest version, since one in the old form would drop the drains and marks that keep a former primary out.
 
 **What went.** The branches for version 8 in the leader, the relay, the votes, the commands and the simulator's model; two fields between servers; and the writer of backup format 5.
 

@@ -80,7 +80,9 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 	ours := wire.Build().Versions()
 	old, later := fmt.Sprint("version ", wire.Version), fmt.Sprint("version ", wire.Version+1)
 
-	// Until the switch, whatever the next build writes, this one can read: entries, a directory, a snapshot and a backup.
+	// Until the switch, whatever the next build writes, this one can read: entries, a directory and a snapshot.
+	earlier := filepath.Join(c.dir, "earlier")
+	c.tenure("backup", earlier).succeeds()
 	c.roll(nextBuild, s1, s2)
 	c.tenure("cluster", "status").succeeds(old+"; "+later+" is known to 2 of the 3", `versions \d+ to \d+: s1 s2`, ours+": s3")
 	c.tenure("cluster", "upgrade").fails("s3 knows only " + ours)
@@ -89,9 +91,8 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 	equal(t, pb.RefusalOf(needingNext()).GetReason(), pb.Reason_UNSUPPORTED)
 	putTwice().refused(409, "UNSUPPORTED")
 	before := put("before")
-	earlier := filepath.Join(c.dir, "earlier")
-	c.tenure("backup", earlier).succeeds()
-	c.tenure("restore", earlier, "--old-servers-stopped", "--data-dir", filepath.Join(c.dir, "restored")).succeeds()
+	c.tenure("backup", filepath.Join(c.dir, "unread")).fails("the backup is at " + later)
+	start(t, exec.Command(nextBuild, "restore", earlier, "--old-servers-stopped", "--data-dir", filepath.Join(c.dir, "restored"))).succeeds()
 	s3.build = thisBuild
 	s3.wipe()
 	c.settles(c.servers...)

@@ -119,6 +119,7 @@ func (c *runCommand) hold(ctx context.Context, n *node) error {
 	for _, hook := range []string{"position", "promote", "pids", "check", "monitor", "demote", "stop"} {
 		args = append(args, "--"+hook, `exec "$TENURE_POSTGRES" `+hook)
 	}
+	args = append(args, "--ordered") // A position begins with the number of reigns that the replica has reached.
 	cmd := exec.CommandContext(ctx, "tenure", args...)
 	cmd.Env = append(os.Environ(), "TENURE_POSTGRES="+self, "TENURE_SERVERS="+servers, "TENURE_CERTS="+c.Tenure.Certs,
 		"NODE="+n.Name, "NODE_DIR="+n.Dir, "ADDRESS="+n.Address, "PEERS="+strings.Join(n.Peers, ","), "PGBIN="+n.Bin)

@@ -190,8 +190,8 @@ func (v *Vacancy) claim(p Position) Position {
 	return p.bare()
 }
 
-// byEpochs reports whether epochs decide. Until they have taken over for good, that takes offers which all have one, and a replica that
-// has the token of the last grant which left marks. That holder may have stored no token, and then epochs would not show the fork.
+// byEpochs reports whether epochs decide. Until they have taken over for good, that takes offers which all have one, and a willing replica
+// that has the token of the last grant which left marks. That holder may have stored no token, and then epochs would not show the fork.
 func (v *Vacancy) byEpochs() bool {
 	if v.Kind == Paired {
 		return true
@@ -202,7 +202,7 @@ func (v *Vacancy) byEpochs() bool {
 		if o.Kind != Paired {
 			return false
 		}
-		recent = recent || o.Role <= Spent && o.Epoch >= v.MarkedAt && o.Epoch <= v.Ceiling
+		recent = recent || o.Role == Willing && o.Epoch >= v.MarkedAt && o.Epoch <= v.Ceiling
 	}
 	return recent
 }

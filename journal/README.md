@@ -39,8 +39,9 @@ in the words of the time. The last column names a commit that has the losing des
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands; its default is superseded by safe-defaults |  |
 | [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
-| [five-rules-of-choosing](five-rules-of-choosing.md) | a live replica that may be further is waited for, and planned work loses nothing | stands |  |
-| [floors-and-doubts](floors-and-doubts.md) | the log has a holder's last position, and the replicas that a grant may have passed | stands |  |
+| [five-rules-of-choosing](five-rules-of-choosing.md) | a live replica that may be further is waited for, and planned work loses nothing | in part; see epochs-and-quorums |  |
+| [floors-and-doubts](floors-and-doubts.md) | the log has a holder's last position, and the replicas that a grant may have passed | replaced by epochs-and-quorums |  |
+| [epochs-and-quorums](epochs-and-quorums.md) | a replica tells its history by the last token in its data, and a quorum makes a failover lossless | stands | floors and doubts, `f716d47a` |
 | [choosing](choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |
 | [kept-candidacies](kept-candidacies.md) | a node that restarts confirms its candidacies by a digest | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
@@ -163,21 +164,21 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
-| [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | partly fixed |
-| [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | open |
-| [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | open |
-| [heir-is-not-asked](bug-heir-is-not-asked.md) | a loss that is accepted for one replica is accepted for all | open |
+| [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | fixed |
+| [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | fixed |
+| [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | fixed |
+| [heir-is-not-asked](bug-heir-is-not-asked.md) | a loss that is accepted for one replica is accepted for all | fixed |
 | [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings keep a starved Go node from its heartbeats | in part |
-| [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | open |
-| [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | open |
+| [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | fixed |
+| [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
-| [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | open |
+| [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | fixed |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
 | [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | fixed |
 | [late-retire-of-the-same-date](bug-late-retire-of-the-same-date.md) | a delayed retirement undoes a `--keep-metadata` that follows it at once | fixed |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
-| [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | the advice for a wait on a doubt did not always work | open |
-| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | open |
+| [wait-outlasts-its-remedies](bug-wait-outlasts-its-remedies.md) | the advice for a wait on a doubt did not always work | fixed |
+| [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | fixed |
 | [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | fixed |
 | [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
 | [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | open |
@@ -735,9 +736,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [backups-delete-each-other](bug-backups-delete-each-other.md) | two runs of `backup --keep 1` at once left no backup | fixed |
 | [bubbles-crash-the-race-detector](bug-bubbles-crash-the-race-detector.md) | the client's tests died now and then under `-race` | fixed |
 | [repair-hides-an-aside](bug-repair-hides-an-aside.md) | a power cut during a repair left the cluster waiting for the voter that was being replaced | fixed |
-| [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | open |
+| [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | fixed |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
-| [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | open |
+| [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | fixed with epochs |
 | [late-is-called-revoked](bug-late-is-called-revoked.md) | a restarted server blamed an operator for a lease that was revoked for lateness | fixed |
 | [census-asks-an-ended-run](bug-census-asks-an-ended-run.md) | a census asked a run that had ended, and a whole majority then waited for a dead server | fixed |
 | [upgraded-drain-deposes-a-primary](bug-upgraded-drain-deposes-a-primary.md) | after an upgrade, a drain demoted a primary whose only standby was down | fixed |
@@ -745,7 +746,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [restore-drops-the-floor](bug-restore-drops-the-floor.md) | a laggard won after an orderly stop and a recovery | fixed |
 | [healed-reshape-waits](bug-healed-reshape-waits.md) | after power cuts in a reshape, a census waited for ever for an entry that only a newcomer had | fixed |
 | [election-prolongs-dead-sessions](bug-election-prolongs-dead-sessions.md) | a node kept dead connections to every voter for ten seconds | fixed |
-| [failed-promotions-leave-a-doubt](bug-failed-promotions-leave-a-doubt.md) | the only replica with every commit was kept out, though nobody had led since | partly fixed |
+| [failed-promotions-leave-a-doubt](bug-failed-promotions-leave-a-doubt.md) | the only replica with every commit was kept out, though nobody had led since | fixed with epochs |
 | [failed-promotion-vouches-for-a-fork](bug-failed-promotion-vouches-for-a-fork.md) | any node's failed promotion let a former primary beat its successor | fixed |
 | [few-pauses-excuse-a-hung-disk](bug-few-pauses-excuse-a-hung-disk.md) | a leader that had been paused a few times stayed for seconds with a hung disk | fixed |
 | [pg-slow-gate-fills-up](bug-pg-slow-gate-fills-up.md) | under many connections a former primary still keeps libpq from its successor | open |

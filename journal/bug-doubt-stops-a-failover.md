@@ -1,6 +1,8 @@
 # doubt-stops-a-failover: a shard waits for an operator though its furthest replica is sound
 
-**Open.** It is the price of the cure of [abandoned-primary-wins](bug-abandoned-primary-wins.md), and was listed by the model that made that.
+**Fixed** by [epochs and quorums](epochs-and-quorums.md), for nodes that give epochs or ordered numbers. With bare numbers the shard waits by design, and says why. The rest of this page is from before that.
+
+It is the price of the cure of [abandoned-primary-wins](bug-abandoned-primary-wins.md), and was listed by the model that made that.
 
 **How it shows.** A former primary is rebuilt, and the holder dies within two or three seconds of its return. It is ahead of every other replica. The shard is unled until the holder is back, or an operator names one.
 

@@ -1,6 +1,8 @@
 # failed-promotions-leave-a-doubt: the only replica with every commit was kept out, though nobody had led since
 
-**Partly fixed.** A model saw `TestAcceptancePostgresIsInDoubtWhenTheKernelHasTakenItsMemory` fail once, on a busy machine. It came with [the rule that a doubt is a reason to wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait).
+**Fixed** by [epochs and quorums](epochs-and-quorums.md), for nodes that give epochs or ordered numbers. With bare numbers the shard waits by design, and says why. The rest of this page is from before that.
+
+A model saw `TestAcceptancePostgresIsInDoubtWhenTheKernelHasTakenItsMemory` fail once, on a busy machine. It came with [the rule that a doubt is a reason to wait](floors-and-doubts.md#a-doubt-is-a-reason-to-wait).
 
 **How it showed.** PostgreSQL's primary crashed. Both standbys were granted the shard in turn, and rightly refused their promotions, since they lacked commits. The primary returned, and nothing was granted again.
 

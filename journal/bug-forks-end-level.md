@@ -1,6 +1,8 @@
 # forks-end-level: two forks that end at the same position pass for one history
 
-**Open.** Found by [the search of histories](floors-and-doubts.md), in seed 158 with stale readings. To see it, run `go test ./internal/core/placement -run TestNoGrantLosesWritesThatALiveReplicaHas -histories 600`.
+**Fixed** by [epochs and quorums](epochs-and-quorums.md). Being level proves nothing. The rest of this page is from before that.
+
+Found by [the search of histories](floors-and-doubts.md), in seed 158 with stale readings. To see it, run `go test ./internal/core/placement -run TestNoGrantLosesWritesThatALiveReplicaHas -histories 600`.
 
 **How it shows.** Two replicas parted at 2432, and each was written to 3206. The one whose writes had been given up was granted the shard, though the last holder was back.
 

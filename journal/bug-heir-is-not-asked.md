@@ -1,6 +1,8 @@
 # heir-is-not-asked: the leader does not know how much of a loss was accepted
 
-**Open.** Models that tested 41cb1156 and 671975ec found its two forms.
+**Fixed** by [epochs and quorums](epochs-and-quorums.md). The heir is asked, and its position becomes the known one. The rest of this page is from before that.
+
+Models that tested 41cb1156 and 671975ec found its two forms.
 
 **How it shows.**
 

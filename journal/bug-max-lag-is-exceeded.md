@@ -1,6 +1,8 @@
 # max-lag-is-exceeded: the known position can be old
 
-**Partly fixed.** Found by a model that read e5991674.
+**Fixed** by [epochs and quorums](epochs-and-quorums.md). A release no longer ends the wait for a holder that gave no position. The rest of this page is from before that.
+
+Found by a model that read e5991674.
 
 **How it showed.** A bound is exceeded by what the holder has written since it last gave a position. That has no limit if a Go or JSON holder stops giving one.
 

@@ -1,6 +1,8 @@
 # paused-holder-returns-empty: a pause gave a shard back to an empty disk
 
-**Partly fixed.** Found by a model that read e5991674. [The five rules](five-rules-of-choosing.md) have the design and the options.
+**Fixed** by [epochs and quorums](epochs-and-quorums.md). A paused holder that has restarted needs a final position, or another replica to answer. The rest of this page is from before that.
+
+Found by a model that read e5991674. [The five rules](five-rules-of-choosing.md) have the design and the options.
 
 **How it showed.** By reading: the manual said that the last holder gets its shards at any position.
 

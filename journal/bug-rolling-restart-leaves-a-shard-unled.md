@@ -1,6 +1,8 @@
 # rolling-restart-leaves-a-shard-unled: a brisk rolling restart makes a healthy shard wait
 
-**Open.** Found by a model that tested `73d4836b`. It came with `8e14c3dd`, which [doubts](floors-and-doubts.md) a holder that stops with no position. No data is lost.
+**Fixed** by [epochs and quorums](epochs-and-quorums.md), for nodes that give epochs or ordered numbers. With bare numbers the shard waits by design, and says why. The rest of this page is from before that.
+
+Found by a model that tested `73d4836b`. It came with `8e14c3dd`, which [doubts](floors-and-doubts.md) a holder that stops with no position. No data is lost.
 
 **How it shows.** The nodes give no position as they stop: they are `hold` of `e5991674`, or each database stops before its `hold`. A primary stops, and its successor takes over with all its writes. It returns and follows. A second later the successor stops, and the former primary has all its writes.
 The shard was unled for all 25 s that were watched, until the successor was started again, in 4 runs of 4. `e5991674` and `6091f358` chose the former primary, in 2 of 2 each.

@@ -1,6 +1,8 @@
 # wait-outlasts-its-remedies: the advice for a wait on a doubt did not always work
 
-**Partly fixed.** Found by a model that tested f76ffb45. The waits are cases of [doubt-stops-a-failover](bug-doubt-stops-a-failover.md).
+**Fixed** by [epochs and quorums](epochs-and-quorums.md). `tenure node rebuilt` ends a mark. The rest of this page is from before that.
+
+Found by a model that tested f76ffb45. The waits are cases of [doubt-stops-a-failover](bug-doubt-stops-a-failover.md).
 
 **How it showed.** A former primary had stood still ahead of the holder. That crashed and restarted with all its data, and nobody led, though the reason said to bring it back.
 Nor did a drain prevent a wait when the holder died just as the former primary returned.

@@ -27,11 +27,23 @@ They still passed. A process that has never been heard has nothing to lose, so i
 |---|---|---|
 | `hold`, SIGTERM | 0.6, 1.2, 0.8, 0.6 | 0.6, 1.2, 0.5, 0.6 |
 | `hold` of one shard, SIGKILL | 0.6, 1.1, 1.2, 1.7 | 0.6, 0.8, 1.2, 1.7 |
-| `hold` of two shards, SIGKILL | 1.0, 1.4, 1.9, 2.5 | 1.3, 1.9, 2.1, 2.4 |
+| `hold` of two shards, SIGKILL, at first | 1.0, 1.4, 1.9, 2.5 | 1.3, 1.9, 2.1, 2.4 |
+| the same, once its watchdog deregisters with the last lease; a quieter machine | 0.3, 0.7, 1.2, 2.4 | 0.3, 0.7, 1.2, 2.4 |
 | Python, ttl 3 s, SIGKILL | 3.6, 3.8, 5.7, 4.3 | 3.1, 3.8, 5.3, 4.6 |
 
-A restart can be later, by at most two heartbeats, where no lease has to be waited out and nothing has told of the death: the watchdogs of several shards release them and do not deregister, and a standby has no watchdog.
-An election within those two heartbeats starts the old leases' count again, as it does after any crash.
+In the simulator, 100 nodes with positions and leases of 3 s restarted together, at once or after 0.5 or 2 s. These are the seconds from their end until every shard was led.
+
+| how they ended | without the rule | with it |
+|---|---|---|
+| crashed | 3.04, 3.04, 3.04 | the same |
+| closed | 0.38, 0.88, 2.38 | the same |
+| crashed, and the leader is lost 0.2 s after they start | 3.17, 3.67, 3.40 | 3.47, 3.97, 3.40 |
+
+So a restart is later in two cases, by at most two heartbeats. An election during the wait starts the old leases' count again, as it does after any crash. And a process that had no lease, and whose end nobody reports, is waited out
+although a shard may be vacant: a standby that crashes, or a Go node that closes and never stood.
+
+**What the simulator found.** Its specification now says that no holder is superseded within two heartbeats of one that was answered. Seed 153 released its last lease, asked for another, and lost its name in between. A node that asks for a lease
+now counts as staying. The promise covers only leases from before the registration was sent, since a node with nothing may be leaving.
 
 **What is left.** A copy that keeps trying takes the name when the original misses two heartbeats, however long its ttl. That looks exactly like a restart.
 

@@ -108,5 +108,11 @@ func TestTheShardsOfAKilledHoldAreUnled(t *testing.T) {
 	eventually(t, "both to be led", func() bool { return len(must(filepath.Glob(c.dir+"/leads-*"))) == 2 })
 	hold.signal(syscall.SIGKILL)
 	eventually(t, "both to be vacant", func() bool { return c.status().Leases == 0 })
+	nodes := c.operator().Nodes
+	dead := must(nodes.List(t.Context(), &pb.ListNodesRequest{})).Nodes[0]
+	eventually(t, "the watchdog to free the name", func() bool {
+		_, err := nodes.Heartbeat(t.Context(), &pb.HeartbeatRequest{Node: dead.Name, Incarnation: dead.Incarnation})
+		return pb.RefusalOf(err).GetReason() == pb.Reason_STALE_INCARNATION
+	})
 	c.comesToSay("it has 2 unled shards")
 }

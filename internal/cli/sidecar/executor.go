@@ -53,10 +53,11 @@ func (e executor) withdraw(ctx context.Context, revision uint64) {
 }
 
 // release is for a keeper that is dead. Its will ends the incarnation, after which the watchdogs of its other shards could neither renew
-// their leases nor withdraw their intents. So where there may be any, the will is used only if the incarnation has ended anyway.
+// their leases nor withdraw their intents. So where there may be any, the will is used only if the incarnation has ended anyway,
+// or has no lease left. That frees the name, for which the next `tenure hold` would otherwise wait.
 func (e executor) release() error {
 	if e.db.HasSiblings {
-		if err := e.releaseAlone(); !isSuperseded(err) {
+		if last, err := e.releaseAlone(); !last && !isSuperseded(err) {
 			return err
 		}
 	}
@@ -67,11 +68,11 @@ func isSuperseded(err error) bool {
 	return pb.RefusalOf(err).GetReason() == pb.Reason_STALE_INCARNATION
 }
 
-// releaseAlone gives up this shard and nothing else.
-func (e executor) releaseAlone() error {
+// releaseAlone gives up this shard and nothing else. It reports whether that was the node's last.
+func (e executor) releaseAlone() (last bool, err error) {
 	conn, err := e.dial()
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer conn.Close()
 	call, cancel := context.WithTimeout(context.Background(), longestCommit)
@@ -80,18 +81,22 @@ func (e executor) releaseAlone() error {
 	// need not be led, and if no other node stood for it, nobody would be told.
 	_, err = pb.NewNodeServiceClient(conn).Stand(call, &pb.StandRequest{Node: e.will.Node, Incarnation: e.will.Incarnation, Candidacies: []*pb.Candidacy{{Shard: e.db.Shard, Unfit: true}}})
 	if isSuperseded(err) {
-		return err
+		return false, err
 	}
 	leases := pb.NewLeaseServiceClient(conn)
 	lease, err := leases.Get(call, &pb.GetLeaseRequest{Shard: e.db.Shard})
 	if err != nil {
-		return err
+		return false, err
 	}
 	if lease.Successor != "" { // The holder has finished nothing for that node, so another may be further ahead.
-		return fmt.Errorf("a release would carry out the move to %s", lease.Successor)
+		return false, fmt.Errorf("a release would carry out the move to %s", lease.Successor)
 	}
 	_, err = leases.Release(call, &pb.ReleaseRequest{
 		Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation, Why: pb.ReleaseRequest_REPLICA_DOWN,
 	})
-	return err
+	if err != nil {
+		return false, err
+	}
+	own, _ := pb.NewNodeServiceClient(conn).List(call, &pb.ListNodesRequest{Prefix: e.will.Node, Limit: 1}) // Without it, the next process only waits.
+	return len(own.GetNodes()) == 1 && own.Nodes[0].Name == e.will.Node && own.Nodes[0].Leases == 0, nil
 }

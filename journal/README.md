@@ -56,6 +56,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
 | [postgres](postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | stands | restarts and clones, `ad15999` |
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
+| [one-hold-for-a-machine](one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands |  |
 | [strays](strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
 | [safe-defaults](safe-defaults.md) | the margin is required, the coroner is asked for, and a file has one guard | stands |  |
 

@@ -88,11 +88,11 @@ func (k *keeper) noteInstance(ctx context.Context) error {
 		return fmt.Errorf("the pids hook: %w", errNoProcess)
 	case k.instance.known():
 	default:
-		if k.instance.known().pid != 0 {
-			k.db.log().Info("the database has restarted", "pid", present.pid)
-		}
 		if err := k.tellRestart(ctx); err != nil {
 			return fmt.Errorf("tell the cluster that the database has restarted: %w", err)
+		}
+		if k.instance.known().pid != 0 {
+			k.db.log().Info("the database has restarted", "pid", present.pid)
 		}
 		k.instance.isKnown(present)
 	}

@@ -221,6 +221,8 @@ func (r *run) requireNodes() {
 }
 
 // requireHolders waits for each shard that a running node could lead to be acted on by some node. No drain is undone for it.
+// A call for a quorum makes its shard wait for a position, which the nodes that are left may not keep. So those shards are left out here,
+// and replicated.go requires their progress.
 func (r *run) requireHolders() {
 	held := map[string]bool{}
 	var unled []string
@@ -239,7 +241,7 @@ func (r *run) requireHolders() {
 			for _, c := range r.stands[i] {
 				if _, awaited := r.awaited(c.Shard); !awaited {
 					tooLongAt[c.Shard] = r.Now()
-				} else if n.Up() && !c.Unfit && !held[c.Shard] {
+				} else if n.Up() && !c.Unfit && !held[c.Shard] && !r.Spec().QuorumAsked(c.Shard) {
 					unled = append(unled, c.Shard)
 				}
 			}

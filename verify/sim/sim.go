@@ -66,6 +66,13 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 			tally.Checked[call] += again.Checked[call]
 		}
 	}
+	if err == nil && seed%10 == 4 {
+		var again Tally
+		again, err = play(seed, advised, trace, verbose)
+		for _, call := range adviceCalls {
+			tally.Checked[call] += again.Checked[call]
+		}
+	}
 	if err == nil && seed%20 == 6 {
 		_, err = play(seed, lopsided, trace, verbose)
 	}
@@ -116,6 +123,7 @@ const (
 	keyed             // See keyed.go.
 	upgrading         // See upkeep.go.
 	healing           // Likewise.
+	advised           // See advised.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -180,6 +188,9 @@ func playIn(w *world.World, seed uint64, v variant) (Tally, error) {
 	r.startLoad(founders)
 	if v == tended {
 		r.startTending()
+	}
+	if v == advised {
+		r.startAdvising()
 	}
 	if v == keyed {
 		r.startDoors()

@@ -128,7 +128,7 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 		o.standing = ousted
 	}
 	ruled := succession.Offer{Reading: b.reading, Had: failed.had(b.reading)}
-	if b.positioned() || all.Kind != succession.None { // Shards with no positions are spared the cache miss.
+	if b.positioned() || all.Kind != succession.None || !all.Known.IsZero() { // Shards with no positions are spared the cache miss.
 		record := c.office.Node(b.node)
 		ruled.Node, ruled.Restarted = record.Name, all.Quorum.Set() && c.office.RestartedSinceRead(all.Record, record)
 		ruled.Suspect = n.Drained && all.Fresh && c.office.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.

@@ -21,6 +21,7 @@ type memory struct {
 	receipts      map[numbered]uint64       // The revision of a write, or zero if its condition failed.
 	settledBelow  map[process]uint64
 	stoodFor      map[candidacy]*pb.Candidacy // By any incarnation, on its latest terms.
+	wishes        map[wish]bool               // Each has its call's date for its setAt.
 }
 
 type registration struct {
@@ -34,7 +35,7 @@ type numbered struct {
 }
 
 func newMemory() memory {
-	return memory{map[string][]registration{}, map[numbered]uint64{}, map[process]uint64{}, map[candidacy]*pb.Candidacy{}}
+	return memory{map[string][]registration{}, map[numbered]uint64{}, map[process]uint64{}, map[candidacy]*pb.Candidacy{}, map[wish]bool{}}
 }
 
 // An outcome is whether a call took effect, and what it may be answered beyond what some state gives.
@@ -82,6 +83,7 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	if call := cmd.GetCall(); call != nil {
 		s.commitCall(at, call, len(grants) > 0, cmd.NoRoom)
 	}
+	s.followQuorums(cmd)
 	s.checkCandidacies(cmd)
 }
 
@@ -132,6 +134,14 @@ func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool)
 		o = s.setSpares(r.SetSpares)
 	case *pb.Call_Ban:
 		o = s.ban(r.Ban, call.Certificate)
+	case *pb.Call_Policy:
+		o = s.setPolicy(r.Policy)
+	case *pb.Call_AcceptShardLoss:
+		o = s.nameHeirs(r.AcceptShardLoss)
+	case *pb.Call_Rebuilt:
+		o = s.rebuilt(r.Rebuilt)
+	case *pb.Call_Follows:
+		o = s.follows(p)
 	case *pb.Call_Drain:
 		o = s.drain(r.Drain)
 	default:

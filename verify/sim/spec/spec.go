@@ -13,6 +13,7 @@
 //	spec.go     calls and their windows; the promises about time and about refusals
 //	log.go      what each command does, and may be answered
 //	keyspace.go the same, for etcd's keys and leases
+//	succession.go the same, for quorums, policies and heirs
 //	state.go    the state, and what may be answered from it
 package spec
 
@@ -59,6 +60,7 @@ type Spec struct {
 	memory
 	keyMemory   keyMemory
 	successions map[string][]succession // By shard.
+	quorumAsked map[string]bool         // Likewise.
 
 	leaderStarts []uint64 // See Elected. The first stands for no leader.
 
@@ -145,6 +147,7 @@ func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 			c.firstRevision = s.Revision()
 		}
 	}
+	s.noteWishes(call.GetQuorum())
 	if call.GetHeartbeat().GetLate() {
 		s.saidLate[actor(call)] = true
 	}
@@ -380,6 +383,9 @@ func identify(call *pb.Call) string {
 	}
 	if r := call.GetMove(); r != nil && !r.GetAcceptLoss() { // The leader says so of one that does not say.
 		call = pb.CallOf(&pb.MoveRequest{Shard: r.Shard, Node: r.Node, IfNoneSince: r.IfNoneSince})
+	}
+	if r := call.GetAcceptShardLoss(); r != nil { // The leader names the heirs.
+		call = pb.CallOf(&pb.AcceptShardLossRequest{Shards: r.Shards, IfNoneSince: r.IfNoneSince})
 	}
 	return string(wire.Encode(&pb.Call{Request: call.Request}))
 }

@@ -28,6 +28,7 @@ type state struct {
 
 	rebalancing rebalancing
 	upkeep
+	advice
 	keyspace *keyspace // Replaced, and never changed.
 
 	// The candidacies that ended with an incarnation, of the nodes that have not stood or withdrawn since. States share it, so it is never modified.
@@ -75,11 +76,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}, upkeep{}, emptyKeyspace(), nil}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}, rebalancing{}, upkeep{}, advice{}, emptyKeyspace(), nil}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing, s.upkeep.clone(), s.keyspace, s.cutShort}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans, s.rebalancing, s.upkeep.clone(), s.advice, s.keyspace, s.cutShort}
 }
 
 func actor(call *pb.Call) process {
@@ -159,6 +160,8 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 			return reason == 0 && l.revoked
 		}
 		return reason == pb.Reason_STALE_TOKEN
+	case *pb.Call_Quorum:
+		return s.answersQuorum(p, r.Quorum, reason)
 	case *pb.Call_Check:
 		if l := s.leases[r.Check.Shard]; r.Check.Token != 0 && l.token == r.Check.Token && !l.revoked {
 			return reason == 0
@@ -190,7 +193,7 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	case *pb.Call_Status:
 		status := a.GetStatus()
 		return status.GetRevision() == s.revision && int(status.Nodes) == len(s.nodes) && int(status.Leases) == len(s.leases) && s.rebalancing.isShown(status.Rebalancing) &&
-			s.upkeep.isShown(status.Pauses)
+			s.upkeep.isShown(status.Pauses) && s.advice.isShown(status.Policies)
 	}
 	return call.Kind().Is(pb.AboutCluster) // The servers are not in this model.
 }
@@ -291,7 +294,7 @@ func (s *state) hasCandidates(shard string) bool {
 
 func (s *state) inUse(shard string) bool {
 	_, leased := s.leases[shard]
-	return leased || s.hasCandidates(shard) || s.leftBy[shard] != "" || s.pinned[shard] != ""
+	return leased || s.hasCandidates(shard) || s.leftBy[shard] != "" || s.pinned[shard] != "" || s.quorums[shard].copies > 0
 }
 
 func (s *state) describe(shard string) *pb.Lease {
@@ -332,6 +335,11 @@ func (s *state) listLeases(r *pb.ListLeasesRequest) *pb.ListLeasesResponse {
 	shards := slices.AppendSeq(slices.Collect(maps.Keys(s.leases)), maps.Keys(s.leftBy))
 	for c := range s.unfit {
 		shards = append(shards, c.shard)
+	}
+	for shard, q := range s.quorums {
+		if q.copies > 0 {
+			shards = append(shards, shard)
+		}
 	}
 	shards = slices.DeleteFunc(slices.AppendSeq(shards, maps.Keys(s.pinned)), func(shard string) bool { return s.retired[shard] != 0 && s.leases[shard].token == 0 })
 	shards, next := page(shards, r)

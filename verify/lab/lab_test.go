@@ -148,13 +148,13 @@ func TestRoutersFollowAFleetAndAWrongOneFailsTheRun(t *testing.T) {
 
 // The rack is a zone. It is killed, and returns once its shards have failed over.
 func TestNodesReplicateAndAFailoverUnderAQuorumLosesNothing(t *testing.T) {
-	for _, positions := range []string{"bare", "epochs"} {
+	for _, positions := range []string{"bare", "epochs", "quorum"} {
 		t.Run(positions, func(t *testing.T) {
 			t.Parallel()
 			path, out := brief(t, 8, "{id: dark, at_s: 0.5, do: kill, target: [rack]}", "{at_s: 6, do: start, target: [dark]}"), t.TempDir()
 			run(t, "run", path, "--out", out, "--positions", positions, "--spread")
 			record, result := judged(t, out)
-			requireSome(t, record, history.OK, history.Reading)
+			requireSome(t, record, history.OK, history.Reading, history.Canvass, history.Promotion)
 			failedOver := result.Events[0].Recovery
 			if failedOver == nil || failedOver.Done[judge.Grant].Half > 5*time.Second {
 				t.Skip("the machine was too busy for any shard to fail over before the zone returned")

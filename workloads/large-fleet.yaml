@@ -1,5 +1,5 @@
 # The main job at the largest size. A server is replaced; then a zone and the leader lose power together, and the zone returns.
-# Run it with --style riding --sample 100.
+# Run it with --style riding --sample 100 --positions quorum --spread.
 name: large-fleet
 seed: 1
 duration_s: 100

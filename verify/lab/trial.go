@@ -142,17 +142,39 @@ func scratchRoot(w *workload.Workload, style string, parts int, fallback string)
 	return memory
 }
 
-// makeScratch also removes what labs that were killed have left in root, since that may be memory.
+// makeScratch also removes what labs that were killed have left in root, since that may be memory. A lab locks its directory for
+// as long as it runs, because one in another namespace of processes cannot tell that by its id.
 func makeScratch(root string) (string, error) {
 	const prefix = "tenure-lab-of-%d-"
 	entries, _ := os.ReadDir(root)
 	for _, e := range entries {
 		var pid int
 		if _, err := fmt.Sscanf(e.Name(), prefix, &pid); err == nil && syscall.Kill(pid, 0) == syscall.ESRCH {
-			_ = os.RemoveAll(filepath.Join(root, e.Name())) // It may be another user's.
+			removeUnlocked(filepath.Join(root, e.Name()))
 		}
 	}
-	return os.MkdirTemp(root, fmt.Sprintf(prefix, os.Getpid()))
+	dir, err := os.MkdirTemp(root, fmt.Sprintf(prefix, os.Getpid()))
+	if err == nil {
+		_, err = lock(dir)
+	}
+	return dir, err
+}
+
+func removeUnlocked(dir string) {
+	if fd, err := lock(dir); err == nil {
+		_ = os.RemoveAll(dir) // It may be another user's.
+		unix.Close(fd)
+	}
+}
+
+func lock(dir string) (fd int, err error) {
+	if fd, err = unix.Open(dir, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
+		return 0, fmt.Errorf("open %s: %w", dir, err)
+	}
+	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return 0, errors.Join(fmt.Errorf("lock %s: %w", dir, err), unix.Close(fd))
+	}
+	return fd, nil
 }
 
 func (t *trial) remove() error { return os.RemoveAll(t.scratch) }

@@ -129,7 +129,9 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		hear(first)
 		for !ours.suffices(theirs) {
 			if len(promises) == 0 && slices.ContainsFunc(theirs, func(p promise) bool { return !ours.outranks(p) }) {
-				return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and they at %+v", ours.position, theirs)
+				refusal := fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and they at %+v", ours.position, theirs)
+				// If a peer's mark has shown a fork, the next hint must say so. Tenure passes over no replica that claims to be the furthest.
+				return errors.Join(refusal, save(promiseFile, ours))
 			}
 			select {
 			case p := <-promises:

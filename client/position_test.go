@@ -124,7 +124,7 @@ func TestCloseReleasesNoShardWithoutItsLastPosition(t *testing.T) {
 	defer told.mu.Unlock()
 	want := map[string]*pb.BidRequest_Bid{
 		"quick": {Shard: "quick", Epoch: new(uint64(1)), Position: 200, Last: true, CanvassedAt: tokens["quick"]},
-		"slow":  {Shard: "slow", Decline: true, Last: true, CanvassedAt: tokens["slow"]},
+		"slow":  {Shard: "slow", Decline: true, Last: true, Unread: true, CanvassedAt: tokens["slow"]},
 	}
 	last := map[string]*pb.BidRequest_Bid{}
 	for _, bid := range told.made {

@@ -105,7 +105,7 @@ class Positions:
         """Reports whether the shard's release has to wait. If its last position takes too long, the cluster is told that instead."""
         if shard in self._owed and (reading := self._open.get(shard)) and "last" not in self._bids.get(shard, {}):
             if self._has_hung(reading) or now() - max(reading.asked, self._returned_at) >= HUNG_AFTER:
-                self._gather(shard, {"canvassed_at": self._owed[shard], "last": True, "decline": True})
+                self._gather(shard, {"canvassed_at": self._owed[shard], "last": True, "decline": True, "unread": True})
         return shard in self._owed
 
     def answered(self, bids: list[dict[str, Any]]) -> None:

@@ -1508,8 +1508,9 @@ type BidRequest_Bid struct {
 	// one has succeeded. A drain or a move then waits for that, and canvasses the new holder to find out.
 	Following bool `protobuf:"varint,5,opt,name=following,proto3" json:"following,omitempty"`
 	// Optional: the holder has taken its last write, and is about to release. Then canvassed_at is the lease's token.
-	// With a decline, it says that the replica is sound but its position could not be read. The shard then waits for this node.
-	Last          bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Last bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	// With last and a decline: the replica is sound, but its position could not be read in time. The shard then waits for this node.
+	Unread        bool `protobuf:"varint,9,opt,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,6 +1597,13 @@ func (x *BidRequest_Bid) GetFollowing() bool {
 func (x *BidRequest_Bid) GetLast() bool {
 	if x != nil {
 		return x.Last
+	}
+	return false
+}
+
+func (x *BidRequest_Bid) GetUnread() bool {
+	if x != nil {
+		return x.Unread
 	}
 	return false
 }
@@ -1783,12 +1791,12 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x06vacant\x18\x05 \x01(\rR\x06vacant\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
 	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd9\x02\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf1\x02\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xe5\x01\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xfd\x01\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -1797,7 +1805,8 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\adecline\x18\x03 \x01(\bR\adecline\x12!\n" +
 	"\fcanvassed_at\x18\x04 \x01(\x04R\vcanvassedAt\x12\x1c\n" +
 	"\tfollowing\x18\x05 \x01(\bR\tfollowing\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04lastB\b\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\x12\x16\n" +
+	"\x06unread\x18\t \x01(\bR\x06unreadB\b\n" +
 	"\x06_epoch\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +

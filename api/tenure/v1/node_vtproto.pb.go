@@ -938,6 +938,16 @@ func (m *BidRequest_Bid) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unread {
+		i--
+		if m.Unread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Ordered {
 		i--
 		if m.Ordered {
@@ -1874,6 +1884,9 @@ func (m *BidRequest_Bid) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Epoch))
 	}
 	if m.Ordered {
+		n += 2
+	}
+	if m.Unread {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4388,6 +4401,26 @@ func (m *BidRequest_Bid) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ordered = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

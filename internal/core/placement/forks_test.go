@@ -436,12 +436,19 @@ func TestTheTokensOfFailedPromotionsKeepNobodyOut(t *testing.T) {
 
 func TestAHolderThatCouldNotReadItsLastPositionIsWaitedFor(t *testing.T) {
 	f := held(t)
-	f.send("n1", &pb.BidRequest_Bid{Last: true, Decline: true, CanvassedAt: f.explain().Token})
+	f.send("n1", &pb.BidRequest_Bid{Last: true, Decline: true, Unread: true, CanvassedAt: f.explain().Token})
 	f.stop()
 	f.elect()
 	f.waits("n1 had led it without giving a position", time.Minute, mute, 8, 1)
 	f.restart("n1")
 	f.goesTo("n1", time.Second, 9, 8, 1)
+}
+
+func TestAHolderWhoseLastReadingFailedIsNotWaitedFor(t *testing.T) {
+	f := held(t)
+	f.send("n1", &pb.BidRequest_Bid{Last: true, Decline: true, CanvassedAt: f.explain().Token})
+	f.stop()
+	f.goesTo("n2", 10*time.Second, mute, 8, 1)
 }
 
 func TestAHolderThatCannotFinishSteppingDownCountsAsUnled(t *testing.T) {

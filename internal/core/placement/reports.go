@@ -58,7 +58,7 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidR
 	switch {
 	case r.stopped:
 		return
-	case answer.Last && byToken:
+	case isLast(answer, s.Token):
 		r.stopped = true
 		c.logLast(id, s.Token, answer)
 	case answer.Following:
@@ -113,7 +113,7 @@ func (c *Chooser) takeLateReport(now mono.Instant, v *vacancy, n lease.NodeID, a
 	if token == 0 || record.Final || r.token == token && r.stopped {
 		return
 	}
-	last := answer.Last && answer.CanvassedAt == uint64(token)
+	last := isLast(answer, token)
 	offers := answer.CanvassedAt >= v.since && !answer.Decline && answer.Position > 0 && !record.Quorum.Set()
 	if last || offers && c.spokeForShard(now, v) && c.planned(now, v) {
 		c.reports[v.shard] = report{token: token, stopped: true}
@@ -127,6 +127,11 @@ func (v *vacancy) lastToken(s *lease.Shard) lease.Token { return cmp.Or(v.ended,
 // fromHolder reports whether a bid was made under the shard's present lease. A node's next process never had that, and may have an empty disk.
 func (c *Chooser) fromHolder(s *lease.Shard, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
 	return s.Holder == n && c.office.InUse(s) && !predates(answer, s.Token)
+}
+
+// isLast reports whether a bid is a holder's last word. One that only declines says that the replica is down, as any decline does.
+func isLast(answer *pb.BidRequest_Bid, token lease.Token) bool {
+	return answer.Last && answer.CanvassedAt == uint64(token) && (!answer.Decline || answer.Unread)
 }
 
 func predates(answer *pb.BidRequest_Bid, token lease.Token) bool {

@@ -332,6 +332,7 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		delete(c.toTell, shard)
 		next := &all[len(request.Bids)]
 		next.Shard, next.CanvassedAt, next.Decline, next.Last = shard, b.canvassedAt, b.decline, b.last
+		next.Unread = b.last && b.decline
 		next.Position, next.Ordered, next.Following = b.reading.Position, b.reading.Ordered, b.reading.Following
 		if b.reading.HasEpoch {
 			next.Epoch = new(b.reading.Epoch)

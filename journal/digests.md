@@ -19,6 +19,7 @@ Servers cut an update at that entry. A server that is further behind than one pe
 
 **The cost.** The loop compares one index for each update, and a few gossiped digests at each tick. `BenchmarkDigest` hashes a slice of 8 MB of the largest fleet's shards in 51 ms, on a busy machine, with 5 KB of garbage. That is 1% of one core.
 The first version decoded each record, and made several objects for each. `Store.View` would also have made the store's writer wait until Pebble had taken its buffer, so `PrepareView` only seals that buffer, and skips the round if Pebble is busy.
+Under 12,000 writes a second all three servers took part in each of 12 rounds. The cost was not measured at full size.
 A new leader orders nothing for five seconds, which keeps the work out of a failover. A state of 8 GB is covered in an hour and a half, and the shards of the largest fleet alone in a little over a minute.
 
 **Who stops.** A server that differs from a majority of voters who agree. Two majorities meet, so those that stop are always a minority. To exit would only have it restarted on the same state, so it sets its data aside as for any other evidence, and is repaired.

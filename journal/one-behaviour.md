@@ -24,5 +24,8 @@ The Go client of f716d47a sends that field only while it has no stamp, and its f
 **How it is tested.** Small directories that each old program wrote are in the tree, and open in every run of the tests. Larger ones were also killed inside a reshape, with a learner and at a joint configuration, and opened whole.
 The first archive of format 9 had no floor, because its holder was stopped before it had led. The test showed that by failing, and the recorder now checks that the old program itself keeps the laggard out.
 
-**What stayed, against the first plan.** The old rules were to be gathered in one place. They are about 50 conditions of a line each, inside the commands that they change, and a stored log needs every one.
+**Rolling from f716d47a.** `rolling-upgrade.yaml` ran at a tenth of its size on three shared cores, with that commit's own lab and nodes. It lost no lease, and the longest wait was 0.32 s. It was not run at full size.
+One run between two that passed was void, because the machine's disk filled up. That commit's `hold` kept its leases through the roll and the switch, and restarted on both sides of it. A floor that either build had logged bound the other.
+
+**What stayed, against the first plan.** The old rules were to be gathered in one place. They are about 40 conditions of a line each, inside the commands that they change, and a stored log needs every one.
 To move them out would take a second copy of the table's commands. `lease/former.go` lists them, and no leader proposes by them.

@@ -11,6 +11,8 @@ after a minute in 3 runs of 8, and at three turns of ten in all 8.
 
 **Tests.** `TestAShortGapBetweenFreezesDoesNotHideThem` in `internal/core/replica/latency`. With real servers, `TestServersThatAreFrozenInTurnElectOnACrowdedMachine` in `verify/e2e`, by `make known`.
 
+`TestServersThatAreFrozenInTurnElect` no longer excuses this bug, and fails if a machine stalls that badly.
+
 **Cost.** None was found.
 
 **Wrong guess.** To have the links alone remember the longer pause: 9 runs of 16 failed.

@@ -191,3 +191,15 @@ Such a shard now has the same limit as any other, from the end of that lease. No
 | the two tests of a forced retirement | Their first step now says that a deletion follows, so they run only at version 10. One has gained an election |
 | `TestARetireThatIsRefusedHasHadNoEffect`, `TestRunningAFleetInJSON` | Their deletions have dates |
 | "only a retired server answers" in `poll_test.go` | It takes 1.5 s and not 1.2, since the former configurations are asked for after 0.3 s |
+
+## The gate
+
+These are their author's own account. [The reasons and runs](gate-in-two-phases.md#tests-that-could-hide-a-bug) are with the gate's.
+
+| test | change |
+|---|---|
+| `TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint`, `TestADeadNodesShardIsFreedOnTime` | Their upper limits of time moved to `verify/sim/world/timely_test.go`, unchanged. The real servers' tests are renamed, and wait as long as any other |
+| `TestServersThatAreFrozenInTurnElect` | Stricter: no stall excuses it |
+| the audit's decliner | It is on all 16 shards again, and no vacancy gets over 4 s. It declines for half a second at a time, and not for good |
+| `TestSeedsKeepThePromises` | With `-short` it plays 40 seeds, and does not judge their coverage. CI plays the 150 |
+| `patroni-move` | Stricter. Without synchronous replication it excuses the rows of a primary that was replaced |

@@ -3,7 +3,7 @@
 [The gate](gate.md) ran its timed lanes beside 5,900 s of simulation, which was in the kernel's idle class. It refused three changes of nine, each in a lane on the real clock.
 Now the lanes that only compute run first, and the timed ones have the machine to themselves.
 
-**The new order has not been timed whole, and it is not proved that the searches caused those refusals.** All figures here are from two to four cores of a machine whose load average was 15 to 130.
+**The new order has not been timed whole, and it is not proved that the searches caused those refusals.** All figures here are from two to four cores of a machine whose load average was 15 to 280.
 
 ## The forecast, on 32 cores
 
@@ -34,14 +34,15 @@ With `-short` it still took over 1,500 s of CPU, since only 17 files heeded that
 | a check of `testing.Short` in each test | 300 edits, in files that were all being changed |
 | more end-to-end tests at once | They also compute: the timed half took 950 s of CPU, which two cores cannot give in five minutes |
 
-MAKETEST
+On two crowded cores it then took 354 s, with everything compiled. Of those, 30 went to a test that failed by timing out, and 64 to the simulator's 150 seeds. Since then it plays 40 seeds, which took 28 s,
+and 39 newer tests are on the list. **Five minutes is therefore a forecast.** A second measurement was void, since the cache of builds was emptied under it.
 
 ## Tests that could hide a bug
 
 | test | now | evidence |
 |---|---|---|
 | `TestServersThatAreFrozenInTurnElect` | It has no excuse, as at e5991674 | 32 runs of 32 passed, eight at once on two cores, in 14 to 19 turns of the 40 allowed |
-| the audit's vacancies | All 16 offered shards have a decliner and a limit of 4 s, as at e5991674 | AUDITS |
+| the audit's vacancies | All 16 offered shards have a decliner and a limit of 4 s, as at e5991674 | In four runs the longest vacancy was 0.9 to 1.3 s, and two of those were under the choice by epochs. Three passed. One failed `completed-in-2s`, because other work had filled the disk and the servers refused writes |
 | the audit's drained replica | `drained-furthest-wins` fails a new shard over every few seconds, with the drained standby ahead every other time | It won about 30 times a run |
 | a refusal within 2 s, and a dead node's shard within a ttl and a second | The simulator holds both, for ten seeds each. The real servers' tests keep every other assertion, and the audit still times real refusals | |
 
@@ -56,6 +57,8 @@ The drained replica got shards of its own. On the offered shards the last holder
 
 **A wrong guess.** The first control cut the primary off from Tenure, and left out the tags and the switching off. It made no second primary: the standbys asked the primary's Patroni, heard it, and did not promote.
 With that Patroni hung they did, in 3 runs of 3.
+
+Of the other moves, 22 have been played since, and all of those passed: 17 without synchronous replication, and five with it. `make compat` has yet to play them all.
 
 ## Planted bugs
 

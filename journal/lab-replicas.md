@@ -36,6 +36,18 @@ Each promotion records where the winner's data ended, and the last write that th
 
 No replica loses its disk, so a rule that forgot about restarts would lose nothing here. The judge therefore also counts the members that were asked before each grant, and fails one that had too few.
 
+## That the judge can fail
+
+Tests spoil a sound record in each of these ways. We also ran 600 nodes and 60,000 shards under a quorum, against servers with planted bugs. A third of the nodes and the leader lost power.
+
+| server | verdict | lost writes |
+|---|---|--:|
+| as it is | pass | 0 |
+| it picks the replica that is furthest behind | fail: 19,735 shards lost writes | 1,320,335 |
+| one member's answer is enough, with replicas placed at random | fail: 8,803 shards were granted early | 293,344 |
+
+Our first planted laggard passed. It took the comparison out of the rule, and the choice among the rule's winners still preferred the furthest.
+
 ## Choices that favour Tenure, and those that do not
 
 - **A holder that stops by plan has sent all its writes.** They reach the standbys after their lag, even if the holder dies meanwhile. Otherwise about five of the 200 handovers a second would be caught by a lost zone, with a final position that no survivor can reach. Those shards would rightly wait for the zone, and no run could pass.

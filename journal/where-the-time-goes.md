@@ -1,7 +1,7 @@
 # Where the time goes
 
 **A lost zone of the large fleet is led again after 19.3 s, where the hardware could do it in 3.3. For all of the difference it waits for the leader's loop, which is one thread and 99% busy.**
-The main job's lost rack is at its limit, since nearly all of its time is the ttl.
+The main job's lost rack is at its limit, since nearly all of its time is the ttl. The large fleet's figures come from one run, which was void.
 
 These are the first runs whose [nodes replicate](lab-replicas.md), made just after [epochs and quorums](choosing.md) had replaced the doubts. Each is a single run on a VM of 32 EPYC cores that ran nothing else, with all processes on loopback and no TLS.
 
@@ -39,7 +39,7 @@ The lab prints each event's phases. "Machines" are shards here, since it is shar
 | its loop; its log | 37%; 20% | 43%; 35% |
 | the lab's cores | 5 to 7 | 10, on average |
 
-The kernel's time is that of sending and receiving, and of the disk's calls; we did not divide it. The loop's and the log's shares are the servers' own metrics, sampled each second. The log is written beside the loop, which does not wait for it.
+The kernel's time is that of sending and receiving, and of the disk's calls; we did not divide it. The loop's and the log's shares are the servers' own metrics, sampled each second.
 The rest is idle: the leader had half of its cores to spare, and so had each follower.
 
 **The limit.** No lease may end before its ttl and the allowance for drift have passed, counted from the last renewal or from a new leader's election. The large fleet's election took 0.15 s, so that is about 3.2 s.
@@ -50,18 +50,20 @@ It would have failed anyway: 1,207 healthy leases lapsed, a server had 4.05 GB, 
 
 ## Why the last were last
 
-- **In the large fleet, they stood last in one queue.** The shard that was routed last was also the last to expire, at 6.6 s. It then waited 4.5 s to be read and 8.1 s to be invited, which is about what the median shard did: 4.2 and 7.0. No node or server was slow, and the tail is only 3% of the time.
-  From 3.2 s on, the loop took 24 µs for each shard, with its usual load.
-- **The loop finishes one phase for nearly all shards before it starts the next.** No shard was granted for the first 11 s. Another order would halve the median, and leave the last where it is.
+- **In the large fleet, they stood last in one queue.** The shard that was routed last was also the last to expire, at 6.6 s. It then waited 4.5 s to be read and 8.1 s to be accepted, which is about what the median shard did: 4.2 and 7.0. The tail is only 3% of the time.
+  From 3.2 s on, the loop took 24 µs for each shard, which includes its usual load.
+- **The loop finishes one phase for nearly all shards before it starts the next.** Hardly a shard was granted for the first 11 s. Another order would halve the median, and leave the last where it is.
 - **In the main job, the last had been renewed last.** Leases are renewed every 3 s, so they end over 3 s. From its expiry to its grant a shard took 10 to 20 ms.
-- **The shards that waited** were led 0.6 s after the rack returned, and the last after 0.84. Of that, 0.4 s was a second canvass, for the members that were still starting at the first.
+- **The shards that waited** were led 0.6 s after the rack returned, and the last after 0.84. Of that, 0.4 s lay between their first reading and their last, which is one round of canvassing.
 
 ## Other things that these runs show
 
-- **A handover takes 0.41 s, because of a timer.** The standbys are asked at once, and lack the last few writes. They have them within 0.2 s, but are asked again only after `retryAfter` and `gatherTime`, which are 250 and 150 ms. With no positions it takes under 0.07 s.
+- **A handover takes 0.41 s, because of a timer.** The standbys are asked at once, and lack the last few writes. They have them within 0.2 s, but are asked again only after `retryAfter` and `gatherTime`, which are 250 and 150 ms. With no positions, no shard was unled for 0.07 s while a server was replaced.
   If the leader changes meanwhile, it takes up to 2.4 s.
 - The large fleet's start took 21 s to grant its shards, 25 s to set their quorums, and 28 s to fill its routers. When the zone returned, a shard was unled for 10.6 s.
-- One earlier run of the large fleet had not ended after 540 s, where a whole one takes 280. Its output was lost, so we do not know where it stood.
+- **Only one of four runs of the large fleet got as far as a verdict.** In two, one of them at f716d47a, about 4,200 of the 5,010 routers had filled after 85 s, and only a few more did each second, so we ended them. The fourth had not ended after 540 s, and its output was lost.
+  In both that we saw, one of the lab's workers was at exactly two cores, which is all that a large process of routers may use. No server used a whole core, and the machine was 73% idle. The busiest function outside the kernel was the Go runtime's adjusting of timers.
+  So that stall may be the lab's own, or the client's. Profile that worker first. It also means that we have no figure for f716d47a from the same day. Earlier it took 7.1 to 7.7 s, with no positions.
 
 | other runs | verdict | unled, s | longest wait, ms | renewals' p99, ms | servers' cores | lost writes |
 |---|---|--:|--:|--:|--:|--:|

@@ -222,7 +222,7 @@ func (r *run) requireNodes() {
 
 // requireHolders waits for each shard that a running node could lead to be acted on by some node. No drain is undone for it.
 // A call for a quorum makes its shard wait for a position, which the nodes that are left may not keep. So those shards are left out here,
-// and replicated.go requires their progress.
+// and package replicated requires their progress.
 func (r *run) requireHolders() {
 	held := map[string]bool{}
 	var unled []string

@@ -121,6 +121,9 @@ func (s *Spec) stepAt(revision uint64) int {
 // Lease returns the shard's lease as last committed.
 func (s *Spec) Lease(shard string) *pb.Lease { return s.latest().describe(shard) }
 
+// Expired reports whether a lease has ended by running out.
+func (s *Spec) Expired(token uint64) bool { return s.tenures[token].expiredAt != 0 }
+
 // Revision is that of the last command committed.
 func (s *Spec) Revision() uint64 { return s.latest().revision }
 

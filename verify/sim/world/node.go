@@ -21,6 +21,8 @@ var errBroken = errors.New("the connection broke")
 // lets it, bids when canvassed and releases when asked to yield.
 type Node struct {
 	Machine
+	// Application, if set, answers canvasses and yields in place of the world.
+	Application Application
 
 	holder   *holder.Node // Nil once it has ended.
 	sessions map[holder.SessionID]*session
@@ -34,6 +36,12 @@ type Node struct {
 	open        []*holder.Op
 	acting      []Tenure
 	replica     *Replica // Without one it bids at random, and never fails.
+}
+
+// An Application steers a node that stands for one shard. It is called in mid-step, so it should act through After.
+type Application interface {
+	Asked(n *Node, vacant bool)
+	Told(*Node, holder.LeaseEvent)
 }
 
 // StartNode starts a process whose clock is off by drift parts per million. An earlier one of the same
@@ -116,7 +124,9 @@ func (n *Node) flush() {
 	n.transmit(fx)
 	for _, shard := range fx.Canvass {
 		bid := func(h *holder.Node, _ mono.Instant) { n.bid(h, shard) }
-		if n.replica != nil && n.replica.Slowness > 0 {
+		if n.Application != nil {
+			n.Application.Asked(n, n.holder.ForVacancy(shard))
+		} else if n.replica != nil && n.replica.Slowness > 0 {
 			n.w.After(n.replica.Slowness, func() { n.Do(bid) })
 		} else {
 			n.soon(bid)
@@ -236,6 +246,12 @@ func (n *Node) act(event holder.LeaseEvent) {
 	}
 	if event.Change != holder.Renewed || n.w.Verbose {
 		n.logf("%s %v, token %d", event.Shard, event.Change, event.Token)
+	}
+	if n.Application != nil {
+		n.Application.Told(n, event)
+	}
+	if event.Change == holder.Yield && n.Application != nil {
+		return
 	}
 	if event.Change == holder.Yield {
 		n.soon(func(h *holder.Node, now mono.Instant) {

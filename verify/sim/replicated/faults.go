@@ -20,7 +20,7 @@ type mishap func(r *run, victim *replica, lasts time.Duration)
 
 var (
 	// Each run has one of these, which end a holder's lease.
-	failures = []mishap{(*run).crash, (*run).reboot, (*run).cutOff, (*run).stopDatabase}
+	failures = []mishap{(*run).crash, (*run).reboot, (*run).cutOff, (*run).stopDatabase, (*run).fork, (*run).loseCopies}
 	mishaps  = append([]mishap{
 		(*run).freeze, (*run).loseMessages, (*run).sicken, (*run).stall, (*run).stop, (*run).elect, (*run).isolateLeader,
 		(*run).drain, (*run).move, (*run).pause, (*run).rebalance, (*run).forget, (*run).changeQuorum, (*run).changeQuorum,
@@ -66,6 +66,40 @@ func (r *run) stop(victim *replica, lasts time.Duration) {
 	victim.handOver()
 	victim.node.Do((*holder.Node).Close)
 	r.restartLater(victim, lasts)
+}
+
+// fork has a holder die with a long tail that nobody else has, and come back well before it is rewound.
+func (r *run) fork(victim *replica, lasts time.Duration) {
+	if victim == r.primary() {
+		for range 150 {
+			r.write(victim)
+		}
+	}
+	victim.astrayUntil = r.Now() + lasts + r.between(0, 6*time.Second)
+	r.crash(victim, r.ttl+lasts)
+}
+
+// loseCopies leaves some standbys behind. Then it takes the holder away, and strikes each standby that has kept up.
+func (r *run) loseCopies(_ *replica, lasts time.Duration) {
+	p := r.primary()
+	if p == nil {
+		return
+	}
+	lead, lasts := r.between(200*ms, time.Second), lasts+r.ttl+time.Second
+	for _, each := range r.replicas {
+		if each != p && r.Chance(0.5) {
+			each.astrayUntil = r.Now() + lead + lasts
+		}
+	}
+	r.Run(lead)
+	r.crash(p, lasts)
+	for _, each := range r.replicas {
+		if each != p && r.Now() >= each.astrayUntil {
+			strike := pick(r, (*run).crash, (*run).reboot, (*run).stopDatabase)
+			strike(r, each, pick(r, 0, lasts))
+			each.astrayUntil = r.Now() + lasts
+		}
+	}
 }
 
 func (r *run) reboot(victim *replica, lasts time.Duration) {

@@ -55,8 +55,7 @@ func (r *run) primary() *replica {
 func (r *run) work() {
 	p := r.primary()
 	if p != nil && !r.idle && r.Chance(0.6) {
-		p.log = p.log.append(p.log.Epoch, true)
-		r.history = p.log
+		r.write(p)
 	}
 	for _, each := range r.replicas {
 		each.follow(p)
@@ -78,6 +77,11 @@ func (r *run) work() {
 	for _, each := range r.replicas {
 		each.emptied = each.emptied && !each.log.has(r.confirmed)
 	}
+}
+
+func (r *run) write(p *replica) {
+	p.log = p.log.append(p.log.Epoch, true)
+	r.history = p.log
 }
 
 func (r *run) copiesOf(e *entry, q *pb.Quorum) (copies uint32) {

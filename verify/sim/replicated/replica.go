@@ -28,6 +28,8 @@ type replica struct {
 	sick   bool     // Its promotions fail.
 	said   uint64   // The last token that it has said that it follows.
 
+	astrayUntil world.Time // It follows nobody before then.
+
 	had       *entry     // Its log when the shard was last led.
 	quietFrom world.Time // Tenure must count it as live from then on.
 	faults    int        // Those that have yet to be lifted.
@@ -164,7 +166,7 @@ func (r *replica) restartDatabase(log *entry) {
 
 // follow takes a step after the holder, which may be nil. A replica with a fork is rewound first.
 func (r *replica) follow(primary *replica) {
-	if r.down || r.token != 0 || !r.Chance(r.diligence) {
+	if r.down || r.token != 0 || r.Now() < r.astrayUntil || !r.Chance(r.diligence) {
 		return
 	}
 	if primary != nil {

@@ -163,7 +163,7 @@ func (r *run) burst() {
 		}
 	}
 	r.RunUntil(recoveryTime, func() bool {
-		return r.Now() >= r.serversBackAt && !slices.ContainsFunc(r.replicas, func(each *replica) bool { return each.faults > 0 || each.sick })
+		return r.Now() >= r.serversBackAt && !slices.ContainsFunc(r.replicas, func(each *replica) bool { return each.faults > 0 || each.sick || r.Now() < each.astrayUntil })
 	})
 	r.Logf("", "the faults are over")
 }

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	failovers = flag.Int("failovers", 150, "how many failovers each mode is searched for; the full search has 10000")
+	failovers = flag.Int("failovers", 300, "how many failovers each mode is searched for; the full search has 10000")
 	first     = flag.Uint64("first", 1, "the first seed")
 	keepGoing = flag.Bool("keep-going", false, "go on after a failure")
 	traced    = flag.Bool("traced", false, "run only the first seed, and print all that happens")

@@ -278,7 +278,7 @@ func (s *state) answersAcquire(p process, r *pb.AcquireRequest, a *pb.Answer) bo
 	case pb.Reason_TOO_OLD:
 		return r.RequestId != 0 && r.RequestId <= s.nodes[p.name].lastAcquire
 	case pb.Reason_RESERVED:
-		return s.nodes[p.name].drained || s.hasCandidates(r.Shard) || l.revoked || !leased && s.paused(r.Shard)
+		return s.nodes[p.name].drained || s.hasCandidates(r.Shard) || l.revoked || !leased && (s.paused(r.Shard) || s.quorums[r.Shard].copies > 0)
 	}
 	return false
 }

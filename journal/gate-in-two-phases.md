@@ -35,7 +35,7 @@ With `-short` it still took over 1,500 s of CPU, since only 17 files heeded that
 | more end-to-end tests at once | They also compute: the timed half took 950 s of CPU, which two cores cannot give in five minutes |
 
 On two crowded cores it then took 354 s, with everything compiled. Of those, 30 went to a test that failed by timing out, and 64 to the simulator's 150 seeds. Since then it plays 40 seeds, which took 28 s,
-and 39 newer tests are on the list. **Five minutes is therefore a forecast.** A second measurement was void, since the cache of builds was emptied under it.
+and 39 newer tests are on the list. It then passed in **297 s**, with 417 s of CPU. Compiling from nothing comes on top of that.
 
 ## Tests that could hide a bug
 
@@ -58,7 +58,7 @@ The drained replica got shards of its own. On the offered shards the last holder
 **A wrong guess.** The first control cut the primary off from Tenure, and left out the tags and the switching off. It made no second primary: the standbys asked the primary's Patroni, heard it, and did not promote.
 With that Patroni hung they did, in 3 runs of 3.
 
-Of the other moves, 22 have been played since, and all of those passed: 17 without synchronous replication, and five with it. `make compat` has yet to play them all.
+Of the other moves, 24 have been played since, and all of those passed: 19 without synchronous replication, and five with it. `make compat` has yet to play them all.
 
 ## Planted bugs
 

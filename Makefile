@@ -69,7 +69,7 @@ compat-short:
 	verify/compat/run.sh etcdctl import concurrency vitess
 compat: compat-short
 	verify/compat/run.sh patroni
-	for story in patroni-swap patroni-sick 'patroni-sick --last cut-off' patroni-move; do $(MAKE) failover FLAGS="$$story" || exit; done
+	for story in patroni-swap patroni-sick 'patroni-sick --last cut-off' patroni-move patroni-restore; do $(MAKE) failover FLAGS="$$story" || exit; done
 
 # Every package's tests. The slow ones (verify/slow.txt) are left out, unless LONG=yes. The two halves take turns, and `go list` compiles first,
 # so that nothing competes with a test that is held to the real clock.
@@ -159,7 +159,7 @@ scenarios: build next
 
 # The expected failures that are too slow for CI, with what each shows. The full-size one runs only as root on 32 cores.
 known: build
-	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom|FormerPrimaryInAStorm' ./client ./verify/e2e
+	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|StartsOnNarrowLinks|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom|FormerPrimaryInAStorm' ./client ./verify/e2e
 
 # Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
 ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \

@@ -10,7 +10,7 @@ import "tenure/internal/core/membership"
 //  2. It brings the testimony up to date after each sync of the log, and before anything is said of that sync.
 //  3. When the replica begins a new run, it records that before it sends anything more.
 //
-// A testimony only ever spares a server a wait. Without one, or with one that does not fit, it starts in a new run.
+// Without a testimony, or with one of another start, a server begins a new run.
 
 // A Testimony is what a witness has seen of a disk.
 type Testimony struct {
@@ -24,7 +24,19 @@ type Testimony struct {
 
 // Vouches reports whether a disk holds all that has been promised in the run.
 func (t Testimony) Vouches(start, writes uint64) bool {
-	return start != 0 && (start == t.Start || start == t.NextStart) && writes >= t.Writes
+	return t.knows(start) && writes >= t.Counted(start)
+}
+
+// Counted returns how many writes a disk with that start is known to have synced. One that has fewer has lost some.
+func (t Testimony) Counted(start uint64) uint64 {
+	if !t.knows(start) {
+		return 0
+	}
+	return t.Writes
+}
+
+func (t Testimony) knows(start uint64) bool {
+	return start != 0 && (start == t.Start || start == t.NextStart)
 }
 
 // Begin returns the testimony for a process that starts on a disk, and whether that goes on with the same run.

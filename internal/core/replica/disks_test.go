@@ -74,7 +74,7 @@ func TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing(t *testing.T
 func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.T) {
 	bug := known.Assumption(t, "old-majority-of-an-earlier-configuration")
 	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s",
-		"ask s1 put k acknowledged", "off s4 s5", "restore-blocks s1 s2")
+		"ask s1 put k acknowledged", "off s1 s2 s4 s5", "restore-blocks s1 s2")
 	if s.Err() != nil {
 		t.Fatal(s.Err())
 	}
@@ -92,13 +92,19 @@ func TestOriginalsOfAMajorityThatWasMovedAtOnceLoseNothing(t *testing.T) {
 
 // Damage to a log's last write, after a crash, is read as a write that never finished. Here both holders of the write have it.
 func TestRotInTheTailsOfAMajorityIsNoticed(t *testing.T) {
-	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 put k acknowledged", "restore-blocks s1 s2", "run 100ms")
+	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 put k acknowledged", "off s1 s2", "restore-blocks s1 s2", "run 100ms")
 	s.losesNothing(known.Assumption(t, "rot-in-the-tail"), func() { s.playAll("start s1 s2 s3") })
+}
+
+// The volumes are mounted again, and the machines stay up, so each witness has counted more writes than its disk has.
+func TestAMajorityThatIsPutBackWithNoRebootIsNoticed(t *testing.T) {
+	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 put k acknowledged", "restore-blocks s1 s2", "run 100ms")
+	s.losesNothing(known.Bug(t, "evidence-goes-unread"), func() { s.playAll("start s1 s2 s3") })
 }
 
 // Of the two holders of a write, s1 is put back, and s3 sets its data aside. That is two bad disks of three, and nothing can be read of the second.
 func TestAnOldDiskBesideDataThatWasSetAsideLosesNothing(t *testing.T) {
-	s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged", "off s3", "restore-blocks s1", "run 100ms", "start s1 s2", "run 1s")
+	s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged", "off s1 s3", "restore-blocks s1", "run 100ms", "start s1 s2", "run 1s")
 	s.losesNothing(known.Assumption(t, "census-excuses-a-voter"), func() { s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1}) })
 }
 

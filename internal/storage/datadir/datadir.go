@@ -194,10 +194,11 @@ func (d *Dir) openData() error {
 	return d.Testify()
 }
 
-// keepNotedWrites raises the identity's count of the log's writes to what the log's own notes show. It saves that, because opening the
-// log deletes the notes, and a second start would otherwise take a damaged log for sound.
+// keepNotedWrites raises the identity's count of the log's writes to what the log's own notes or the witness show. It saves that, because
+// opening the log deletes the notes, a reboot clears the witness, and a second start would otherwise take a damaged log for sound.
 func (d *Dir) keepNotedWrites(file *wire.IdentityFile) error {
 	noted, err := raftlog.NotedWrites(d.disk, d.path(dataDir, logDir), file.Start)
+	noted = max(noted, d.watch.witness.Recall(file.Identity.Id).Counted(file.Start))
 	if err != nil || noted <= file.LogWrites {
 		return err
 	}

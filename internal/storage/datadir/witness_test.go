@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,8 +54,8 @@ func (v *volume) run(m *machine, work func(*Dir)) (sure bool) {
 	must(v.t, err)
 	run, _ := dir.Run()
 	v.runs = append(v.runs, run)
-	sure = run == membership.FirstRun
-	if work != nil {
+	sure = run == membership.FirstRun && dir.Quarantined() == ""
+	if work != nil && dir.Quarantined() == "" {
 		work(dir)
 	}
 	must(v.t, dir.Close())
@@ -116,7 +117,7 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 			})
 			v.fs = image
 			m.fatal, m.records = true, 0
-			if _, err := OpenWitnessed(v.disk(), "dir", m); err == nil {
+			if dir, err := OpenWitnessed(v.disk(), "dir", m); err == nil && (dir.Quarantined() == "" || dir.Close() != nil) {
 				v.t.Fatal("it has lived")
 			}
 			m.fatal = false
@@ -138,6 +139,24 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 				t.Errorf("it is sure of its disk: %t", sure)
 			}
 		})
+	}
+}
+
+// A new run alone would not do: if most disks had lost the write, a census of them would close without it.
+func TestADiskThatLacksAWriteWhichItsWitnessCountedIsNotUsed(t *testing.T) {
+	v, m := &volume{t: t, fs: vfs.NewCrashableMem()}, newMachine()
+	v.run(m, func(dir *Dir) { must(t, dir.Found(writeState(1, 1, 1))) })
+	var image *vfs.MemFS
+	v.run(m, func(dir *Dir) { image = v.image(); v.promise(dir) })
+	v.fs = image
+	for _, when := range []string{"at first", "after a reboot"} {
+		dir, err := OpenWitnessed(v.disk(), "dir", m)
+		must(t, err)
+		if !strings.Contains(dir.Quarantined(), "has lost its end") {
+			t.Errorf("%s, the verdict is %q", when, dir.Quarantined())
+		}
+		must(t, dir.Close())
+		clear(m.testimonies)
 	}
 }
 

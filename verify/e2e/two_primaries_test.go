@@ -1023,3 +1023,16 @@ func TestAFrozenWatchdogIsReplaced(t *testing.T) {
 	a.signalBelow(syscall.SIGSTOP, "tenure watchdog")
 	a.prints("(?s)killing the watchdog.*stepping down.*msg=leading")
 }
+
+// A watchdog is taken for frozen after 5 s of silence, and hold hears nothing while it stands still itself.
+func TestAPauseOfHoldDoesNotMakeItsWatchdogSeemFrozen(t *testing.T) {
+	p := newPair(t)
+	a := p.node("a", "--ttl=60s", "--check-time=60s", "--check", "[ ! -e thawed ] || echo checked")
+	a.prints("msg=leading")
+	a.freeze()
+	time.Sleep(6 * time.Second)
+	a.signal(syscall.SIGCONT)
+	p.touch("thawed")
+	a.prints("(?s)(text=checked.*){2}|killing the watchdog")
+	neverPrinted(t, a, "killing the watchdog")
+}

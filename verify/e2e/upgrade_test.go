@@ -93,6 +93,9 @@ func TestARollingUpgradeAcrossAChangeOfFormat(t *testing.T) {
 	before := put("before")
 	c.tenure("backup", filepath.Join(c.dir, "unread")).fails("the backup is at " + later)
 	start(t, exec.Command(nextBuild, "restore", earlier, "--old-servers-stopped", "--data-dir", filepath.Join(c.dir, "restored"))).succeeds()
+	between := filepath.Join(c.dir, "between")
+	start(t, exec.Command(nextBuild, "backup", between, "--servers", s1.address())).succeeds()
+	start(t, exec.Command(nextBuild, "restore", between, "--old-servers-stopped", "--data-dir", between+".restored")).succeeds()
 	s3.build = thisBuild
 	s3.wipe()
 	c.settles(c.servers...)

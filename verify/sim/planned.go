@@ -140,6 +140,8 @@ func (t *trial) bringBackAbandoned() {
 		second.Kill()
 		t.Run(3*t.ttl + returnTime)
 		t.requireUnled(time.Second, "an earlier failover gave up") // A rebuilt replica beside an old reading would look the same.
+		t.ask(&pb.DrainRequest{Node: first.Name})
+		t.requireUnled(time.Second, "an earlier failover gave up") // A drain does not say which it is.
 		first.Gone = true
 		first.Kill()
 	}

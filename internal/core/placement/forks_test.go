@@ -335,6 +335,23 @@ func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
 	}
 }
 
+func TestAHolderThatCrashedIsChosenOnceItsHeirHasFailed(t *testing.T) {
+	paused, bounded := held(t), bounded(t)
+	paused.pause()
+	paused.proveDead("n1")
+	paused.moveAccepting("n2", true)
+	paused.apply(pb.CallOf(&pb.ResumeRequest{Prefix: "a"}))
+	bounded.answer(2*time.Second, 1000)
+	bounded.proveDead("n1")
+	bounded.moveAccepting("n2", true)
+	for _, f := range []*fleet{paused, bounded} {
+		f.goesTo("n2", time.Second, mute, 800, 700)
+		f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+		f.restart("n1")
+		f.goesTo("n1", 10*time.Second, 1000, declines, 700)
+	}
+}
+
 func TestAnAcceptedLossGoesToTheReplicaThatIsSureOfTheMost(t *testing.T) {
 	f := failedOver(t)
 	f.restart("n1")

@@ -100,6 +100,30 @@ def positions_that_overtake() -> None:
     turns.note(708, 800)
     assert turns.had_since(0) == 707.5 and turns.had_since(708) == 800
 
+    replica, clock = positions.Positions(lambda _: 1, mock.Mock()), [0.0]
+    mock.patch.object(positions, "now", lambda: clock[0]).start()
+
+    def begin(shard: str) -> positions.Reading:
+        replica.ask(shard, 1)
+        reading = replica._waiting.popleft()
+        reading.began, reading.canvass = clock[0], replica._asked.pop(shard)
+        return reading
+
+    def first_is_declined() -> bool:
+        replica.ask("first", 1)
+        return "first" in replica._bids
+
+    begin("first")
+    ahead = begin("a")
+    for shard in "ba" * 50:
+        behind = begin(shard)
+        clock[0] += 7
+        replica._finish(ahead, {"position": 1}, ahead.began, clock[0])
+        ahead = behind
+        assert not first_is_declined(), clock
+    clock[0] += positions.HUNG_AFTER
+    assert first_is_declined()
+
 
 def slow_last_position() -> None:
     """It outlasts close's timeout, and the other shard is released meanwhile."""

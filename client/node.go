@@ -16,6 +16,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
 )
 
@@ -24,17 +25,19 @@ import (
 // It has no loop of its own. Whichever goroutine has news (a caller, a session or the timer) takes
 // the lock, tells the deciding core, and carries out the effects, none of which blocks.
 type Node struct {
-	cfg         Config
-	incarnation holder.Incarnation // Set before joined is closed.
-	joined      chan struct{}
-	life        context.Context // Ends with the Node, and with the same cause.
-	end         context.CancelCauseFunc
-	file        *stateFile
-	stamps      *stampFile
-	readings    readings
-	crowd       crowd
-	reshaped    mailbox.Bell   // Rung when servers has changed.
-	coroner     sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
+	cfg          Config
+	incarnation  holder.Incarnation // Set before joined is closed.
+	joined       chan struct{}
+	life         context.Context // Ends with the Node, and with the same cause.
+	end          context.CancelCauseFunc
+	lastMoment   context.Context // Ends when Close has no more time for last positions.
+	atLastMoment context.CancelFunc
+	file         *stateFile
+	stamps       *stampFile
+	readings     readings
+	crowd        crowd
+	reshaped     mailbox.Bell   // Rung when servers has changed.
+	coroner      sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
 
 	kept    atomic.Int64 // The deadline of the Leases that share one.
 	strayed atomic.Bool  // Held has ended one of them.
@@ -128,6 +131,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{}, quorums: map[string]chan struct{}{},
 	}
 	n.life, n.end = context.WithCancelCause(context.Background())
+	n.lastMoment, n.atLastMoment = context.WithCancel(context.Background())
 	n.step(func(Instant) { n.timer = time.AfterFunc(time.Hour, n.tick) })
 
 	select {
@@ -187,6 +191,9 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // An OnLease that does not return keeps its own shard held. It may be waiting for this very call, so after the margin and a ttl
 // Close fails, and the closing goes on without it until ctx ends. To leave from within OnLease at no such cost, use `go n.Close(ctx)`.
 func (n *Node) Close(ctx context.Context) error {
+	if deadline, ok := ctx.Deadline(); ok { // Some of the time is left for the releases, those that have begun already included.
+		time.AfterFunc(max(time.Until(deadline)/2, time.Until(deadline)-timing.LastMoment), n.atLastMoment)
+	}
 	unanswered := n.handOver(ctx)
 	var stopping []*Lease
 	var handlers []chan struct{}

@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"tenure/internal/core/holder"
-	"tenure/internal/core/timing"
 )
 
 // A Position says how far a replica has got. The highest Epoch is the furthest, and then the highest Offset. Both cover all
@@ -78,17 +76,15 @@ func (n *Node) bid(ctx context.Context, shard string) {
 }
 
 // tellLastPositions takes leases whose holders have stopped, and that are about to be released by plan. The node may be gone before
-// it could be canvassed. If ctx has a deadline, this leaves some of the time for the releases. For a position that has not been read
-// by then the cluster is told so, and gives the shard to no replica that may be behind.
+// it could be canvassed. For a position that has not been read by the last moment of Close the cluster is told so, and gives
+// the shard to no replica that may be behind.
 func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 	if !n.cfg.positions() {
 		return
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/2, timing.LastMoment)))
-		defer cancel()
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.lastMoment, cancel)()
 	var reading []<-chan struct{}
 	n.stepWithOthers(func(Instant) {
 		for _, token := range tokens {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -184,5 +185,29 @@ func TestAReleaseForADrainIsRecordedAsAHandoverThoughItGivesNoReason(t *testing.
 	check(t, err)
 	if len(ends.Failovers) != 1 || ends.Failovers[0].Cause != pb.Failover_HANDED_OVER {
 		t.Error(ends)
+	}
+}
+
+func TestCloseHurriesAReleaseThatHasBegun(t *testing.T) {
+	var told bids
+	reading := make(chan struct{})
+	primary := loneCluster(t).join(t, client.Config{
+		Name: "primary", TTL: time.Minute, Margin: time.Millisecond, Tuning: client.Tuning{Observer: &told},
+		Progress: func(ctx context.Context, _ string) (client.Position, error) {
+			close(reading)
+			<-ctx.Done()
+			return client.Position{}, ctx.Err()
+		},
+		OnLease: func(lease *client.Lease) { _ = lease.ReleaseAs(context.Background(), client.Planned) },
+	})
+	_, _ = primary.Acquire(t.Context(), "slow") // It may have been released already.
+	<-reading
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	_ = primary.Close(ctx)
+	told.mu.Lock()
+	defer told.mu.Unlock()
+	if !slices.ContainsFunc(told.made, (*pb.BidRequest_Bid).GetUnread) {
+		t.Errorf("the bids were %v", told.made)
 	}
 }

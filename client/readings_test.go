@@ -49,6 +49,7 @@ func lonelyNode(t *testing.T) (n *Node, read, givenUp *atomic.Int32) {
 	}
 	n = &Node{cfg: cfg, core: core, sessions: map[holder.SessionID]*session{}, timer: time.NewTimer(time.Hour)}
 	n.life, n.end = context.WithCancelCause(t.Context())
+	n.lastMoment = t.Context()
 	return n, read, givenUp
 }
 

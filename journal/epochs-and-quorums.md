@@ -49,7 +49,7 @@ These were put aside for the speed of a failover, on the same prototypes:
 - **A quorum is a wish in the leader's memory until it is logged with a reading that was asked for after the call.** A reading that was dated when it was logged lets a member restart in between (`DatedWhenLogged`). An election drops the wish, and the caller repeats it. Removing a quorum needs no reading.
 - **What the log must know of a choice travels in the grant's own command.** Doubts went ahead of the grant in a separate entry, and an election between the two was a source of bugs. A plain grant with epochs logs nothing more than before.
 - **A reading that cannot be compared is a decline, unless most are such.** Then it is more likely the cluster that lacks the history, and the one replica that fits is the empty one.
-- **A replica that has had its tries is passed over only within a bound.** The tokens that its failed promotions stored do not count as a lead over the others. Only the leader's memory knows where it stood before those, so after an election the shard can wait where it need not.
+- **A replica that has had its tries is passed over only within a bound.** The epochs of its failed promotions do not count as a lead over the others, and its offset does. Only the leader's memory knows where it stood before those, so after an election the shard can wait where it need not.
 - **A bare known position lapses when the next holder leads,** since bare numbers may start again at a promotion. With epochs, ordered numbers or a `max_lag` it never does.
 - **A reading from a holder that is about to yield becomes known only if it then yields by plan.** If it dies first, that is a failure, and `max_lag` or the quorum decides.
 - **A last reading that fails makes the shard wait for that node.** Before, a release ended the state of being unmeasured, and a `max_lag` could be exceeded.
@@ -74,3 +74,16 @@ It has no timing, so drains and moves appear only as planned stops. The migratio
 
 - I let the token of a replica that had had its tries switch a marked shard to epochs. That same token was then discounted as a failed promotion's, and a marked fork with no token won.
   The exhaustive search was too shallow to see it. A run of 31 steps among 8,000 random ones did. Only a willing replica's token now counts.
+
+A model that had written none of the code then tried to lose writes on the real programs, and did within ten minutes. Each case lay outside what the model of the rule could do.
+
+| what I had assumed | what happened | the rule now |
+|---|---|---|
+| a holder's reading covers all that it has confirmed | Its database crashed, lost its tail, and was back before `hold` gave up. Its own short reading cleared its restart, and it elected a laggard under 2 of 3. | A holder that has restarted under its lease vouches for nothing: no final position, no new quorum, no end of a restart. |
+| a demotion that restarts a database loses nothing | After an outage of Tenure the lease resumed, and `hold` promoted a database that had lost its tail. | `hold` gives that lease up, and the replicas are compared. |
+| a shard with no last token has had no holder | One that was vacant in the upgrade had kept none, so its dead primary was not marked, and its fork later won. | The upgrade gives each vacant shard the revision as its last token. |
+| a shard with no record is new, and may take up epochs at once | Its old primary still gave bare numbers, returned, and was passed over as a decline. | Unless the grant is the first, or all are known to give epochs, the winner must have the last holder's token. |
+| a promotion that fails has taken no writes | A hook opened the database and failed in a later step. | Its offset counts. So with no bound, a replica that always stores its token and fails keeps the shard until it is stopped. Only a pause still discounts the offset. |
+| setting a quorum again is harmless | `hold` does so at each promotion, which logged a position that no standby had yet. If the holder then died, the shard waited. | The same quorum is logged with no reading. |
+
+One wait stays by design. Under 2 of 3 with one member dead, a second that stores its token and keeps failing cannot vote for the third: it may have confirmed writes with the one that is missing.

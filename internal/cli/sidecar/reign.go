@@ -81,6 +81,7 @@ func (r *reign) run() error {
 	}
 	if why == nil {
 		db.log().Info("leading")
+		k.instance.wasRead(db.presentInstance())
 		monitored, killMonitor := db.startMonitor(lease)
 		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
 		k.ledUnder = lease.Token()
@@ -95,14 +96,13 @@ func (r *reign) run() error {
 	return why
 }
 
-// noteRestart follows run. The hooks may have restarted the database in good order, and that is no reason to withhold its last
-// position or to refuse a lease that resumes.
+// noteRestart follows run. The hooks may have restarted the database in good order, and the cluster should hear of that before
+// the last position. A lease that resumes is then given up, since the database may lack writes that a standby has.
 func (r *reign) noteRestart() {
 	k := r.keeper
 	if len(r.sound.get()) == 0 || r.died || k.inDoubt() || r.db.Position == "" || r.db.findPids(context.Background()) != nil {
 		return
 	}
-	k.instance.wasRead(r.db.presentInstance())
 	_ = k.noteInstance(r.lease.Context()) // If this fails, the next reading tries again.
 }
 

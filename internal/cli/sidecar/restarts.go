@@ -36,7 +36,7 @@ type instances struct {
 	telling sync.Mutex // It is held while the cluster is told of a restart, so that this is done once.
 
 	mu sync.Mutex
-	// told is the instance that the cluster has heard of, and read is the one that last gave a position as a standby.
+	// told is the instance that the cluster has heard of, and read is the one that last gave a position as a standby, or began to lead.
 	told, read instance
 }
 

@@ -20,10 +20,19 @@ type lastKnown struct {
 	set, overruled   bool
 }
 
-// NoteUpgrade takes the entry that raises the cluster's version.
-func (t *Table) NoteUpgrade() {
+// NoteUpgrade takes the entry that raises the cluster to a version.
+func (t *Table) NoteUpgrade(to uint32) {
 	if t.rules < wire.RulesOf9 && len(t.nodeIDs) > 0 {
 		t.editOrders().Upgraded = true
+	}
+	if t.rules >= wire.RulesOf10 || to < wire.RulesOf10 {
+		return
+	}
+	// A vacant shard has kept no last token, and its next grant would pass for its first. The revision is no lower than any that it has had.
+	for id := ShardID(1); id <= t.LastShard(); id++ {
+		if s := t.Shard(id); s.Token == 0 && !s.unused() {
+			t.editShard(id).incarnation = Incarnation(t.Revision())
+		}
 	}
 }
 

@@ -353,7 +353,7 @@ func (s *Shard) unused() bool {
 // Vacant reports whether the shard is waiting for a holder.
 func (s *Shard) Vacant() bool { return s.Token == 0 && len(s.Candidates) > 0 && !s.Retired }
 
-// LastToken is that of the shard's lease, or of its last. It is zero if the table has had the shard only since, or that ended before version 10.
+// LastToken is that of the shard's lease, or of its last. It is zero if the table has had the shard only since. See also NoteUpgrade.
 func (s *Shard) LastToken() Token { return cmp.Or(s.Token, Token(s.incarnation)) }
 
 // Revoked reports whether the shard's lease is being waited out.

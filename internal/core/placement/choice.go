@@ -184,11 +184,11 @@ func (c *Chooser) choiceFor(now mono.Instant, v *vacancy, s *lease.Shard, b *bid
 		return nil
 	}
 	all := c.ballotOf(now, v, v.bids, b)
-	choice, needed := all.ChoiceOf(all.of(b.node), heir, c.allGiveEpochs(s))
+	first := all.Fresh && s.Ending == lease.Unknown && c.office.FirstRevision() == 0 && record.Kind == succession.None && c.office.HasEpochs()
+	choice, needed := all.ChoiceOf(all.of(b.node), heir, first, c.allGiveEpochs(s))
 	if !needed {
 		return nil
 	}
-	choice.First = all.Fresh && s.Ending == lease.Unknown && c.office.FirstRevision() == 0 && record.Kind == succession.None && c.office.HasEpochs()
 	return lease.EncodeChoice(s.Name, choice)
 }
 

@@ -247,5 +247,5 @@ func describePosition(p succession.Position) string {
 
 func (t *trouble) String() string {
 	return fmt.Sprintf("it keeps changing hands: its holders have given it up or lost it %d times in a row; see their logs. "+
-		"A replica that is behind gets it only within a max_lag, under a quorum, or by `tenure lease move --accept-loss`", t.total)
+		"A replica that is behind gets it only within a max_lag, with a quorum of the others, or by `tenure lease move --accept-loss`", t.total)
 }

@@ -427,10 +427,12 @@ func TestAReplicaThatHasHadItsTriesKeepsItsWrites(t *testing.T) {
 	}
 }
 
-func TestTheTokensOfFailedPromotionsKeepNobodyOut(t *testing.T) {
-	for n3, want := range map[uint64]string{8: "n2", 9: "n3"} {
+// What a failed promotion wrote may be more than its token, so a bound must allow for that. Its epoch is no obstacle.
+func TestTheTokensOfFailedPromotionsKeepNobodyOutUnderAMaxLag(t *testing.T) {
+	for want, lag := range map[string]*uint64{"n2": nil, "n3": new(uint64(10))} {
+		const n3 = 9
 		f := paired(t)
-		f.stand(&pb.Candidacy{Shard: "a", Priority: 1}, "n2")
+		f.stand(&pb.Candidacy{Shard: "a", Priority: 1, MaxLag: lag}, "n2")
 		f.proveDead("n1")
 		holder, at := "", uint64(9)
 		for end := f.now.Add(time.Minute); f.now < end && holder != "n3"; f.run(tick) {
@@ -446,7 +448,7 @@ func TestTheTokensOfFailedPromotionsKeepNobodyOut(t *testing.T) {
 			}
 		}
 		if holder != want {
-			t.Errorf("with n3 at %d, the last to be tried is %s", n3, holder)
+			t.Errorf("the last to be tried is %s, want %s", holder, want)
 		}
 	}
 }
@@ -478,4 +480,28 @@ func TestAHolderThatCannotFinishSteppingDownCountsAsUnled(t *testing.T) {
 	if f.chooser.Progress(f.now).Unled != 1 {
 		t.Error(f.explain())
 	}
+}
+
+func TestAShardThatIsVacantInAnUpgradeMarksItsLastHolder(t *testing.T) {
+	f := newFleet(t)
+	f.office.GoBy(wire.RulesOf9)
+	f.acquire("n1", "a")
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
+	f.proveDead("n1")
+	f.office.NoteUpgrade(wire.RulesOf10)
+	f.office.GoBy(wire.Rules)
+	f.office.Shard(f.office.ShardNamed("a")).Ending = lease.Unknown // As after a restart of the servers.
+	f.elect()
+	if f.goesTo("n2", 20*time.Second, mute, 5, 4); !f.marked("n1") {
+		t.Error(f.explain())
+	}
+}
+
+func TestEpochsDoNotTakeOverFromAHolderThatStoredNoToken(t *testing.T) {
+	f := held(t)
+	f.epochs = map[string]uint64{"n2": 0, "n3": 0}
+	f.failOver().restart("n1")
+	f.apply(pb.CallOf(&pb.RebuiltRequest{Node: "n1", IfNoneSince: new(f.office.Revision())}))
+	f.proveDead("n2")
+	f.goesTo("n1", 10*time.Second, 60, mute, 50)
 }

@@ -63,7 +63,8 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 // ask puts the questions that a led shard has, and reports whether there are any.
 func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
 	s, record := c.office.Shard(id), c.office.Record(id)
-	holder := c.measuredByLag(id) || c.wishOf(now, id) != nil || record.Quorum.Set() && c.needsFreshReading(s, record)
+	w := c.wishOf(now, id)
+	holder := c.measuredByLag(id) || w != nil && record.NeedsReading(w.quorum) || record.Quorum.Set() && c.needsFreshReading(s, record)
 	standbys := c.askStandbys(now, id, s, record)
 	if !holder && !standbys {
 		return false
@@ -85,9 +86,9 @@ func (c *Chooser) measuredByLag(id lease.ShardID) bool {
 	return c.office.MaxLag(id) != nil && !c.office.Record(id).Quorum.Set()
 }
 
-// needsFreshReading reports whether a member of the quorum has restarted since the known position was read.
+// needsFreshReading reports whether a member of the quorum has restarted since the known position was read, and the holder can mend that.
 func (c *Chooser) needsFreshReading(s *lease.Shard, record *succession.Record) bool {
-	return slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool {
+	return record.Intact(c.office.Node(s.Holder).Name, uint64(s.Token)) && slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool {
 		n := c.office.Node(each.Node)
 		return c.office.RestartedSinceRead(record, n) && record.Quorum.Has(n.Name)
 	})

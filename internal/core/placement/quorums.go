@@ -72,8 +72,9 @@ func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, 
 	}
 	for i, id := range o.shards {
 		c.wishes[id] = wishes[i]
-		if !wishes[i].quorum.Set() { // To claim nothing takes no position.
-			c.log(id, wishes[i].token, wire.Reported_Shard_MEASURED, succession.Reading{}).IfNoneSince = &o.date
+		if w := wishes[i]; !c.office.Record(id).NeedsReading(w.quorum) {
+			news := c.log(id, w.token, wire.Reported_Shard_MEASURED, succession.Reading{})
+			news.Quorum, news.IfNoneSince = lease.DescribeQuorum(w.quorum), &o.date
 		}
 	}
 	c.office.Report(c.news) // Even if it is empty: it takes the revision past that of any reading which is under way.
@@ -126,10 +127,13 @@ func (c *Chooser) pursue(now mono.Instant, o *order) *pb.Refusal {
 func (c *Chooser) takeWish(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid, reading succession.Reading) *wish {
 	w, s := c.wishOf(now, id), c.office.Shard(id)
 	switch {
-	case w == nil, !w.quorum.Set(), answer.Decline, answer.Following, answer.Last:
+	case w == nil, !c.office.Record(id).NeedsReading(w.quorum), answer.Decline, answer.Following, answer.Last:
 	case reading.Kind < succession.Ordered:
 		w.refusal = pb.Refuse(pb.Reason_INVALID, "the holder of shard %s gives no epoch, and a quorum needs one; "+
 			"have its nodes give an epoch, or say that their numbers are ordered", s.Name)
+	case !c.office.Record(id).Intact(c.office.Node(s.Holder).Name, uint64(s.Token)):
+		w.refusal = pb.Refuse(pb.Reason_CONFLICT, "the holder of shard %s has restarted since its lease began, and may lack writes that it has confirmed; "+
+			"move the shard, and try again", s.Name)
 	case answer.CanvassedAt <= w.after:
 		if w.asked {
 			c.ask(now, id)

@@ -203,3 +203,28 @@ func TestAHolderUnderAQuorumIsNotProbedForAMaxLag(t *testing.T) {
 	f.proveDead("n1")
 	f.goesTo("n2", time.Second, mute, 20, 19)
 }
+
+func TestAHolderThatHasRestartedVouchesForNothing(t *testing.T) {
+	f := synchronous(t)
+	f.apply(pb.CallOf(&pb.StandRequest{Node: "n1", Incarnation: f.incarnation("n1"), Restarted: []string{"a"}}))
+	f.answer(3*probeEvery, 15)
+	if refusal := f.set(f.quorumOf(3, "n1", "n2", "n3"), 15); refusal.GetReason() != pb.Reason_CONFLICT {
+		t.Errorf("a new quorum is answered with %v", refusal)
+	}
+	f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN)
+	f.waits("n2", 20*time.Second, 15, mute, 20)
+	f.goesTo("n2", 5*time.Second, 15, 50, 20)
+}
+
+func TestTheSameQuorumAgainRaisesNoKnownPosition(t *testing.T) {
+	f := synchronous(t)
+	late := f.quorumOf(3, "n1", "n2", "n3")
+	if refusal := f.set(f.quorumOf(2, "n1", "n2", "n3"), 30); refusal != nil {
+		t.Fatal(refusal)
+	}
+	if refusal := f.set(late, 30); refusal.GetReason() != pb.Reason_TOO_OLD {
+		t.Errorf("an earlier call is answered with %v", refusal)
+	}
+	f.proveDead("n1")
+	f.goesTo("n3", time.Second, mute, 19, 20)
+}

@@ -198,7 +198,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 			m.Leases.FinishAcceptance()
 		}
 		if step.Kind == wire.Step_UPGRADE && m.Members.Version() == step.Version {
-			m.Leases.NoteUpgrade()
+			m.Leases.NoteUpgrade(step.Version)
 		}
 		return nil, nil
 	}

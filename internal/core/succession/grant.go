@@ -13,10 +13,10 @@ type Choice struct {
 	MaxLag *uint64
 }
 
-// ChoiceOf returns the Choice of a winner or an heir, and whether the log needs it. allPaired says that every replica of the shard,
-// live or not, is known to give epochs.
-func (v *Vacancy) ChoiceOf(o *Offer, heir, allPaired bool) (c Choice, needed bool) {
-	c = Choice{Reading: Reading{o.Position, v.kindAfter(o, heir, allPaired)}, Parted: v.Sure(o).Offset}
+// ChoiceOf returns the Choice of a winner or an heir, and whether the log needs it. first is the Choice's First, and allPaired
+// says that every replica of the shard, live or not, is known to give epochs.
+func (v *Vacancy) ChoiceOf(o *Offer, heir, first, allPaired bool) (c Choice, needed bool) {
+	c = Choice{Reading: Reading{o.Position, v.kindAfter(o, heir, first || allPaired)}, Parted: v.Sure(o).Offset, First: first}
 	if o.Epoch > v.Ceiling {
 		c.Position = Position{} // The shard's tokens may never reach that epoch.
 	}
@@ -34,11 +34,11 @@ func (v *Vacancy) ChoiceOf(o *Offer, heir, allPaired bool) (c Choice, needed boo
 	return c, heir || c.Kind != v.Kind || c.Kind == Bare || c.MaxLag != nil || v.Unmeasured != "" || len(v.Marks) > 0
 }
 
-func (v *Vacancy) kindAfter(o *Offer, heir, allPaired bool) Kind {
+func (v *Vacancy) kindAfter(o *Offer, heir, maySwitch bool) Kind {
 	switch {
 	case v.Kind == Paired && heir:
 		return o.Kind
-	case v.byEpochs() && (v.Kind == Paired || v.Kind == None || allPaired):
+	case v.byEpochs() && (v.Kind == Paired || maySwitch || v.Kind == None && o.Epoch == v.Ceiling): // The last holder stored its token.
 		return Paired
 	case v.Quorum.Set() && v.fits(o):
 		return Ordered

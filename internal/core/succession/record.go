@@ -105,9 +105,10 @@ type Measurement struct {
 // Measured is lines 3 and 5, at a revision.
 func (r *Record) Measured(holder string, token uint64, m Measurement, revision uint64) {
 	p, ok := r.Own(m.Reading, token)
-	if q := m.Quorum; q != nil && r.QuorumSetAt <= m.IfNoneSince && (!q.Set() || ok && CanVouch(m.Reading, token)) {
+	vouches := ok && r.Intact(holder, token) && CanVouch(m.Reading, token)
+	if q := m.Quorum; q != nil && r.QuorumSetAt <= m.IfNoneSince && (vouches || !r.NeedsReading(*q)) {
 		r.Quorum, r.QuorumSetAt = *q, revision
-		if q.Set() && r.Kind != Paired { // Every winner must now reach this reading, so no earlier fork can matter.
+		if q.Set() && vouches && r.Kind != Paired { // Every winner must now reach this reading, so no earlier fork can matter.
 			r.Kind, r.Known, r.Marks, r.MarkedAt = m.Kind, p, nil, 0
 		}
 	}
@@ -127,11 +128,19 @@ func (r *Record) Measured(holder string, token uint64, m Measurement, revision u
 	if r.Bounded {
 		r.MaxLag = *m.MaxLag
 	}
-	if r.Quorum.Set() {
+	if r.Quorum.Set() && vouches {
 		r.ReadAt = max(r.ReadAt, m.ReadAt)
 		r.Restarts = slices.DeleteFunc(slices.Clone(r.Restarts), func(e Restart) bool { return e.Revision <= r.ReadAt })
 	}
 }
+
+// Intact reports whether a holder is sure to have all that it has confirmed. One whose replica has restarted under its lease may have
+// lost some of that, so its position cannot say where the confirmed writes end.
+func (r *Record) Intact(holder string, token uint64) bool { return !r.RestartedSince(holder, token) }
+
+// NeedsReading reports whether a quorum claims anything new. A reading that is not needed may have writes that no other replica has
+// yet, and the shard would wait for those if the holder died.
+func (r *Record) NeedsReading(q Quorum) bool { return q.Set() && !q.Equal(r.Quorum) }
 
 // CanVouch reports whether a holder's reading can go with a quorum. A bare number could not show that a member's writes are the shard's.
 func CanVouch(reading Reading, token uint64) bool {
@@ -163,8 +172,7 @@ func (r *Record) Stopped(holder string, token uint64, reading Reading, late bool
 	}
 	r.raise(p)
 	r.raise(r.Leaving)
-	// A demotion that has cost the replica data leaves it unable to say what was the last write.
-	r.Final = r.Final || p.Offset >= r.Known.Offset && !r.RestartedSince(holder, token)
+	r.Final = r.Final || p.Offset >= r.Known.Offset && r.Intact(holder, token)
 	r.Unmeasured = ""
 }
 

@@ -7,7 +7,7 @@ type Offer struct {
 	Node string
 	Reading
 	Role Role
-	// Had is where the replica stood before it stored the tokens of promotions that then failed, if it has. It took no writes under those.
+	// Had is where the replica stood before it stored the tokens of promotions that then failed, if it has.
 	Had *Position
 	// Restarted says that the replica may have lost data since the known position was read.
 	Restarted bool
@@ -120,8 +120,10 @@ func (v *Vacancy) rivalAhead(o *Offer) *Offer {
 		}
 		claim := v.claim(rival.Position)
 		switch {
-		case rival.Role != Willing && rival.Had != nil:
+		case rival.Role == Excluded && rival.Had != nil: // A move's target must not keep a paused shard from its holder.
 			claim = v.claim(*rival.Had)
+		case rival.Role == Spent && rival.Had != nil: // It may have taken writes before it failed, so its offset counts, and only its tokens do not.
+			claim = v.claim(Position{rival.Had.Epoch, rival.Offset})
 		case whole && v.Sure(rival).Offset < v.Known.Offset: // The last holder wrote beyond its mark, so what it has beyond that holder was given up.
 			claim = v.Sure(rival)
 		}

@@ -107,9 +107,8 @@ func (s *Setting) grant(before *World, v *succession.Vacancy, o *succession.Offe
 	w.token++
 	w.holder = int8(r)
 	g := succession.Grant{Winner: o.Node, Token: uint64(w.token), Accepted: accepted, Replicas: names[:]}
-	if choice, needed := v.ChoiceOf(o, accepted, w.tells == everybody); needed {
+	if choice, needed := v.ChoiceOf(o, accepted, before.token == 0, w.tells == everybody); needed {
 		g.Choice, g.Chosen = choice, true
-		g.First = before.token == 0
 	}
 	s.granted(&w.record, g)
 	if w.record.Kind == succession.Paired && before.record.Kind != succession.Paired {

@@ -75,7 +75,8 @@ func (o *Office) keepsName(now mono.Instant, n *Node) bool {
 	case n.suspected() && o.warning[n.Name] == 0: // Otherwise it has been heard, and is about to be cleared.
 		return false
 	}
-	return o.heardThrough(now, n) <= n.heard.Add(n.patience())
+	// Without a warning, the next leader could renew for a holder while the registration lies in a log that is yet to come back (interim.go).
+	return o.heardThrough(now, n) <= n.heard.Add(n.patience()) || n.usable > 0 && !o.forewarn(n)
 }
 
 // Contested reports whether a registration must wait for the name's current process. A copy of one that has taken effect need not.

@@ -272,14 +272,28 @@ func (r *run) requireHolders() {
 // ifAwaitingReturn calls back if the leader says that it keeps the shard vacant for a candidate that may be coming back. That is promised to
 // take up to returnWait more. The trials of choosing.go check that it is not done when nobody else has been away.
 func (r *run) ifAwaitingReturn(shard string, then func()) {
-	if leader := r.Leader(); leader != nil {
+	if leader, asked := r.Leader(), r.Spec().Revision(); leader != nil {
 		leader.Call(pb.CallOf(&pb.GetLeaseRequest{Shard: shard}), func(a *pb.Answer) {
 			r.Logf("", "%s is unled: %s", shard, a.GetLease().GetWhyUnled())
 			if strings.Contains(a.GetLease().GetWhyUnled(), "coming back") {
 				then()
 			}
+			if strings.Contains(a.GetLease().GetWhyUnled(), "to catch up with position") && !r.positioned(shard) {
+				leader.Call(pb.CallOf(&pb.AcceptShardLossRequest{Shards: []string{shard}, IfNoneSince: &asked}), func(*pb.Answer) {})
+			}
 		})
 	}
+}
+
+// positioned reports whether any node that could lead the shard gives positions. Otherwise none can reach a known position, and
+// the operator has to accept the loss.
+func (r *run) positioned(shard string) bool {
+	for i, n := range r.fleet {
+		if n.Up() && n.Positions && slices.ContainsFunc(r.stands[i], func(c *pb.Candidacy) bool { return c.Shard == shard && !c.Unfit }) {
+			return true
+		}
+	}
+	return false
 }
 
 // requireSteadiness brings back the servers that were removed, some of which have not heard. First it

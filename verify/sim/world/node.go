@@ -23,6 +23,8 @@ type Node struct {
 	Machine
 	// Application, if set, answers canvasses and yields in place of the world.
 	Application Application
+	// Positions says that it gives any.
+	Positions bool
 
 	holder   *holder.Node // Nil once it has ended.
 	sessions map[holder.SessionID]*session
@@ -49,6 +51,7 @@ type Application interface {
 func (w *World) StartNode(cfg holder.Config, drift int64) *Node {
 	n := &Node{Machine: w.newMachine(cfg.Name), sessions: map[holder.SessionID]*session{}, number: int32(len(w.Nodes)), known: cfg.Known, askedAt: map[string]Time{}}
 	n.windows = map[holder.SessionID]int{}
+	n.Positions = cfg.Positions
 	cfg.MinTTL = MinTTL
 	n.SetDrift(drift)
 	n.logf("starts")

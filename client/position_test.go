@@ -190,17 +190,25 @@ func TestAReleaseForADrainIsRecordedAsAHandoverThoughItGivesNoReason(t *testing.
 
 func TestCloseHurriesAReleaseThatHasBegun(t *testing.T) {
 	var told bids
+	var led atomic.Bool
+	var once sync.Once
 	reading := make(chan struct{})
 	primary := loneCluster(t).join(t, client.Config{
 		Name: "primary", TTL: time.Minute, Margin: time.Millisecond, Tuning: client.Tuning{Observer: &told},
 		Progress: func(ctx context.Context, _ string) (client.Position, error) {
-			close(reading)
+			if !led.Load() {
+				return client.Position{}, nil
+			}
+			once.Do(func() { close(reading) })
 			<-ctx.Done()
 			return client.Position{}, ctx.Err()
 		},
-		OnLease: func(lease *client.Lease) { _ = lease.ReleaseAs(context.Background(), client.Planned) },
+		OnLease: func(lease *client.Lease) {
+			led.Store(true)
+			_ = lease.ReleaseAs(context.Background(), client.Planned)
+		},
 	})
-	_, _ = primary.Acquire(t.Context(), "slow") // It may have been released already.
+	check(t, primary.Stand(patient(t), client.Candidacy{Shard: "slow"}))
 	<-reading
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()

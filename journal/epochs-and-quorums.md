@@ -85,5 +85,15 @@ A model that had written none of the code then tried to lose writes on the real 
 | a shard with no record is new, and may take up epochs at once | Its old primary still gave bare numbers, returned, and was passed over as a decline. | Unless the grant is the first, or all are known to give epochs, the winner must have the last holder's token. |
 | a promotion that fails has taken no writes | A hook opened the database and failed in a later step. | Its offset counts. So with no bound, a replica that always stores its token and fails keeps the shard until it is stopped. Only a pause still discounts the offset. |
 | setting a quorum again is harmless | `hold` does so at each promotion, which logged a position that no standby had yet. If the holder then died, the shard waited. | The same quorum is logged with no reading. |
+| a holder's restart matters only under a quorum | With bare numbers a lossy demotion still gave a final position, and a paused holder that came back empty under its lease needed no second. | The record keeps a holder's restart for every kind of position. |
+| a standby may always stop receiving for a vacancy | After a planned stop it then never reached the final position. | A canvass after a final position is not called a vacancy's, and its offers spare nobody a mark. |
+| an accepted loss of history leaves the records true | A final position from before the loss let one stale member win alone. | The acceptance ends every final position, as a restore does. |
+| a shard with no record has nothing to back up | Its primary was away at the first failover after a restore, and was not marked. | A backup names each holder that gives positions, and a standby that is forgotten is remembered. |
+| a policy makes old nodes fit for a quorum | They report no restarts, so an empty one was elected. | The holder must itself give an epoch, or say that it is ordered. |
+| only `Close` needs to hurry its last readings | `hold` had begun its releases before, exited after a ttl, and passed for dead. | `Close` hurries those too, and the shards wait. |
+
+Three cases became assumptions, since nothing tells them from sound runs. A foreign epoch fits once the shard's own tokens have passed it. A holder whose database is down after its demotion looks like one that has failed. And a backup cannot name a standby that joined after the last grant.
+
+The leader's memory of failed promotions ends with its term, which is a known issue. The known position's epoch could stand in for it under a `max_lag`, but a reign that was never measured would then pass for a failed promotion. That was not modelled, so it was not built.
 
 One wait stays by design. Under 2 of 3 with one member dead, a second that stores its token and keeps failing cannot vote for the third: it may have confirmed writes with the one that is missing.

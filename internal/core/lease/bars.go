@@ -90,6 +90,11 @@ func (t *Table) acceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 	} else {
 		t.revision = max(t.revision, Revision(m.Revision))
 	}
+	for id := ShardID(1); id <= t.LastShard() && t.rules >= wire.RulesOf10; id++ {
+		if t.Record(id).Final { // The lost history may have had later holders.
+			t.editRecord(id, func(r *stored) { r.Final = false })
+		}
+	}
 	if m.Embargo {
 		t.restored.beginEmbargo(now)
 	}

@@ -153,6 +153,9 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	}
 	t.touched[s.touched-1].Ended = s.Token
 	continuous := s.grantedTo(n) && s.Candidate(n.ID) != nil // Otherwise no end of a candidacy would clear it.
+	if stored := t.records.at(id); stored != nil && !stored.Intact(n.Name, uint64(s.Token)) {
+		continuous = false
+	}
 	if s.grantedTo(n) && s.request > n.SpentAcquire {
 		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
 		t.editNode(n).SpentAcquire = s.request

@@ -94,17 +94,19 @@ func decodeChoice(c *wire.Choice) succession.Choice {
 }
 
 // Outliving returns what a backup keeps of a shard's history, or nil. It takes the shard's stored records, of which the second may be empty.
-func Outliving(s *wire.Shard, h *wire.History) *wire.History {
+func Outliving(s *wire.Shard, h *wire.History, holderIsPositioned bool) *wire.History {
 	var r *stored
 	switch {
 	case h.Shard != "":
 		r = decodeRecord(h, func(name string) string { return name })
 	case s.Known != nil || s.Succession != nil:
 		r = migrate(s.Known, s.Succession, Token(s.Token), max(s.MovedAt, s.Token))
+	case holderIsPositioned:
+		r = &stored{}
 	default:
 		return nil
 	}
-	if r.Kind == succession.Bare && s.Holder != "" {
+	if r.Kind <= succession.Bare && s.Holder != "" { // It may be away at the next failover, and come back with a fork.
 		r.Remember(s.Holder)
 	}
 	r.Restore()

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -202,12 +203,13 @@ func (t *Table) follows(r *pb.FollowsRequest) *pb.Refusal {
 	return nil
 }
 
-// noteReplicaRestart takes a replica that may have lost data while its node ran on.
+// noteReplicaRestart takes a replica that may have lost data while its node ran on. A standby's restart matters only if the shard can have a quorum.
 func (t *Table) noteReplicaRestart(id ShardID, n *Node) {
-	if t.Record(id).Kind >= succession.Ordered {
+	s := t.Shard(id)
+	if t.Record(id).Kind >= succession.Ordered || cmp.Or(s.Holder, s.LastHolder) == n.ID {
 		t.editRecord(id, func(r *stored) { r.Restarted(n.Name, t.Revision()) })
 	}
-	if s := t.Shard(id); s.LastHolder == n.ID {
+	if s.LastHolder == n.ID {
 		s.Continuous = false
 	}
 	t.changes.Restarted = append(t.changes.Restarted, id)

@@ -9,6 +9,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 const gaveUp = " is the furthest ahead, but perhaps by writes that an earlier failover gave up"
@@ -427,26 +428,32 @@ func TestAReplicaThatHasHadItsTriesKeepsItsWrites(t *testing.T) {
 	}
 }
 
-// What a failed promotion wrote may be more than its token, so a bound must allow for that. Its epoch is no obstacle.
-func TestTheTokensOfFailedPromotionsKeepNobodyOutUnderAMaxLag(t *testing.T) {
-	for want, lag := range map[string]*uint64{"n2": nil, "n3": new(uint64(10))} {
-		const n3 = 9
-		f := paired(t)
-		f.stand(&pb.Candidacy{Shard: "a", Priority: 1, MaxLag: lag}, "n2")
-		f.proveDead("n1")
-		holder, at := "", uint64(9)
-		for end := f.now.Add(time.Minute); f.now < end && holder != "n3"; f.run(tick) {
-			f.send("n2", &pb.BidRequest_Bid{Position: at, Following: true})
-			f.send("n3", &pb.BidRequest_Bid{Position: n3, Following: true})
-			for _, node := range []string{"n2", "n3"} {
-				if f.permits("a", node) {
-					f.acquire(node, "a")
-					f.store(node)
-					f.releaseAs(pb.ReleaseRequest_NEVER_LED)
-					holder, at = node, at+1
+// failPromotionsOfN2 starts n2 and n3 level, and has each promotion store its token and fail. It returns the last node that was tried.
+func (f *fleet) failPromotionsOfN2(electsOnce bool) (holder string) {
+	for end, at := f.now.Add(time.Minute), uint64(9); f.now < end && holder != "n3"; f.run(tick) {
+		f.send("n2", &pb.BidRequest_Bid{Position: at, Following: true})
+		f.send("n3", &pb.BidRequest_Bid{Position: 9, Following: true})
+		for _, node := range []string{"n2", "n3"} {
+			if f.permits("a", node) {
+				f.acquire(node, "a")
+				f.store(node)
+				f.releaseAs(pb.ReleaseRequest_NEVER_LED)
+				if holder, at = node, at+1; electsOnce && at == 10 {
+					f.elect()
 				}
 			}
 		}
+	}
+	return holder
+}
+
+// What a failed promotion wrote may be more than its token, so a bound must allow for that. Its epoch is no obstacle.
+func TestTheTokensOfFailedPromotionsKeepNobodyOutUnderAMaxLag(t *testing.T) {
+	for want, lag := range map[string]*uint64{"n2": nil, "n3": new(uint64(10))} {
+		f := paired(t)
+		f.stand(&pb.Candidacy{Shard: "a", Priority: 1, MaxLag: lag}, "n2")
+		f.proveDead("n1")
+		holder := f.failPromotionsOfN2(false)
 		if holder != want {
 			t.Errorf("the last to be tried is %s, want %s", holder, want)
 		}
@@ -504,4 +511,67 @@ func TestEpochsDoNotTakeOverFromAHolderThatStoredNoToken(t *testing.T) {
 	f.apply(pb.CallOf(&pb.RebuiltRequest{Node: "n1", IfNoneSince: new(f.office.Revision())}))
 	f.proveDead("n2")
 	f.goesTo("n1", 10*time.Second, 60, mute, 50)
+}
+
+func (f *fleet) restartReplica(node string) {
+	f.apply(pb.CallOf(&pb.StandRequest{Node: node, Incarnation: f.incarnation(node), Restarted: []string{"a"}}))
+}
+
+func TestADemotionThatRestartsAReplicaLeavesNoFinalPosition(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f := held(t)
+		if f.proveDead("n3"); restarts {
+			f.restartReplica("n1")
+		}
+		f.stop(9)
+		if f.goesTo("n2", 10*time.Second, mute, 9, mute); f.marked("n3") != restarts {
+			t.Errorf("it has restarted: %v, and then %v", restarts, f.explain())
+		}
+	}
+}
+
+func TestAPausedHolderThatRestartsUnderItsLeaseWaitsForAStandby(t *testing.T) {
+	f := canvassed(t)
+	f.goesTo("n1", tick, 9, 8, 7)
+	f.pause()
+	f.proveDead("n3")
+	f.restartReplica("n1")
+	f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN)
+	f.waits("has restarted and may have lost writes", 30*time.Second, 0, declines, mute)
+	f.answer(10*time.Second, 0, 8, mute)
+	if heir := f.chooser.Heir(f.now, f.office.ShardNamed("a")); heir != "" {
+		t.Errorf("an accepted loss would go to %s, though the end of the pause would lose less", heir)
+	}
+}
+
+func TestStandbysGoOnReceivingUpToAFinalPosition(t *testing.T) {
+	for want, last := range [][]uint64{{9}, nil} {
+		f := held(t)
+		f.stop(last...)
+		f.notices = nil
+		if f.run(time.Second); len(f.notices) == 0 || int(f.notices[0].Vacant) != want {
+			t.Errorf("after the last positions %v the notices are %v", last, f.notices)
+		}
+	}
+}
+
+func TestNoPositionIsFinalOnceALossOfHistoryIsAccepted(t *testing.T) {
+	f := synchronous(t)
+	f.send("n1", &pb.BidRequest_Bid{Position: 20, CanvassedAt: f.explain().Token, Last: true})
+	f.commit()
+	f.releaseAs(pb.ReleaseRequest_PLANNED)
+	f.commit(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1 << 40, IfNoneSince: f.office.Revision()}}})
+	f.proveDead("n1")
+	f.proveDead("n2")
+	f.waits("its quorum needs", 20*time.Second, mute, mute, 20)
+}
+
+func TestTheTokensOfFailedPromotionsKeepNobodyOutAfterAnElection(t *testing.T) {
+	bug := known.Bug(t, "election-forgets-failed-tokens")
+	f := paired(t)
+	f.stand(&pb.Candidacy{Shard: "a", Priority: 1, MaxLag: new(uint64(10))}, "n2")
+	f.proveDead("n1")
+	if f.failPromotionsOfN2(true) != "n3" {
+		bug.Errorf("n3 is never tried: %v", f.explain())
+	}
 }

@@ -117,6 +117,7 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	message := &pb.Notice{Yield: takeSome(&n.yield)}
 	sent := &notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
+	var catchingUp []string // A standby that is told of a vacancy may stop receiving, and would then never reach a final position.
 	for i, v := range c.vacanciesOf(sent.shards) {
 		b := v.bid(n.id)
 		if b == nil || !b.due {
@@ -130,13 +131,18 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		sent.open++
 		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
+			if c.office.Record(v.shard).Final {
+				catchingUp = append(catchingUp, v.name)
+				continue
+			}
 			message.Canvass = append(slices.Grow(message.Canvass, toCome), v.name)
 		case invited:
 			message.Invite = append(slices.Grow(message.Invite, toCome), v.name)
 		}
 	}
-	asks := len(message.Canvass)+len(message.Invite) > 0
 	message.Vacant = uint32(len(message.Canvass))
+	message.Canvass = append(message.Canvass, catchingUp...)
+	asks := len(message.Canvass)+len(message.Invite) > 0
 	c.AddCanvass(message, takeSome(&n.probe)) // They are paced by the clock, and take no room in the window.
 	if asks || len(message.Canvass) > 0 {
 		message.Revision = c.office.Revision()

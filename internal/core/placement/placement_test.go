@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -19,6 +20,7 @@ const tick = 5 * time.Millisecond
 
 // A fleet is the nodes n1 to n3 under one leader. They stay alive until they are silenced.
 type fleet struct {
+	notices []*pb.Notice // The first and the latest.
 	t       *testing.T
 	now     mono.Instant
 	office  *lease.Office
@@ -134,6 +136,7 @@ func (f *fleet) run(d time.Duration) {
 func (f *fleet) takeNotices() {
 	f.chooser.TakeNotices(f.now, func(id lease.NodeID, n *pb.Notice) {
 		name := f.office.Node(id).Name
+		f.notices = append(f.notices[:min(len(f.notices), 1)], proto.CloneOf(n))
 		for _, shard := range n.Canvass {
 			f.told = append(f.told, name+" canvass "+shard)
 			f.canvassedAt = n.Revision

@@ -128,9 +128,9 @@ func (c *Chooser) takeWish(now mono.Instant, id lease.ShardID, answer *pb.BidReq
 	w, s := c.wishOf(now, id), c.office.Shard(id)
 	switch {
 	case w == nil, !c.office.Record(id).NeedsReading(w.quorum), answer.Decline, answer.Following, answer.Last:
-	case reading.Kind < succession.Ordered:
+	case answer.Epoch == nil && !answer.Ordered: // A policy will not do: a node that knows of neither reports no restarts.
 		w.refusal = pb.Refuse(pb.Reason_INVALID, "the holder of shard %s gives no epoch, and a quorum needs one; "+
-			"have its nodes give an epoch, or say that their numbers are ordered", s.Name)
+			"have its nodes give an epoch, or have them say that their numbers are ordered", s.Name)
 	case !c.office.Record(id).Intact(c.office.Node(s.Holder).Name, uint64(s.Token)):
 		w.refusal = pb.Refuse(pb.Reason_CONFLICT, "the holder of shard %s has restarted since its lease began, and may lack writes that it has confirmed; "+
 			"move the shard, and try again", s.Name)

@@ -32,7 +32,9 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 			return err
 		}
 	}
+	positioned := map[string]bool{}
 	err := scan(r, nodePrefix, "", func(n *wire.Node) bool {
+		positioned[n.Name] = n.Positioned
 		return !n.Drained || keep([]byte(nodePrefix+n.Name), wire.Encode(&wire.Node{Name: n.Name, Zone: n.Zone, Drained: true, Deregistered: true}))
 	})
 	if err != nil || !more {
@@ -44,7 +46,7 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 		if bad = get(r, key, stored); bad != nil {
 			return false
 		}
-		history := lease.Outliving(s, stored)
+		history := lease.Outliving(s, stored, positioned[s.Holder])
 		return history == nil || keep(key, wire.Encode(history)) && keep([]byte(shardPrefix+s.Name), wire.Encode(&wire.Shard{Name: s.Name, Retired: s.Retired}))
 	})
 	return errors.Join(err, bad)

@@ -22,7 +22,7 @@ func (v *Vacancy) ChoiceOf(o *Offer, heir, first, allPaired bool) (c Choice, nee
 	}
 	if c.Kind == Bare {
 		c.Position = o.bare()
-		for i := range v.Offers {
+		for i := 0; i < len(v.Offers) && !v.Final; i++ { // After a final position the standbys go on receiving, so an offer covers nothing.
 			if other := &v.Offers[i]; other.Offset <= c.Parted && v.fits(other) && (other.Kind != Paired || other.Epoch <= o.Epoch) {
 				c.Covered = append(c.Covered, other.Node)
 			}

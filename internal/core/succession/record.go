@@ -209,11 +209,8 @@ func (r *Record) raise(p Position) {
 	}
 }
 
-// Restarted takes a replica that may have lost data, at a revision. Only a shard that can have a quorum needs to know.
+// Restarted takes a replica that may have lost data, at a revision.
 func (r *Record) Restarted(node string, revision uint64) {
-	if r.Kind < Ordered {
-		return
-	}
 	others := slices.DeleteFunc(slices.Clone(r.Restarts), func(e Restart) bool { return e.Node == node })
 	r.Restarts = append(others[max(0, len(others)+1-maxNames):], Restart{node, revision})
 }

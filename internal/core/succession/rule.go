@@ -245,6 +245,9 @@ func (v *Vacancy) Heir() (best *Offer) {
 	trustMisfits := v.outnumberedBy() != nil
 	for i := range v.Offers {
 		o := &v.Offers[i]
+		if o.Role == Excluded {
+			return nil // To end the pause may lose nothing.
+		}
 		if o.Role > Spent || !trustMisfits && !v.fits(o) {
 			continue
 		}

@@ -203,3 +203,13 @@ These are their author's own account. [The reasons and runs](gate-in-two-phases.
 | the audit's decliner | It is on all 16 shards again, and no vacancy gets over 4 s. It declines for half a second at a time, and not for good |
 | `TestSeedsKeepThePromises` | With `-short` it plays 40 seeds, and does not judge their coverage. CI plays the 150 |
 | `patroni-move` | Stricter. Without synchronous replication it excuses the rows of a primary that was replaced |
+
+## Epochs and quorums
+
+| test | change |
+|---|---|
+| the tests of pacing in `placement`, and the simulator's trials `some-fail` and `all-fail` | They have a `max_lag` and ordered numbers, since a replica that keeps failing is now passed over only within a bound. `the-furthest-keeps-failing` requires the wait without one |
+| `doubts_test.go`, `floor_test.go` | `forks_test.go` and `known_test.go` play their stories, with epochs and with bare numbers |
+| the trial `abandoned-primary` | The fork's node is killed, and not drained, since a drain is no longer a proof |
+| the simulator's check that a shard with a candidate gets a holder | If the shard waits for a known position and none of its nodes gives positions any more, the operator accepts the loss. It must then be led within the same limit |
+| `TestTheTokensOfFailedPromotionsKeepNobodyOutUnderAMaxLag` | It needs a `max_lag`, and requires the wait without one |

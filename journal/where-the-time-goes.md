@@ -3,7 +3,7 @@
 **A lost zone of the large fleet is led again after 19.3 s, where the hardware could do it in 3.3. For all of the difference it waits for the leader's loop, which is one thread and 99% busy.**
 The main job's lost rack is at its limit, since nearly all of its time is the ttl. The large fleet's figures come from one run, which was void.
 
-These are the first runs whose [nodes replicate](lab-replicas.md), made just after [epochs and quorums](choosing.md) had replaced the doubts. Each is a single run on a VM of 32 EPYC cores that ran nothing else, with all processes on loopback and no TLS.
+These are the first runs whose [nodes replicate](lab-replicas.md), made just after [epochs and quorums](epochs-and-quorums.md) had replaced the doubts. Each is a single run on a VM of 32 EPYC cores that ran nothing else, with all processes on loopback and no TLS.
 
 ```
 tenure-lab run workloads/large-fleet.yaml --style riding --sample 100 --positions quorum --spread

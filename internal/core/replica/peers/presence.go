@@ -82,11 +82,11 @@ func (t *Table) Saturation(id uint64) time.Duration {
 	return min(3*max(t.lateness, time.Duration(t.Get(id).Gossip.GetLatenessNanos())), timing.Stall)
 }
 
-// Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them.
+// Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them, and may gossip only once in a slice.
 func (t *Table) Timeout(id uint64) time.Duration { return t.timeoutAfter(id, t.doublings) }
 
 func (t *Table) timeoutAfter(id uint64, doublings int) time.Duration {
-	return max(t.timeout<<doublings, time.Duration(t.Get(id).Gossip.GetPauseNanos())*3/2, t.Saturation(id))
+	return max(t.timeout<<doublings, time.Duration(t.Get(id).Gossip.GetPauseNanos())*3/2+timing.Gossip, t.Saturation(id))
 }
 
 // hears returns the servers to name in gossip as heard. It allows for a round of that to be lost.

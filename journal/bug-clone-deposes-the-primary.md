@@ -48,3 +48,6 @@ now counts as staying. The promise covers only leases from before the registrati
 **What is left.** A copy that keeps trying takes the name when the original misses two heartbeats, however long its ttl. That looks exactly like a restart.
 
 **Tests.** `names_test.go` in `verify/sim/world`, and three planted bugs.
+
+**Two holes that the simulator found later.** In seed 614 a registration was stranded in a deposed leader's log, and came back after the next leader had renewed for the old process. A holder's name is now taken only once a warning of it is committed, as its leases are.
+In seed 8515 a new leader inherited a silence that its predecessor had just heard end. A holder now keeps its name for two heartbeats from each election, unless it was suspected before.

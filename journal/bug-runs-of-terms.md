@@ -39,3 +39,7 @@ The cost is that a leader which loses its entries has two pauses longer, beside 
 
 The third fix also brought a fault, which seed 6037665 showed. A follower whose *store* has hung still votes, and so passed for slow: a leader whose own store had hung then stayed for good, if a sound server had just been accused.
 Gossip now says how much of a server's delay is only its store's, and that part makes no follower the slowest (`TestAFollowersHungStoreKeepsNoLeaderForGood`). One whose log has filled up behind its store, or that runs an earlier version, is given up after 5 s. [The evidence](../docs/evidence/testing.md) has the last large search.
+
+**A fifth cause.** In seed 3300 the only sound server with a full log ran for 36 ms in every 133, so it gossiped once in each slice. Its limit on silence was one and a half pauses, 145 ms, and with the links' jitter its gaps reached 152.
+Twice it was accused as a candidate, and the leader on a thin link was elected again. At f716d47a that cluster went 33.6 s without a write, just within its limit, and the digests' bytes in gossip moved it beyond. The limit now has one period of gossip more, and the cluster goes 7.3 s.
+The cost is that a lost leader which had paused for over 33 ms is accused up to 50 ms later.

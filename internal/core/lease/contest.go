@@ -72,6 +72,8 @@ func (o *Office) keepsName(now mono.Instant, n *Node) bool {
 	switch {
 	case n.Deregistered, n.idle() && !n.stays:
 		return false
+	case n.usable > 0 && now <= n.kept.Add(n.patience()): // An inherited silence is hearsay: the last leader may have heard it since.
+		return true
 	case n.suspected() && o.warning[n.Name] == 0: // Otherwise it has been heard, and is about to be cleared.
 		return false
 	}

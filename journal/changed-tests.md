@@ -187,6 +187,7 @@ Such a shard now has the same limit as any other, from the end of that lease. No
 | test | why it changed |
 |---|---|
 | `TestASecondProcessEndsTheFirst`, `TestASecondProcessWaitsOutTheFirstOnesLease`, `TestARestartOfEveryServerDoesNotBeginACountAgain`, `TestANodeCannotRepeatACostlyCallAtWill`, the end of Python's swap of all servers | [A live process keeps its name](bug-clone-deposes-the-primary.md), so the first is now cut off, frozen or dead before the second registers. The assertions are the same |
+| `TestABanEndsSessionsAndWatchesUntilItIsLifted` | The banned process is dropped before the ban is lifted, since it would otherwise keep its name from the next |
 | the audit's acceptors | They promise a heartbeat every 10 s, so they deregister, releasing nothing, before they register again. Only a deregistration that releases counts as a proof of death |
 | the two tests of a forced retirement | Their first step now says that a deletion follows, so they run only at version 10. One has gained an election |
 | `TestARetireThatIsRefusedHasHadNoEffect`, `TestRunningAFleetInJSON` | Their deletions have dates |

@@ -29,7 +29,7 @@ func (c *cluster) refuses(dir string, servers ...*member) {
 
 func TestABanEndsSessionsAndWatchesUntilItIsLifted(t *testing.T) {
 	c := newCluster(t).steady().secured().founded()
-	_, stolen := c.holder("thief", 2*time.Second)
+	thief, stolen := c.holder("thief", 2*time.Second)
 	_, honest := c.holder("honest", time.Minute)
 	dir := c.issueFor(certs.Reader, "router")
 	leader, others := c.roles()
@@ -61,6 +61,7 @@ func TestABanEndsSessionsAndWatchesUntilItIsLifted(t *testing.T) {
 	matches(t, err.Error(), "has been banned")
 	stillHeld(t, honest)
 
+	thief.Drop() // Otherwise it may be heard again first, and keep the name.
 	c.tenure("certs", "unban", "node", "thief").succeeds()
 	c.join(client.Config{Name: "thief", TTL: time.Minute})
 }

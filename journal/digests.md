@@ -25,6 +25,9 @@ A new leader orders nothing for five seconds, which keeps the work out of a fail
 **Who stops.** A server that differs from a majority of voters who agree. Two majorities meet, so those that stop are always a minority. To exit would only have it restarted on the same state, so it sets its data aside as for any other evidence, and is repaired.
 That takes seconds, so the others report it for an hour. With no agreeing majority nobody stops, and all report it. Digests are compared only within one history, so a [lost history](../docs/operate/disasters.md#history-that-was-lost) is not destroyed by this.
 
+**Rot.** At first a bad block that the digest met counted as one that an answer had met, so the server went down until it had fetched a state. Beside a dead server that cost the majority,
+and the digest mostly came before the scrub. `TestRotInAFollowersStateCostsNeitherASwapNorItsID` showed it. The digest now leaves damage to the scrub, which mends it while the server votes.
+
 **What it cannot do.** A bug that every server has makes no difference. A server that was repaired from the wrong one before that was found makes a wrong majority.
 
 **Tests.** A value is planted in a leader's and a follower's store, idle and busy, in the simulator, and in a real server's. Every simulated run compares each 0.4 s, across restarts, snapshots, rollbacks and upgrades, and fails if any two digests differ.

@@ -185,7 +185,7 @@ func (h *host) startDigest(order *wire.DigestOrder) {
 		view := open()
 		defer view.Close()
 		digest, next, err := state.Digest(view, string(order.From), comparison.SliceBytes)
-		if err != nil { // The store reports damage itself, and the scrub meets a bad sector again.
+		if err != nil { // The scrub will meet the damage too, and mends it while the server goes on voting.
 			h.Log.Warn("cannot hash the state", "error", err)
 			return
 		}

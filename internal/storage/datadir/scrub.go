@@ -60,7 +60,7 @@ func (d *Dir) Scrub(ctx context.Context) error {
 func (d *Dir) hurryScrub(err error) {
 	select {
 	case d.unreadable <- struct{}{}:
-		d.disk.Log.Warn("a compaction cannot read the state", "error", err.Error()) // Without its stack.
+		d.disk.Log.Warn("part of the state cannot be read", "error", err.Error()) // Without its stack.
 	default:
 	}
 }

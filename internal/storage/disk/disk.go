@@ -52,7 +52,7 @@ type Disk struct {
 	Log *slog.Logger
 	// Corrupt, if set, hears of damage that Pebble finds, even in work for which nobody waits.
 	Corrupt func(error)
-	// Unreadable, if set, hears that a compaction has met a sector that cannot be read. That is then not fatal, and is tried again.
+	// Unreadable, if set, hears of a bad sector that a compaction has met, or of damage on which no answer rests. That is then not fatal, and is tried again.
 	Unreadable func(error)
 	// Fatal, if set, takes the place of ending the process. It must not return.
 	Fatal func(error)

@@ -14,14 +14,14 @@ func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
 	if value, changed := s.buffer.get(key); changed && !s.closing.Load() {
 		return value, value != nil, nil
 	}
-	return reader{s, s.db}.Get(key)
+	return reader{store: s, from: s.db}.Get(key)
 }
 
 func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	if err := s.drainFor(from, to); err != nil {
 		return err
 	}
-	return reader{s, s.db}.Scan(from, to, visit)
+	return reader{store: s, from: s.db}.Scan(from, to, visit)
 }
 
 // drainFor returns once Pebble has every update so far to the keys in [from, to).
@@ -36,10 +36,21 @@ func (s *Store) drainFor(from, to []byte) error {
 type reader struct {
 	store *Store
 	from  pebble.Reader
+	aside bool // No answer rests on what it reads.
+}
+
+// read leaves damage that only such a reader meets to the scrub. To report it would take the server down, and it may be needed for a majority.
+func (r reader) read(f func() error) error {
+	if !r.aside {
+		return r.store.use(f)
+	}
+	r.store.readsAside.Add(1)
+	defer r.store.readsAside.Add(-1)
+	return r.store.share(f)
 }
 
 func (r reader) Get(key []byte) (value []byte, found bool, err error) {
-	err = r.store.use(func() error {
+	err = r.read(func() error {
 		v, closer, err := r.from.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
 			return nil
@@ -57,7 +68,7 @@ func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	if to != nil && bytes.Compare(from, to) >= 0 {
 		return nil
 	}
-	return r.store.use(func() error {
+	return r.read(func() error {
 		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 		if err != nil {
 			return err
@@ -86,27 +97,27 @@ type View struct {
 // View returns a view of the latest update.
 func (s *Store) View() *View {
 	s.buffer.committing.Lock()
-	return s.prepareView()()
+	return s.prepareView(false)()
 }
 
 // PrepareView is View for a caller that must not wait for Pebble. It fixes the moment, and returns what does the rest, which must
-// be called soon. It returns nil if Pebble is still taking earlier updates.
+// be called soon. It returns nil if Pebble is still taking earlier updates. Its reads return damage, and do not report it to the disk.
 func (s *Store) PrepareView() (open func() *View) {
 	if !s.buffer.committing.TryLock() {
 		return nil
 	}
-	return s.prepareView()
+	return s.prepareView(true)
 }
 
 // prepareView is called with buffer.committing held, which keeps later updates from Pebble until the view has been opened.
-func (s *Store) prepareView() (open func() *View) {
+func (s *Store) prepareView(aside bool) (open func() *View) {
 	sealed := s.buffer.sealHeld()
 	return func() *View {
 		defer s.buffer.committing.Unlock()
 		if sealed {
 			s.buffer.commitHeld()
 		}
-		v := &View{reader: reader{store: s}}
+		v := &View{reader: reader{store: s, aside: aside}}
 		// If the store is closed or has failed, the view's own reads will say that it is closed.
 		_ = s.use(func() error {
 			if err := s.buffer.failure(); err != nil {
@@ -202,5 +213,5 @@ func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) (err 
 	if err != nil {
 		return err
 	}
-	return reader{w.store, batch}.Scan(from, to, visit)
+	return reader{store: w.store, from: batch}.Scan(from, to, visit)
 }

@@ -28,7 +28,7 @@ func (s bulkStore) Scan(from, to []byte, visit func(key, value []byte) bool) err
 	if err := s.drainFor(from, to); err != nil {
 		return err
 	}
-	return reader{s.Store, s.db}.scanInBulk(from, to, visit)
+	return reader{store: s.Store, from: s.db}.scanInBulk(from, to, visit)
 }
 
 // Bulk is as Store.Bulk.

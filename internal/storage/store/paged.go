@@ -36,7 +36,7 @@ func (s pagedStore) Scan(from, to []byte, visit func(key, value []byte) bool) er
 	if err := s.drainSoon(s.buffer.ahead(from, to)); err != nil {
 		return err
 	}
-	return reader{s.Store, s.db}.scanWithin(s.within, from, to, visit)
+	return reader{store: s.Store, from: s.db}.scanWithin(s.within, from, to, visit)
 }
 
 // drainSoon starts so many keys on their way to Pebble. Even a few may have to wait for a flush.

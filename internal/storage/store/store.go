@@ -48,6 +48,8 @@ type Store struct {
 	closing atomic.Bool
 	stop    chan struct{}
 	views   sync.Map // Of each *View that is open.
+
+	readsAside atomic.Int32 // See reader.read.
 }
 
 // Create makes an empty store in a new directory.
@@ -90,6 +92,7 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 	o.MaxOpenFiles = cmp.Or(d.OpenFiles, DefaultOpenFiles)
 	pace := newPace()
 	d.Wrote = pace.wrote
+	d.Corrupt = s.hearOfDamage
 	db, err := d.OpenPebble(dir, o)
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
@@ -147,8 +150,28 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.db.Close())
 }
 
-// use runs f unless the store is closing. It never waits for Close, so calls may nest.
+// hearOfDamage takes Pebble's reports, which do not say whose read it was. Any reader that gives answers reports for itself too.
+func (s *Store) hearOfDamage(err error) {
+	report := s.disk.Corrupt
+	if s.readsAside.Load() > 0 {
+		report = s.disk.Unreadable
+	}
+	if report != nil {
+		report(err)
+	}
+}
+
+// use is share, and reports any damage that f meets.
 func (s *Store) use(f func() error) error {
+	err := s.share(f)
+	if errors.Is(err, disk.ErrCorrupt) && s.disk.Corrupt != nil {
+		s.disk.Corrupt(err) // Pebble reports a bad block of a table, and not one of a file of values.
+	}
+	return err
+}
+
+// share runs f unless the store is closing. It never waits for Close, so calls may nest.
+func (s *Store) share(f func() error) error {
 	if !s.inUse.TryRLock() {
 		return ErrClosed
 	}
@@ -156,11 +179,7 @@ func (s *Store) use(f func() error) error {
 	if s.closing.Load() {
 		return ErrClosed
 	}
-	err := f()
-	if errors.Is(err, disk.ErrCorrupt) && s.disk.Corrupt != nil {
-		s.disk.Corrupt(err) // Pebble reports a bad block of a table, and not one of a file of values.
-	}
-	return err
+	return f()
 }
 
 // Update applies everything that the function writes as one step, or nothing if it fails.

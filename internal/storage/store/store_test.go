@@ -351,3 +351,38 @@ func TestATableThatCannotBeReadIsNotTriedWithoutAPause(t *testing.T) {
 		t.Errorf("%d tries took %v", tries, took)
 	}
 }
+
+// A report takes the server down until it has another state, though the scrub would replace it while the server votes.
+func TestDamageIsNotReportedUntilAnAnswerRestsOnIt(t *testing.T) {
+	for ext, size := range map[string]int{".sst": 100, ".blob": 100_000} {
+		mem, value := vfs.NewMem(), bytes.Repeat([]byte("v"), size)
+		d := disktest.On(mem)
+		s, err := Create(d, "state")
+		must(t, err)
+		advance(t, s, 1)
+		must(t, s.Flush())
+		for i := range 1_000_000 / size {
+			set(t, s, fmt.Sprint("z", i), value)
+		}
+		must(t, s.Close())
+		for _, path := range disktest.Files(t, mem, "state") {
+			data, err := mem.UnsafeGetFileDataBuffer(path)
+			must(t, err)
+			if at := bytes.Index(data[len(data)/2:], value); at >= 0 && strings.HasSuffix(path, ext) {
+				data[len(data)/2+at] ^= 1
+			}
+		}
+		var told atomic.Bool
+		d.Corrupt = func(error) { told.Store(true) }
+		s, err = Open(d, "state")
+		must(t, err)
+		for i, open := range []func() *View{s.PrepareView(), s.View} {
+			view := open()
+			if err := view.Scan(nil, nil, func(_, _ []byte) bool { return true }); !errors.Is(err, disk.ErrCorrupt) || told.Load() != (i == 1) {
+				t.Errorf("with damage in a %s file, view %d gives %v, and it is %v that the disk was told", ext, i, err, told.Load())
+			}
+			view.Close()
+		}
+		must(t, s.Close())
+	}
+}

@@ -94,6 +94,6 @@ A model that had written none of the code then tried to lose writes on the real 
 
 Three cases became assumptions, since nothing tells them from sound runs. A foreign epoch fits once the shard's own tokens have passed it. A holder whose database is down after its demotion looks like one that has failed. And a backup cannot name a standby that joined after the last grant.
 
-The leader's memory of failed promotions ends with its term, which is a known issue. The known position's epoch could stand in for it under a `max_lag`, but a reign that was never measured would then pass for a failed promotion. That was not modelled, so it was not built.
+Two stay open: [restart-in-a-promotion](bug-restart-in-a-promotion.md), which loses writes, and [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md), which waits.
 
 One wait stays by design. Under 2 of 3 with one member dead, a second that stores its token and keeps failing cannot vote for the third: it may have confirmed writes with the one that is missing.

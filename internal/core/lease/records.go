@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -206,7 +205,7 @@ func (t *Table) follows(r *pb.FollowsRequest) *pb.Refusal {
 // noteReplicaRestart takes a replica that may have lost data while its node ran on. A standby's restart matters only if the shard can have a quorum.
 func (t *Table) noteReplicaRestart(id ShardID, n *Node) {
 	s := t.Shard(id)
-	if t.Record(id).Kind >= succession.Ordered || cmp.Or(s.Holder, s.LastHolder) == n.ID {
+	if t.Record(id).Kind >= succession.Ordered || s.Holder == n.ID || s.Token == 0 && s.LastToken() != 0 { // The log does not keep who held it last.
 		t.editRecord(id, func(r *stored) { r.Restarted(n.Name, t.Revision()) })
 	}
 	if s.LastHolder == n.ID {

@@ -13,6 +13,9 @@ Now the lanes that only compute run first, and the timed ones have the machine t
 | computing | 230 to 270 | 7,100 s of CPU in [the last whole run](gate.md), and the tests that have been added since |
 | timed lanes | 330 to 420 | `race` took 370 s beside the searches. `acceptance` took 270 s, and the power cuts follow it in two rounds |
 
+**The forecast was wrong.** The first whole run, from a clean clone, took 1,213 s: 116 to build, 387 to compute, and 709 for `race`, which needs 5,100 s of CPU and has nine cores.
+The other timed lanes had ended after 500 s. So the next gain is to give `race` their cores, or less to do.
+
 ## What each change gained
 
 | change | gain |

@@ -743,6 +743,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | fixed |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
 | [restart-in-a-promotion](bug-restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | open |
+| [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | open |
 | [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md) | after an election, a failed promotion's token passes for a reign | open |
 | [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | fixed with epochs |
 | [late-is-called-revoked](bug-late-is-called-revoked.md) | a restarted server blamed an operator for a lease that was revoked for lateness | fixed |

@@ -92,8 +92,8 @@ A model that had written none of the code then tried to lose writes on the real 
 | a policy makes old nodes fit for a quorum | They report no restarts, so an empty one was elected. | The holder must itself give an epoch, or say that it is ordered. |
 | only `Close` needs to hurry its last readings | `hold` had begun its releases before, exited after a ttl, and passed for dead. | `Close` hurries those too, and the shards wait. |
 
-Three cases became assumptions, since nothing tells them from sound runs. A foreign epoch fits once the shard's own tokens have passed it. A holder whose database is down after its demotion looks like one that has failed. And a backup cannot name a standby that joined after the last grant.
+Two cases became assumptions. A foreign epoch fits once the shard's own tokens have passed it. And a backup cannot name a standby that joined after the last grant.
 
-Two stay open: [restart-in-a-promotion](bug-restart-in-a-promotion.md), which loses writes, and [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md), which waits.
+Three stay open: [restart-in-a-promotion](bug-restart-in-a-promotion.md) and [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md), which lose writes, and [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md), which waits.
 
 One wait stays by design. Under 2 of 3 with one member dead, a second that stores its token and keeps failing cannot vote for the third: it may have confirmed writes with the one that is missing.

@@ -239,7 +239,7 @@ func (n *Node) generationSince(r *pb.RegisterRequest) uint64 {
 // remember takes a replica that has no entry for a shard any more. If the shard has bare numbers, or may have, the next grant must mark it.
 func (t *Table) remember(id ShardID, n *Node) {
 	s, r := t.Shard(id), t.Record(id)
-	mayBeBare := r.Kind == succession.None && s.LastToken() != 0 && (s.Token == 0 || n.Positioned)
+	mayBeBare := r.Kind == succession.None && s.LastToken() != 0 && (s.Token == 0 || n.Positioned || t.nodes[s.Holder].Positioned)
 	if t.rules >= wire.RulesOf10 && len(s.entries()) > 0 && (r.Kind == succession.Bare || mayBeBare) {
 		t.editRecord(id, func(r *stored) { r.Remember(n.Name) })
 	}

@@ -575,3 +575,15 @@ func TestTheTokensOfFailedPromotionsKeepNobodyOutAfterAnElection(t *testing.T) {
 		bug.Errorf("n3 is never tried: %v", f.explain())
 	}
 }
+
+func TestAStandbyThatLeavesBeforeItHasGivenAPositionIsMarked(t *testing.T) {
+	f := held(t)
+	f.send("n1", &pb.BidRequest_Bid{Position: 3})
+	f.commit()
+	f.withdraw("n3")
+	f.proveDead("n1")
+	f.goesTo("n2", 10*time.Second, mute, 5, mute)
+	if f.stand(&pb.Candidacy{Shard: "a"}, "n3"); !f.marked("n3") {
+		t.Error(f.explain())
+	}
+}

@@ -212,5 +212,5 @@ These are their author's own account. [The reasons and runs](gate-in-two-phases.
 | the tests of pacing in `placement`, and the simulator's trials `some-fail` and `all-fail` | They have a `max_lag` and ordered numbers, since a replica that keeps failing is now passed over only within a bound. `the-furthest-keeps-failing` requires the wait without one |
 | `doubts_test.go`, `floor_test.go` | `forks_test.go` and `known_test.go` play their stories, with epochs and with bare numbers |
 | the trial `abandoned-primary` | The fork's node is killed, and not drained, since a drain is no longer a proof |
-| the simulator's check that a shard with a candidate gets a holder | If the shard waits for a known position and none of its nodes gives positions any more, the operator accepts the loss. It must then be led within the same limit |
+| the simulator's check that a shard with a candidate gets a holder | If the shard waits for a known position and none of its nodes gives positions any more, the operator accepts the loss. It must then be led within the same limit. At version 9, which refuses that, such a shard is excused (seed 9536) |
 | `TestTheTokensOfFailedPromotionsKeepNobodyOutUnderAMaxLag` | It needs a `max_lag`, and requires the wait without one |

@@ -282,7 +282,7 @@ func (r *run) askWhyUnled(shard string, returning, hopeless func()) {
 			}
 			switch {
 			case !strings.Contains(a.GetLease().GetWhyUnled(), "to catch up with position") || r.positioned(shard):
-			case r.Config().Version < wire.RulesOf10:
+			case wire.RulesAt(r.Config().Version) < wire.RulesOf10:
 				hopeless()
 			default:
 				leader.Call(pb.CallOf(&pb.AcceptShardLossRequest{Shards: []string{shard}, IfNoneSince: &asked}), func(*pb.Answer) {})

@@ -25,7 +25,7 @@ func (t *Table) NoteUpgrade(to uint32) {
 	if t.rules < wire.RulesOf9 && len(t.nodeIDs) > 0 {
 		t.editOrders().Upgraded = true
 	}
-	if t.rules >= wire.RulesOf10 || to < wire.RulesOf10 {
+	if t.rules >= wire.RulesOf10 || wire.RulesAt(to) < wire.RulesOf10 {
 		return
 	}
 	// A vacant shard has kept no last token, and its next grant would pass for its first. The revision is no lower than any that it has had.

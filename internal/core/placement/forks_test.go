@@ -495,7 +495,10 @@ func TestAShardThatIsVacantInAnUpgradeMarksItsLastHolder(t *testing.T) {
 	f.acquire("n1", "a")
 	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
 	f.proveDead("n1")
-	f.office.NoteUpgrade(wire.RulesOf10)
+	if f.office.NoteUpgrade(9); f.office.Shard(f.office.ShardNamed("a")).LastToken() != 0 {
+		t.Error("the entry that raised a cluster to version 9 has gained an effect")
+	}
+	f.office.NoteUpgrade(10)
 	f.office.GoBy(wire.Rules)
 	f.office.Shard(f.office.ShardNamed("a")).Ending = lease.Unknown // As after a restart of the servers.
 	f.elect()

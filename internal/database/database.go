@@ -1,0 +1,115 @@
+// Package database says what `tenure hold` needs of one replica of a shard. Its shell hooks are one implementation, and each
+// driver in the directories below is another. A driver does not install, clone, back up or proxy.
+//
+// A driver runs inside `tenure hold`, and has no way of its own to stop the database by force. If Demote fails or is late, or
+// `tenure hold` dies or freezes, the processes that it has named are killed. Two rules make that enough:
+//
+//   - The database never starts as a leader, whether it was killed while it led or while it was being promoted.
+//   - A promotion does its work over one connection, so that it cannot go on in a database that has been killed and restarted.
+package database
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/url"
+	"strings"
+
+	"tenure/client"
+)
+
+// A Database is one node's replica of one shard. Each method returns soon after its ctx ends, even if the database hangs.
+//
+// Promote, Demote and Follow never run beside one another, nor beside a Position that is for a vacancy. The others may be
+// called at any time. No error has a password in it.
+type Database interface {
+	// Verify checks the settings that safety rests on, given the quorum that the shard is to have, which may be zero. It is called whenever
+	// the database has started. An error that matches [ErrUnsuitable] keeps `tenure hold` from starting, or later makes the node unfit.
+	Verify(ctx context.Context, quorum client.Quorum) error
+
+	// Processes returns the ids of those on this machine without which the database cannot lead. The end of the oldest counts as
+	// the database's death. It is called with each Check, so it should be cheap.
+	Processes(ctx context.Context) ([]int, error)
+
+	// Position covers all that the replica has received, and is never lower after a restart unless writes were lost. It works on a leader
+	// too. If the shard is vacant, the replica first stops receiving, until the next Follow.
+	Position(ctx context.Context, vacant bool) (client.Position, error)
+
+	// Promote stores the token in the replicated data, and only then lets the database take other writes. It may be called again
+	// with the same token, after a Demote. If ctx ends first, the database is killed.
+	Promote(ctx context.Context, p Promotion) error
+
+	// Check succeeds while the database leads and can take writes. It is called twice a second. It must not fail for want of standbys.
+	Check(ctx context.Context) error
+
+	// SetQuorum returns once the leader confirms no write that the quorum lacks. A zero quorum has it wait for no standby.
+	// `tenure hold` tells the cluster before or after, as safety requires.
+	SetQuorum(ctx context.Context, quorum client.Quorum) error
+
+	// Demote returns nil once the database confirms no more writes, which is also so if it does not run. It leaves a standby alone.
+	// Standbys should still be able to fetch what it has, and its Position is read next.
+	Demote(ctx context.Context) error
+
+	// Follow returns nil once the replica receives from the holder. It is called at the grant, when that may not have been promoted
+	// yet, and again after any error, restart or vacancy. It is cheap, and disturbs nothing, if the replica already follows.
+	// Its ctx ends as soon as there is something else to do.
+	Follow(ctx context.Context, holder Holder) error
+
+	// Close lets go of the connections, and leaves the database as it is.
+	Close()
+}
+
+var (
+	// ErrUnsuitable means that the database is set up in a way that could lose writes or make two leaders. The error says what to change.
+	ErrUnsuitable = errors.New("the database is not set up for tenure hold")
+	// ErrBehind is Promote's refusal of a database that has lost writes since it offered its position.
+	ErrBehind = errors.New("the database is behind the position at which it was chosen")
+	// ErrNeedsRebuild is Follow's word that no later try can succeed with the data that the replica has.
+	ErrNeedsRebuild = errors.New("the replica cannot follow the holder, and needs a rebuild")
+)
+
+// Config is what a driver is opened with. Opening makes no connection, since the database may be down.
+type Config struct {
+	// URL may have a password, so log only its Redacted form.
+	URL *url.URL
+	// Node is the name that this replica has among a quorum's members.
+	Node, Shard string
+	Log         *slog.Logger
+}
+
+// A Promotion is the order to lead.
+type Promotion struct {
+	Token uint64
+	// Offered is the position at which the database was chosen.
+	Offered client.Position
+	// Quorum must be in force, as after SetQuorum, before the first write is confirmed.
+	Quorum client.Quorum
+	// Held fails once the lease has ended. Unlike a context, it is right even just after this process was frozen.
+	Held func() error
+}
+
+// Admit is the rule of every promotion. A driver connects, reads the position over that connection, and changes nothing unless this
+// returns nil. A database that was killed before the connection was made is then refused, and one that is killed later breaks it.
+func (p Promotion) Admit(present client.Position) error {
+	if present.Epoch < p.Offered.Epoch || present.Epoch == p.Offered.Epoch && present.Offset < p.Offered.Offset {
+		return ErrBehind
+	}
+	return p.Held()
+}
+
+// A Holder is the node that has been granted the shard.
+type Holder struct {
+	client.Route
+	// Quorum is the one in this node's settings for the shard.
+	Quorum client.Quorum
+}
+
+// HostPort returns where the holder's database is. A node with several databases has an address with no port, and then all of
+// a shard's replicas listen on the same one.
+func (h Holder) HostPort(ownPort string) (host, port string) {
+	if host, port, err := net.SplitHostPort(h.Address); err == nil {
+		return host, port
+	}
+	return strings.Trim(h.Address, "[]"), ownPort
+}

@@ -1512,7 +1512,9 @@ type WatchRequest struct {
 	Packed bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// With after_revision: the within of the stream that is resumed. If the caller's certificate now gives another, the watch is REVISION_GONE.
 	// Set it even if it was empty. A plain watch that leaves it out is FORBIDDEN, if the certificate narrows it.
-	Within        *string `protobuf:"bytes,4,opt,name=within,proto3,oneof" json:"within,omitempty"`
+	Within *string `protobuf:"bytes,4,opt,name=within,proto3,oneof" json:"within,omitempty"`
+	// A packed watch that is quiet gets a revision once a second, and not four times. Changes come as soon as ever.
+	SlowPulse     bool `protobuf:"varint,5,opt,name=slow_pulse,json=slowPulse,proto3" json:"slow_pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1575,13 @@ func (x *WatchRequest) GetWithin() string {
 		return *x.Within
 	}
 	return ""
+}
+
+func (x *WatchRequest) GetSlowPulse() bool {
+	if x != nil {
+		return x.SlowPulse
+	}
+	return false
 }
 
 type WatchResponse struct {
@@ -2025,12 +2034,14 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x10\n" +
-	"\x0eRevokeResponse\"\x8d\x01\n" +
+	"\x0eRevokeResponse\"\xac\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\bR\x06packed\x12\x1b\n" +
-	"\x06within\x18\x04 \x01(\tH\x00R\x06within\x88\x01\x01B\t\n" +
+	"\x06within\x18\x04 \x01(\tH\x00R\x06within\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"slow_pulse\x18\x05 \x01(\bR\tslowPulseB\t\n" +
 	"\a_within\"\x9b\x03\n" +
 	"\rWatchResponse\x12*\n" +
 	"\aholders\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\aholders\x129\n" +

@@ -1492,6 +1492,16 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowPulse {
+		i--
+		if m.SlowPulse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Within != nil {
 		i -= len(*m.Within)
 		copy(dAtA[i:], *m.Within)
@@ -2249,6 +2259,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.Within != nil {
 		l = len(*m.Within)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SlowPulse {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5969,6 +5982,26 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.Within = &s
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowPulse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowPulse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,8 @@ type Candidacy struct {
 	Priority int32
 	// Unfit means that the node must not be chosen for now. It is still asked for its position if it is a member of a [Quorum].
 	Unfit bool
+	// Condition tells operators what is wrong with the replica. It bears on no choice. A cluster at version 9 is not told.
+	Condition ReplicaCondition
 	// MaxLag, if set, keeps the shard from any replica whose [Config.Progress] is more than this behind the last that is known. The shard stays
 	// unled instead, until a replica is near enough or an operator moves it. If candidates differ, the least applies to all.
 	//
@@ -25,6 +27,18 @@ type Candidacy struct {
 	// worse than waiting. See journal/choosing.md.
 	MaxLag *uint64
 }
+
+// A ReplicaCondition is what keeps a standby from being a full copy of its shard. The zero one says that nothing does.
+type ReplicaCondition = pb.Replica_Condition
+
+const (
+	// Down says that the replica does not run.
+	Down = pb.Replica_DOWN
+	// NeedsRebuild says that it cannot follow the holder with the data that it has.
+	NeedsRebuild = pb.Replica_NEEDS_REBUILD
+	// Behind says that it runs, but does not receive the holder's writes, or receives them too slowly.
+	Behind = pb.Replica_BEHIND
+)
 
 // ErrNoPosition is what a [Config.Progress] returns to say that the node can lead the shard, and that its replicas cannot lag.
 // It is then never kept waiting for another candidate that might be further ahead.
@@ -42,7 +56,7 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 	}
 	all, room := make([]*pb.Candidacy, len(candidacies)), make([]pb.Candidacy, len(candidacies))
 	for i, c := range candidacies {
-		room[i] = pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit}
+		room[i] = pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit, Condition: c.Condition}
 		all[i] = &room[i]
 		if c.MaxLag == nil {
 			continue
@@ -52,7 +66,15 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 		}
 		all[i].MaxLag = new(*c.MaxLag)
 	}
-	return n.changeCandidacies(ctx, all, nil)
+	err := n.changeCandidacies(ctx, all, nil)
+	if pb.RefusalOf(err).GetReason() != pb.Reason_UNSUPPORTED || !slices.ContainsFunc(candidacies, func(c Candidacy) bool { return c.Condition != 0 }) {
+		return err
+	}
+	candidacies = slices.Clone(candidacies)
+	for i := range candidacies {
+		candidacies[i].Condition = 0
+	}
+	return n.Stand(ctx, candidacies...)
 }
 
 // Withdraw ends candidacies. It does not release a lease that the node has. It goes on regardless, as Stand does.

@@ -538,10 +538,12 @@ func (x *RebalanceResponse_Node) GetShare() uint32 {
 }
 
 type RebalanceResponse_Move struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// Why a move that is stuck has failed, in words that may change.
+	Why           string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *RebalanceResponse_Move) GetFrom() string {
 func (x *RebalanceResponse_Move) GetTo() string {
 	if x != nil {
 		return x.To
+	}
+	return ""
+}
+
+func (x *RebalanceResponse_Move) GetWhy() string {
+	if x != nil {
+		return x.Why
 	}
 	return ""
 }
@@ -668,7 +677,7 @@ const file_tenure_v1_balance_proto_rawDesc = "" +
 	"\x04ONCE\x10\x02\x12\r\n" +
 	"\tAUTOMATIC\x10\x03\x12\b\n" +
 	"\x04STOP\x10\x04B\x10\n" +
-	"\x0e_if_none_since\"\xdb\x02\n" +
+	"\x0e_if_none_since\"\xed\x02\n" +
 	"\x11RebalanceResponse\x12,\n" +
 	"\abalance\x18\x01 \x01(\v2\x12.tenure.v1.BalanceR\abalance\x127\n" +
 	"\x05nodes\x18\x02 \x03(\v2!.tenure.v1.RebalanceResponse.NodeR\x05nodes\x127\n" +
@@ -677,11 +686,12 @@ const file_tenure_v1_balance_proto_rawDesc = "" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\rR\x06leases\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\rR\x05share\x1a@\n" +
+	"\x05share\x18\x03 \x01(\rR\x05share\x1aR\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"\x9b\x02\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x10\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\x9b\x02\n" +
 	"\aBalance\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\rR\x06leases\x12\x14\n" +

@@ -120,7 +120,7 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 	case *Call_Quorum:
 		return r.Quorum.validate()
 	case *Call_Policy:
-		return validPrefix(r.Policy.GetPolicy().GetPrefix())
+		return r.Policy.GetPolicy().validate()
 	case *Call_AcceptShardLoss:
 		return cmp.Or(validShards(r.AcceptShardLoss.GetShards(), itself, MaxShards), validText("list of heirs", strings.Join(r.AcceptShardLoss.GetHeirs(), ","), MaxMessageBytes), requireDate(c))
 	case *Call_Rebuilt:

@@ -46,6 +46,7 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 		field := fields.Get(i)
 		var inner protoreflect.Message
 		switch kind := field.Kind(); {
+		case field.Name() == "never_zones": // They cannot have the preferred zone, and have their own test.
 		case kind == protoreflect.StringKind && field.IsList():
 			list := m.Mutable(field).List()
 			for range MinVoters {
@@ -57,6 +58,7 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 				m.Interface().(*DrainRequest).Reset()
 				m.Set(field, protoreflect.ValueOfString(text))
 			}
+		case field.Name() == "stop": // It goes with no node, and has its own test.
 		case field.FullName() == "tenure.v1.ReleaseManyRequest.tokens":
 			m.Interface().(*ReleaseManyRequest).Tokens = make([]uint64, MinVoters)
 		case field.FullName() == "tenure.v1.FollowsRequest.tokens":
@@ -82,6 +84,27 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 		}
 	}
 	return texts
+}
+
+func TestStopsZonesAndConditionsAreChecked(t *testing.T) {
+	half := "é"[:1]
+	stop := func(s *Stop) *Call { return CallOf(&FindLeasesRequest{Stop: s}) }
+	never := func(zones ...string) *Call {
+		return CallOf(&PolicyRequest{Policy: &Policy{PreferZone: "a", NeverZones: zones}})
+	}
+	stand := func(c Replica_Condition) *Call {
+		return CallOf(&StandRequest{Node: "n", Candidacies: []*Candidacy{{Shard: "a", Condition: c}}})
+	}
+	for call, valid := range map[*Call]bool{
+		stop(&Stop{Nodes: []string{"n"}}): true, stop(&Stop{Zone: "a"}): true, stop(&Stop{}): false, stop(&Stop{Nodes: []string{"n"}, Zone: "a"}): false,
+		stop(&Stop{Nodes: []string{"n", half}}): false, stop(&Stop{Zone: half}): false,
+		never("b", "c"): true, never("b", half): false, never(""): false, never("a"): false,
+		stand(Replica_BEHIND): true, stand(Replica_BEHIND + 1): false, stand(-1): false,
+	} {
+		if refusal := call.Validate(); (refusal == nil) != valid {
+			t.Errorf("{%v} is answered with %v", call, refusal)
+		}
+	}
 }
 
 func TestAPositionNeedsADate(t *testing.T) {

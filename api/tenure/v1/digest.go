@@ -27,7 +27,7 @@ func (d *CandidacyDigest) Add(candidacies []*Candidacy) {
 
 // Hash is the candidacy's term in a CandidacyDigest.
 func (c *Candidacy) Hash() uint64 {
-	var traits byte
+	traits := byte(c.Condition) << 2
 	if c.Unfit {
 		traits |= 1
 	}
@@ -43,6 +43,11 @@ func (r *StandRequest) validate() *Refusal {
 	named, digested := len(r.GetCandidacies())+len(r.GetWithdrawn())+len(r.GetRestarted()) > 0, r.GetAsBefore() != nil
 	if named && digested || r.GetWithdrawAll() && (named || digested) {
 		return Refuse(Reason_INVALID, "a stand has names, or as_before, or withdraw_all, and this has more than one")
+	}
+	for _, c := range r.GetCandidacies() {
+		if c.GetCondition() < 0 || c.GetCondition() > Replica_BEHIND {
+			return Refuse(Reason_INVALID, "the condition %d is unknown", c.Condition)
+		}
 	}
 	return cmp.Or(ValidName("node", r.GetNode()),
 		atMost("candidacies in as_before", int(r.GetAsBefore().GetCount()), MaxDigested),

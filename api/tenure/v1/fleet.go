@@ -2,6 +2,7 @@ package tenurev1
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -52,18 +53,47 @@ func (r *RetireRequest) validate() *Refusal {
 }
 
 func (r *FindLeasesRequest) validate() *Refusal {
-	switch {
-	case r.GetUnled() && r.AtRisk, (r.GetUnled() || r.GetAtRisk()) == (r.GetNode() != ""):
-		return Refuse(Reason_INVALID, "ask for just one of the unled shards, those at risk, and those of a node")
+	questions := []bool{r.GetUnled(), r.GetAtRisk(), r.GetDegraded(), r.GetNode() != "", r.GetStop() != nil}
+	switch first := slices.Index(questions, true); {
+	case first < 0, slices.Contains(questions[first+1:], true):
+		return Refuse(Reason_INVALID, "ask for just one of the unled shards, those at risk, those that are degraded, those of a node, and those that a stop bears on")
+	case r.Stop != nil:
+		return cmp.Or(r.Stop.validate(), validPage(r))
 	case r.Node == "":
 		return validPage(r)
 	}
 	return cmp.Or(ValidName("node", r.Node), validPage(r))
 }
 
+func (s *Stop) validate() *Refusal {
+	refusal := cmp.Or(atMost("nodes", len(s.Nodes), MaxShards), ValidLine("zone", s.Zone))
+	for _, node := range s.Nodes {
+		refusal = cmp.Or(refusal, ValidName("node", node))
+	}
+	if (len(s.Nodes) == 0) == (s.Zone == "") {
+		return Refuse(Reason_INVALID, "name some nodes, or else a zone")
+	}
+	return refusal
+}
+
+func (p *Policy) validate() *Refusal {
+	const mostZones = 16
+	refusal := cmp.Or(validPrefix(p.GetPrefix()), ValidLine("zone", p.GetPreferZone()), atMost("zones", len(p.GetNeverZones()), mostZones))
+	for _, zone := range p.GetNeverZones() {
+		if zone == "" || zone == p.PreferZone {
+			return Refuse(Reason_INVALID, "a forbidden zone must have a name, and cannot be the preferred one")
+		}
+		refusal = cmp.Or(refusal, ValidLine("zone", zone))
+	}
+	return refusal
+}
+
 func (r *FailoversRequest) validate() *Refusal {
-	if r.GetShard() == "" {
+	switch {
+	case r.GetShard() == "":
 		return nil
+	case r.AfterToken != nil:
+		return Refuse(Reason_INVALID, "only the failovers of all shards can be followed")
 	}
 	return ValidName("shard", r.Shard)
 }

@@ -668,7 +668,10 @@ type FailoversRequest struct {
 	// With no shard: give the handovers, and not the failovers.
 	Planned bool `protobuf:"varint,2,opt,name=planned,proto3" json:"planned,omitempty"`
 	// At most 1,000, which is also the default.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// To follow the failovers as they are granted: the last answer's next_token. The answer then has the oldest first, as in the leader's log.
+	// Every server has the same, so an election loses none. It cannot go with a shard.
+	AfterToken    *uint64 `protobuf:"varint,4,opt,name=after_token,json=afterToken,proto3,oneof" json:"after_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,12 +727,20 @@ func (x *FailoversRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *FailoversRequest) GetAfterToken() uint64 {
+	if x != nil && x.AfterToken != nil {
+		return *x.AfterToken
+	}
+	return 0
+}
+
 type FailoversResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest first.
 	Failovers []*Failover `protobuf:"bytes,1,rep,name=failovers,proto3" json:"failovers,omitempty"`
 	// The leader knows of none from before this. It is absent if the leader has yet to apply a command.
 	Since         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	NextToken     uint64                 `protobuf:"varint,3,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +789,13 @@ func (x *FailoversResponse) GetSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *FailoversResponse) GetNextToken() uint64 {
+	if x != nil {
+		return x.NextToken
+	}
+	return 0
+}
+
 // A Failover is the end of a lease, or of several that one node lost at once for the same cause. Its times are by the wall clocks of
 // the servers that led, and decide nothing.
 type Failover struct {
@@ -792,12 +810,17 @@ type Failover struct {
 	Shard    string `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	Shards   uint32 `protobuf:"varint,6,opt,name=shards,proto3" json:"shards,omitempty"`
 	LedAgain uint32 `protobuf:"varint,7,opt,name=led_again,json=ledAgain,proto3" json:"led_again,omitempty"`
-	// The next holder, if one shard was asked for. Empty while it has none, or if that node has been forgotten.
+	// The next holder of the shard that is named. Empty while it has none, or if that node has been forgotten.
 	To string `protobuf:"bytes,8,opt,name=to,proto3" json:"to,omitempty"`
 	// The ttl that was waited out before the lease ended. The holder may have been gone for all of it.
 	Waited *durationpb.Duration `protobuf:"bytes,9,opt,name=waited,proto3" json:"waited,omitempty"`
 	// From the end of the lease until the next grant, or until the last so far.
-	Vacant        *durationpb.Duration `protobuf:"bytes,10,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	Vacant *durationpb.Duration `protobuf:"bytes,10,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	// The next holder's token, why that node won, in words that may change, and up to five candidates, the winner first. If a node loses more than
+	// eight shards at once, they are kept for one of those. Only the server that made the choice has the last two, and not for a handover.
+	Token         uint64                `protobuf:"varint,11,opt,name=token,proto3" json:"token,omitempty"`
+	Why           string                `protobuf:"bytes,12,opt,name=why,proto3" json:"why,omitempty"`
+	Candidates    []*Failover_Candidate `protobuf:"bytes,13,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +925,27 @@ func (x *Failover) GetVacant() *durationpb.Duration {
 	return nil
 }
 
+func (x *Failover) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Failover) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Failover) GetCandidates() []*Failover_Candidate {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
 // A Fleet sums up the nodes. The leader counts them a few at a time, so it may be a second old.
 type Fleet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -965,6 +1009,75 @@ func (x *Fleet) GetSomeSilent() []*Fleet_Silent {
 	return nil
 }
 
+type Failover_Candidate struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Epoch    *uint64                `protobuf:"varint,2,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Position *uint64                `protobuf:"varint,3,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	// What else counted against it, such as "silent" or "declined", in words that may change.
+	Note          string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failover_Candidate) Reset() {
+	*x = Failover_Candidate{}
+	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failover_Candidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failover_Candidate) ProtoMessage() {}
+
+func (x *Failover_Candidate) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failover_Candidate.ProtoReflect.Descriptor instead.
+func (*Failover_Candidate) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_fleet_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Failover_Candidate) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Failover_Candidate) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
+func (x *Failover_Candidate) GetPosition() uint64 {
+	if x != nil && x.Position != nil {
+		return *x.Position
+	}
+	return 0
+}
+
+func (x *Failover_Candidate) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
 type Fleet_Zone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -978,7 +1091,7 @@ type Fleet_Zone struct {
 
 func (x *Fleet_Zone) Reset() {
 	*x = Fleet_Zone{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1103,7 @@ func (x *Fleet_Zone) String() string {
 func (*Fleet_Zone) ProtoMessage() {}
 
 func (x *Fleet_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[14]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1168,7 @@ type Fleet_Silent struct {
 
 func (x *Fleet_Silent) Reset() {
 	*x = Fleet_Silent{}
-	mi := &file_tenure_v1_fleet_proto_msgTypes[15]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1180,7 @@ func (x *Fleet_Silent) String() string {
 func (*Fleet_Silent) ProtoMessage() {}
 
 func (x *Fleet_Silent) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_fleet_proto_msgTypes[15]
+	mi := &file_tenure_v1_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,14 +1271,19 @@ const file_tenure_v1_fleet_proto_rawDesc = "" +
 	"\x04done\x18\x01 \x01(\rR\x04done\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\rR\adeleted\x12%\n" +
-	"\x05erase\x18\x04 \x03(\v2\x0f.tenure.v1.KeysR\x05erase\"X\n" +
+	"\x05erase\x18\x04 \x03(\v2\x0f.tenure.v1.KeysR\x05erase\"\x8e\x01\n" +
 	"\x10FailoversRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\aplanned\x18\x02 \x01(\bR\aplanned\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"x\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12$\n" +
+	"\vafter_token\x18\x04 \x01(\x04H\x00R\n" +
+	"afterToken\x88\x01\x01B\x0e\n" +
+	"\f_after_token\"\x97\x01\n" +
 	"\x11FailoversResponse\x121\n" +
 	"\tfailovers\x18\x01 \x03(\v2\x13.tenure.v1.FailoverR\tfailovers\x120\n" +
-	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xfa\x03\n" +
+	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x03 \x01(\x04R\tnextToken\"\xea\x05\n" +
 	"\bFailover\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12/\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x19.tenure.v1.Failover.CauseR\x05cause\x12\x12\n" +
@@ -1177,7 +1295,19 @@ const file_tenure_v1_fleet_proto_rawDesc = "" +
 	"\x02to\x18\b \x01(\tR\x02to\x121\n" +
 	"\x06waited\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06waited\x121\n" +
 	"\x06vacant\x18\n" +
-	" \x01(\v2\x19.google.protobuf.DurationR\x06vacant\"\xa7\x01\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x06vacant\x12\x14\n" +
+	"\x05token\x18\v \x01(\x04R\x05token\x12\x10\n" +
+	"\x03why\x18\f \x01(\tR\x03why\x12=\n" +
+	"\n" +
+	"candidates\x18\r \x03(\v2\x1d.tenure.v1.Failover.CandidateR\n" +
+	"candidates\x1a\x86\x01\n" +
+	"\tCandidate\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x19\n" +
+	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12\x1f\n" +
+	"\bposition\x18\x03 \x01(\x04H\x01R\bposition\x88\x01\x01\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\tR\x04noteB\b\n" +
+	"\x06_epochB\v\n" +
+	"\t_position\"\xa7\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aEXPIRED\x10\x01\x12\r\n" +
@@ -1220,7 +1350,7 @@ func file_tenure_v1_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tenure_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tenure_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tenure_v1_fleet_proto_goTypes = []any{
 	(Failover_Cause)(0),           // 0: tenure.v1.Failover.Cause
 	(*PauseRequest)(nil),          // 1: tenure.v1.PauseRequest
@@ -1237,30 +1367,32 @@ var file_tenure_v1_fleet_proto_goTypes = []any{
 	(*FailoversResponse)(nil),     // 12: tenure.v1.FailoversResponse
 	(*Failover)(nil),              // 13: tenure.v1.Failover
 	(*Fleet)(nil),                 // 14: tenure.v1.Fleet
-	(*Fleet_Zone)(nil),            // 15: tenure.v1.Fleet.Zone
-	(*Fleet_Silent)(nil),          // 16: tenure.v1.Fleet.Silent
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Failover_Candidate)(nil),    // 15: tenure.v1.Failover.Candidate
+	(*Fleet_Zone)(nil),            // 16: tenure.v1.Fleet.Zone
+	(*Fleet_Silent)(nil),          // 17: tenure.v1.Fleet.Silent
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
 }
 var file_tenure_v1_fleet_proto_depIdxs = []int32{
-	17, // 0: tenure.v1.PauseRequest.duration:type_name -> google.protobuf.Duration
-	17, // 1: tenure.v1.Pause.left:type_name -> google.protobuf.Duration
+	18, // 0: tenure.v1.PauseRequest.duration:type_name -> google.protobuf.Duration
+	18, // 1: tenure.v1.Pause.left:type_name -> google.protobuf.Duration
 	9,  // 2: tenure.v1.RetireRequest.erase:type_name -> tenure.v1.Keys
 	9,  // 3: tenure.v1.RetireResponse.erase:type_name -> tenure.v1.Keys
 	13, // 4: tenure.v1.FailoversResponse.failovers:type_name -> tenure.v1.Failover
-	18, // 5: tenure.v1.FailoversResponse.since:type_name -> google.protobuf.Timestamp
-	18, // 6: tenure.v1.Failover.at:type_name -> google.protobuf.Timestamp
+	19, // 5: tenure.v1.FailoversResponse.since:type_name -> google.protobuf.Timestamp
+	19, // 6: tenure.v1.Failover.at:type_name -> google.protobuf.Timestamp
 	0,  // 7: tenure.v1.Failover.cause:type_name -> tenure.v1.Failover.Cause
-	17, // 8: tenure.v1.Failover.waited:type_name -> google.protobuf.Duration
-	17, // 9: tenure.v1.Failover.vacant:type_name -> google.protobuf.Duration
-	15, // 10: tenure.v1.Fleet.zones:type_name -> tenure.v1.Fleet.Zone
-	16, // 11: tenure.v1.Fleet.some_silent:type_name -> tenure.v1.Fleet.Silent
-	17, // 12: tenure.v1.Fleet.Silent.silence:type_name -> google.protobuf.Duration
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 8: tenure.v1.Failover.waited:type_name -> google.protobuf.Duration
+	18, // 9: tenure.v1.Failover.vacant:type_name -> google.protobuf.Duration
+	15, // 10: tenure.v1.Failover.candidates:type_name -> tenure.v1.Failover.Candidate
+	16, // 11: tenure.v1.Fleet.zones:type_name -> tenure.v1.Fleet.Zone
+	17, // 12: tenure.v1.Fleet.some_silent:type_name -> tenure.v1.Fleet.Silent
+	18, // 13: tenure.v1.Fleet.Silent.silence:type_name -> google.protobuf.Duration
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_fleet_proto_init() }
@@ -1272,13 +1404,15 @@ func file_tenure_v1_fleet_proto_init() {
 	file_tenure_v1_fleet_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tenure_v1_fleet_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tenure_v1_fleet_proto_msgTypes[7].OneofWrappers = []any{}
+	file_tenure_v1_fleet_proto_msgTypes[10].OneofWrappers = []any{}
+	file_tenure_v1_fleet_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_fleet_proto_rawDesc), len(file_tenure_v1_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,8 +101,10 @@ type Lease struct {
 	KnownPosition uint64  `protobuf:"varint,11,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
 	KnownEpoch    uint64  `protobuf:"varint,12,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	Quorum        *Quorum `protobuf:"bytes,13,opt,name=quorum,proto3" json:"quorum,omitempty"`
-	// Why the shard could not fail over if its holder died now, in words that may change. Empty if no reason is known.
+	// Why one more failure would stop the shard, in words that may change. Empty if no reason is known.
 	WhyAtRisk string `protobuf:"bytes,14,opt,name=why_at_risk,json=whyAtRisk,proto3" json:"why_at_risk,omitempty"`
+	// Which of its standbys are down, behind or in need of a rebuild, in words that may change.
+	WhyDegraded string `protobuf:"bytes,15,opt,name=why_degraded,json=whyDegraded,proto3" json:"why_degraded,omitempty"`
 	// Of a vacant shard, as far as the leader remembers: who held it last, and how that ended.
 	LastHolder string    `protobuf:"bytes,170,opt,name=last_holder,json=lastHolder,proto3" json:"last_holder,omitempty"`
 	Failover   *Failover `protobuf:"bytes,171,opt,name=failover,proto3" json:"failover,omitempty"`
@@ -244,6 +246,13 @@ func (x *Lease) GetQuorum() *Quorum {
 func (x *Lease) GetWhyAtRisk() string {
 	if x != nil {
 		return x.WhyAtRisk
+	}
+	return ""
+}
+
+func (x *Lease) GetWhyDegraded() string {
+	if x != nil {
+		return x.WhyDegraded
 	}
 	return ""
 }
@@ -900,7 +909,9 @@ type GetLeaseRequest struct {
 	// Give the shard's candidates even if it is led.
 	Explain bool `protobuf:"varint,2,opt,name=explain,proto3" json:"explain,omitempty"`
 	// With explain: have the holder asked whether it leads, unless that is known. Ask again until the answer is not promoting.
-	AskHolder     bool `protobuf:"varint,3,opt,name=ask_holder,json=askHolder,proto3" json:"ask_holder,omitempty"`
+	AskHolder bool `protobuf:"varint,3,opt,name=ask_holder,json=askHolder,proto3" json:"ask_holder,omitempty"`
+	// With explain: have a led shard's replicas asked for their positions, at most about once a second. Ask again until no candidate is asked.
+	AskPositions  bool `protobuf:"varint,4,opt,name=ask_positions,json=askPositions,proto3" json:"ask_positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +963,13 @@ func (x *GetLeaseRequest) GetExplain() bool {
 func (x *GetLeaseRequest) GetAskHolder() bool {
 	if x != nil {
 		return x.AskHolder
+	}
+	return false
+}
+
+func (x *GetLeaseRequest) GetAskPositions() bool {
+	if x != nil {
+		return x.AskPositions
 	}
 	return false
 }
@@ -1166,10 +1184,13 @@ func (x *ListLeasesResponse) GetNext() string {
 type FindLeasesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Exactly one of these three is required.
-	Unled         bool   `protobuf:"varint,2,opt,name=unled,proto3" json:"unled,omitempty"`
-	AtRisk        bool   `protobuf:"varint,6,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
-	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// Exactly one of these five is required.
+	Unled    bool   `protobuf:"varint,2,opt,name=unled,proto3" json:"unled,omitempty"`
+	AtRisk   bool   `protobuf:"varint,6,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	Degraded bool   `protobuf:"varint,7,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Node     string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// The shards that this would stop, or leave with too few replicas. Each has a why_at_risk.
+	Stop          *Stop  `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`
 	After         string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1227,11 +1248,25 @@ func (x *FindLeasesRequest) GetAtRisk() bool {
 	return false
 }
 
+func (x *FindLeasesRequest) GetDegraded() bool {
+	if x != nil {
+		return x.Degraded
+	}
+	return false
+}
+
 func (x *FindLeasesRequest) GetNode() string {
 	if x != nil {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *FindLeasesRequest) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
 }
 
 func (x *FindLeasesRequest) GetAfter() string {
@@ -1248,6 +1283,69 @@ func (x *FindLeasesRequest) GetLimit() uint32 {
 	return 0
 }
 
+// A Stop is some nodes that are to be switched off together. Any other that is drained is taken to be going too.
+type Stop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either at most 4,096 names, or a zone.
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Zone  string   `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// How many sound replicas each shard must keep. It is at least one, and at least the copies of the shard's quorum.
+	Keep          uint32 `protobuf:"varint,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Stop) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Stop) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Stop) GetKeep() uint32 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
 type FindLeasesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leases        []*Lease               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
@@ -1258,7 +1356,7 @@ type FindLeasesResponse struct {
 
 func (x *FindLeasesResponse) Reset() {
 	*x = FindLeasesResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1368,7 @@ func (x *FindLeasesResponse) String() string {
 func (*FindLeasesResponse) ProtoMessage() {}
 
 func (x *FindLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1381,7 @@ func (x *FindLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeasesResponse.ProtoReflect.Descriptor instead.
 func (*FindLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindLeasesResponse) GetLeases() []*Lease {
@@ -1316,7 +1414,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1426,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1439,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveRequest) GetShard() string {
@@ -1380,7 +1478,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1490,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1503,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 // It names the token, so that a late copy cannot strike the next holder. If that lease has ended, it is
@@ -1420,7 +1518,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1530,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1543,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeRequest) GetShard() string {
@@ -1470,7 +1568,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1580,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1593,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{22}
 }
 
 type WatchRequest struct {
@@ -1521,7 +1619,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1631,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1644,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -1611,7 +1709,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[23]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1721,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[23]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1734,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchResponse) GetHolders() []*Lease {
@@ -1707,7 +1805,7 @@ type Lease_Candidate struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The leader has heard from it lately.
 	Live bool `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
-	// What it last bid in this vacancy. For the holder of a shard with a max_lag, the last known position.
+	// What it last bid in this vacancy, or for ask_positions. For the holder of a shard with a max_lag, at least the last known position.
 	Position *uint64 `protobuf:"varint,3,opt,name=position,proto3,oneof" json:"position,omitempty"`
 	Epoch    *uint64 `protobuf:"varint,5,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	// It gives bare numbers, and a failover has marked it: it is known to have the shard's history only up to this position.
@@ -1715,14 +1813,21 @@ type Lease_Candidate struct {
 	// It is a member of the quorum, and has restarted since the known position was read.
 	Restarted bool `protobuf:"varint,7,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// How many of its leases of the shard have lately ended without being asked for or planned.
-	Failures      uint32 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
+	Failures uint32 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
+	Unfit    bool   `protobuf:"varint,8,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// By its node's word, or by its last answer to the leader.
+	Condition Replica_Condition `protobuf:"varint,9,opt,name=condition,proto3,enum=tenure.v1.Replica_Condition" json:"condition,omitempty"`
+	// With ask_positions: it has been asked, and has yet to answer.
+	Asked bool `protobuf:"varint,10,opt,name=asked,proto3" json:"asked,omitempty"`
+	// A policy keeps the shard from its zone.
+	Forbidden     bool `protobuf:"varint,11,opt,name=forbidden,proto3" json:"forbidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease_Candidate) Reset() {
 	*x = Lease_Candidate{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[24]
+	mi := &file_tenure_v1_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1839,7 @@ func (x *Lease_Candidate) String() string {
 func (*Lease_Candidate) ProtoMessage() {}
 
 func (x *Lease_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[24]
+	mi := &file_tenure_v1_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,6 +1904,34 @@ func (x *Lease_Candidate) GetFailures() uint32 {
 	return 0
 }
 
+func (x *Lease_Candidate) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
+}
+
+func (x *Lease_Candidate) GetCondition() Replica_Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return Replica_CONDITION_UNSPECIFIED
+}
+
+func (x *Lease_Candidate) GetAsked() bool {
+	if x != nil {
+		return x.Asked
+	}
+	return false
+}
+
+func (x *Lease_Candidate) GetForbidden() bool {
+	if x != nil {
+		return x.Forbidden
+	}
+	return false
+}
+
 type RenewRequest_Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1809,7 +1942,7 @@ type RenewRequest_Held struct {
 
 func (x *RenewRequest_Held) Reset() {
 	*x = RenewRequest_Held{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[25]
+	mi := &file_tenure_v1_lease_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1954,7 @@ func (x *RenewRequest_Held) String() string {
 func (*RenewRequest_Held) ProtoMessage() {}
 
 func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[25]
+	mi := &file_tenure_v1_lease_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1994,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[26]
+	mi := &file_tenure_v1_lease_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2006,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[26]
+	mi := &file_tenure_v1_lease_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2019,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{23, 0}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *WatchResponse_Change) GetRevision() uint64 {
@@ -1907,7 +2040,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xe5\a\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\x8e\t\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1926,7 +2059,8 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\vknown_epoch\x18\f \x01(\x04R\n" +
 	"knownEpoch\x12)\n" +
 	"\x06quorum\x18\r \x01(\v2\x11.tenure.v1.QuorumR\x06quorum\x12\x1e\n" +
-	"\vwhy_at_risk\x18\x0e \x01(\tR\twhyAtRisk\x12 \n" +
+	"\vwhy_at_risk\x18\x0e \x01(\tR\twhyAtRisk\x12!\n" +
+	"\fwhy_degraded\x18\x0f \x01(\tR\vwhyDegraded\x12 \n" +
 	"\vlast_holder\x18\xaa\x01 \x01(\tR\n" +
 	"lastHolder\x120\n" +
 	"\bfailover\x18\xab\x01 \x01(\v2\x13.tenure.v1.FailoverR\bfailover\x12\x19\n" +
@@ -1934,7 +2068,7 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\aunknown\x18\xad\x01 \x01(\bR\aunknown\x12\x1d\n" +
 	"\tpromoting\x18\xae\x01 \x01(\bR\tpromoting\x12(\n" +
 	"\x0fholder_expected\x18\xaf\x01 \x01(\bR\x0eholderExpected\x12=\n" +
-	"\frestored_ago\x18\xb0\x01 \x01(\v2\x19.google.protobuf.DurationR\vrestoredAgo\x1a\xf0\x01\n" +
+	"\frestored_ago\x18\xb0\x01 \x01(\v2\x19.google.protobuf.DurationR\vrestoredAgo\x1a\xf6\x02\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1f\n" +
@@ -1942,7 +2076,12 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04H\x01R\x05epoch\x88\x01\x01\x12 \n" +
 	"\tproven_to\x18\x06 \x01(\x04H\x02R\bprovenTo\x88\x01\x01\x12\x1c\n" +
 	"\trestarted\x18\a \x01(\bR\trestarted\x12\x1a\n" +
-	"\bfailures\x18\x04 \x01(\rR\bfailuresB\v\n" +
+	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x14\n" +
+	"\x05unfit\x18\b \x01(\bR\x05unfit\x12:\n" +
+	"\tcondition\x18\t \x01(\x0e2\x1c.tenure.v1.Replica.ConditionR\tcondition\x12\x14\n" +
+	"\x05asked\x18\n" +
+	" \x01(\bR\x05asked\x12\x1c\n" +
+	"\tforbidden\x18\v \x01(\bR\tforbiddenB\v\n" +
 	"\t_positionB\b\n" +
 	"\x06_epochB\f\n" +
 	"\n" +
@@ -1995,12 +2134,13 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x06tokens\x18\x04 \x03(\x04R\x06tokens\x12/\n" +
 	"\x03why\x18\x05 \x01(\x0e2\x1d.tenure.v1.ReleaseRequest.WhyR\x03why\"+\n" +
 	"\x13ReleaseManyResponse\x12\x14\n" +
-	"\x05stale\x18\x01 \x03(\x04R\x05stale\"`\n" +
+	"\x05stale\x18\x01 \x03(\x04R\x05stale\"\x85\x01\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\aexplain\x18\x02 \x01(\bR\aexplain\x12\x1d\n" +
 	"\n" +
-	"ask_holder\x18\x03 \x01(\bR\taskHolder\":\n" +
+	"ask_holder\x18\x03 \x01(\bR\taskHolder\x12#\n" +
+	"\rask_positions\x18\x04 \x01(\bR\faskPositions\":\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x0f\n" +
@@ -2011,14 +2151,20 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"R\n" +
 	"\x12ListLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x9a\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xdb\x01\n" +
 	"\x11FindLeasesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05unled\x18\x02 \x01(\bR\x05unled\x12\x17\n" +
-	"\aat_risk\x18\x06 \x01(\bR\x06atRisk\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
+	"\aat_risk\x18\x06 \x01(\bR\x06atRisk\x12\x1a\n" +
+	"\bdegraded\x18\a \x01(\bR\bdegraded\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12#\n" +
+	"\x04stop\x18\b \x01(\v2\x0f.tenure.v1.StopR\x04stop\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"R\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"D\n" +
+	"\x04Stop\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04keep\x18\x03 \x01(\rR\x04keep\"R\n" +
 	"\x12FindLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xa8\x01\n" +
@@ -2093,7 +2239,7 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tenure_v1_lease_proto_goTypes = []any{
 	(ReleaseRequest_Why)(0),         // 0: tenure.v1.ReleaseRequest.Why
 	(*Lease)(nil),                   // 1: tenure.v1.Lease
@@ -2113,99 +2259,103 @@ var file_tenure_v1_lease_proto_goTypes = []any{
 	(*ListLeasesRequest)(nil),       // 15: tenure.v1.ListLeasesRequest
 	(*ListLeasesResponse)(nil),      // 16: tenure.v1.ListLeasesResponse
 	(*FindLeasesRequest)(nil),       // 17: tenure.v1.FindLeasesRequest
-	(*FindLeasesResponse)(nil),      // 18: tenure.v1.FindLeasesResponse
-	(*MoveRequest)(nil),             // 19: tenure.v1.MoveRequest
-	(*MoveResponse)(nil),            // 20: tenure.v1.MoveResponse
-	(*RevokeRequest)(nil),           // 21: tenure.v1.RevokeRequest
-	(*RevokeResponse)(nil),          // 22: tenure.v1.RevokeResponse
-	(*WatchRequest)(nil),            // 23: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),           // 24: tenure.v1.WatchResponse
-	(*Lease_Candidate)(nil),         // 25: tenure.v1.Lease.Candidate
-	(*RenewRequest_Held)(nil),       // 26: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil),    // 27: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),     // 28: google.protobuf.Duration
-	(*Quorum)(nil),                  // 29: tenure.v1.Quorum
-	(*Failover)(nil),                // 30: tenure.v1.Failover
-	(*Description)(nil),             // 31: tenure.v1.Description
-	(*FailoversRequest)(nil),        // 32: tenure.v1.FailoversRequest
-	(*PauseRequest)(nil),            // 33: tenure.v1.PauseRequest
-	(*ResumeRequest)(nil),           // 34: tenure.v1.ResumeRequest
-	(*RetireRequest)(nil),           // 35: tenure.v1.RetireRequest
-	(*QuorumRequest)(nil),           // 36: tenure.v1.QuorumRequest
-	(*PolicyRequest)(nil),           // 37: tenure.v1.PolicyRequest
-	(*AcceptShardLossRequest)(nil),  // 38: tenure.v1.AcceptShardLossRequest
-	(*RebalanceRequest)(nil),        // 39: tenure.v1.RebalanceRequest
-	(*FailoversResponse)(nil),       // 40: tenure.v1.FailoversResponse
-	(*PauseResponse)(nil),           // 41: tenure.v1.PauseResponse
-	(*ResumeResponse)(nil),          // 42: tenure.v1.ResumeResponse
-	(*RetireResponse)(nil),          // 43: tenure.v1.RetireResponse
-	(*QuorumResponse)(nil),          // 44: tenure.v1.QuorumResponse
-	(*PolicyResponse)(nil),          // 45: tenure.v1.PolicyResponse
-	(*AcceptShardLossResponse)(nil), // 46: tenure.v1.AcceptShardLossResponse
-	(*RebalanceResponse)(nil),       // 47: tenure.v1.RebalanceResponse
+	(*Stop)(nil),                    // 18: tenure.v1.Stop
+	(*FindLeasesResponse)(nil),      // 19: tenure.v1.FindLeasesResponse
+	(*MoveRequest)(nil),             // 20: tenure.v1.MoveRequest
+	(*MoveResponse)(nil),            // 21: tenure.v1.MoveResponse
+	(*RevokeRequest)(nil),           // 22: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),          // 23: tenure.v1.RevokeResponse
+	(*WatchRequest)(nil),            // 24: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),           // 25: tenure.v1.WatchResponse
+	(*Lease_Candidate)(nil),         // 26: tenure.v1.Lease.Candidate
+	(*RenewRequest_Held)(nil),       // 27: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil),    // 28: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),     // 29: google.protobuf.Duration
+	(*Quorum)(nil),                  // 30: tenure.v1.Quorum
+	(*Failover)(nil),                // 31: tenure.v1.Failover
+	(*Description)(nil),             // 32: tenure.v1.Description
+	(Replica_Condition)(0),          // 33: tenure.v1.Replica.Condition
+	(*FailoversRequest)(nil),        // 34: tenure.v1.FailoversRequest
+	(*PauseRequest)(nil),            // 35: tenure.v1.PauseRequest
+	(*ResumeRequest)(nil),           // 36: tenure.v1.ResumeRequest
+	(*RetireRequest)(nil),           // 37: tenure.v1.RetireRequest
+	(*QuorumRequest)(nil),           // 38: tenure.v1.QuorumRequest
+	(*PolicyRequest)(nil),           // 39: tenure.v1.PolicyRequest
+	(*AcceptShardLossRequest)(nil),  // 40: tenure.v1.AcceptShardLossRequest
+	(*RebalanceRequest)(nil),        // 41: tenure.v1.RebalanceRequest
+	(*FailoversResponse)(nil),       // 42: tenure.v1.FailoversResponse
+	(*PauseResponse)(nil),           // 43: tenure.v1.PauseResponse
+	(*ResumeResponse)(nil),          // 44: tenure.v1.ResumeResponse
+	(*RetireResponse)(nil),          // 45: tenure.v1.RetireResponse
+	(*QuorumResponse)(nil),          // 46: tenure.v1.QuorumResponse
+	(*PolicyResponse)(nil),          // 47: tenure.v1.PolicyResponse
+	(*AcceptShardLossResponse)(nil), // 48: tenure.v1.AcceptShardLossResponse
+	(*RebalanceResponse)(nil),       // 49: tenure.v1.RebalanceResponse
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
-	28, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
-	25, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
-	29, // 2: tenure.v1.Lease.quorum:type_name -> tenure.v1.Quorum
-	30, // 3: tenure.v1.Lease.failover:type_name -> tenure.v1.Failover
-	28, // 4: tenure.v1.Lease.restored_ago:type_name -> google.protobuf.Duration
-	28, // 5: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	28, // 6: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	26, // 7: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	29, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
+	26, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
+	30, // 2: tenure.v1.Lease.quorum:type_name -> tenure.v1.Quorum
+	31, // 3: tenure.v1.Lease.failover:type_name -> tenure.v1.Failover
+	29, // 4: tenure.v1.Lease.restored_ago:type_name -> google.protobuf.Duration
+	29, // 5: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	29, // 6: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	27, // 7: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
 	0,  // 8: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
 	0,  // 9: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
 	1,  // 10: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 11: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 12: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	27, // 13: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	31, // 14: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
-	1,  // 15: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 16: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 17: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 18: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 19: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 20: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
-	12, // 21: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	13, // 22: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	15, // 23: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	17, // 24: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
-	32, // 25: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
-	33, // 26: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
-	34, // 27: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
-	35, // 28: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
-	19, // 29: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	36, // 30: tenure.v1.LeaseService.Quorum:input_type -> tenure.v1.QuorumRequest
-	37, // 31: tenure.v1.LeaseService.Policy:input_type -> tenure.v1.PolicyRequest
-	38, // 32: tenure.v1.LeaseService.AcceptLoss:input_type -> tenure.v1.AcceptShardLossRequest
-	21, // 33: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	39, // 34: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
-	23, // 35: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 36: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 37: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 38: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 39: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	11, // 40: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
-	1,  // 41: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	14, // 42: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	16, // 43: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	18, // 44: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
-	40, // 45: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
-	41, // 46: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
-	42, // 47: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
-	43, // 48: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
-	20, // 49: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	44, // 50: tenure.v1.LeaseService.Quorum:output_type -> tenure.v1.QuorumResponse
-	45, // 51: tenure.v1.LeaseService.Policy:output_type -> tenure.v1.PolicyResponse
-	46, // 52: tenure.v1.LeaseService.AcceptLoss:output_type -> tenure.v1.AcceptShardLossResponse
-	22, // 53: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	47, // 54: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
-	24, // 55: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	36, // [36:56] is the sub-list for method output_type
-	16, // [16:36] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 11: tenure.v1.FindLeasesRequest.stop:type_name -> tenure.v1.Stop
+	1,  // 12: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 13: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	28, // 14: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	32, // 15: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	33, // 16: tenure.v1.Lease.Candidate.condition:type_name -> tenure.v1.Replica.Condition
+	1,  // 17: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 18: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 19: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 20: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 21: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 22: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
+	12, // 23: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	13, // 24: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	15, // 25: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	17, // 26: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
+	34, // 27: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
+	35, // 28: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
+	36, // 29: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
+	37, // 30: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
+	20, // 31: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	38, // 32: tenure.v1.LeaseService.Quorum:input_type -> tenure.v1.QuorumRequest
+	39, // 33: tenure.v1.LeaseService.Policy:input_type -> tenure.v1.PolicyRequest
+	40, // 34: tenure.v1.LeaseService.AcceptLoss:input_type -> tenure.v1.AcceptShardLossRequest
+	22, // 35: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	41, // 36: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	24, // 37: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 38: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 39: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 40: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 41: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	11, // 42: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
+	1,  // 43: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	14, // 44: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	16, // 45: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	19, // 46: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
+	42, // 47: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
+	43, // 48: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
+	44, // 49: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
+	45, // 50: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
+	21, // 51: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	46, // 52: tenure.v1.LeaseService.Quorum:output_type -> tenure.v1.QuorumResponse
+	47, // 53: tenure.v1.LeaseService.Policy:output_type -> tenure.v1.PolicyResponse
+	48, // 54: tenure.v1.LeaseService.AcceptLoss:output_type -> tenure.v1.AcceptShardLossResponse
+	23, // 55: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	49, // 56: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	25, // 57: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	38, // [38:58] is the sub-list for method output_type
+	18, // [18:38] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -2218,16 +2368,16 @@ func file_tenure_v1_lease_proto_init() {
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tenure_v1_lease_proto_msgTypes[18].OneofWrappers = []any{}
-	file_tenure_v1_lease_proto_msgTypes[22].OneofWrappers = []any{}
-	file_tenure_v1_lease_proto_msgTypes[24].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[19].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[23].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_lease_proto_rawDesc), len(file_tenure_v1_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -63,7 +63,7 @@ type LeaseServiceClient interface {
 	// Check succeeds only if the token is the shard's live one.
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 	List(ctx context.Context, in *ListLeasesRequest, opts ...grpc.CallOption) (*ListLeasesResponse, error)
-	// Find lists the shards that count as unled, or those that could not fail over, with the reasons; or those that one node holds.
+	// Find lists the shards that count as unled, or are at risk or degraded, with the reasons; or those that one node holds.
 	Find(ctx context.Context, in *FindLeasesRequest, opts ...grpc.CallOption) (*FindLeasesResponse, error)
 	// Failovers tells of the latest ends of leases. Every server keeps them in memory, so they outlive an election.
 	Failovers(ctx context.Context, in *FailoversRequest, opts ...grpc.CallOption) (*FailoversResponse, error)
@@ -334,7 +334,7 @@ type LeaseServiceServer interface {
 	// Check succeeds only if the token is the shard's live one.
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	List(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
-	// Find lists the shards that count as unled, or those that could not fail over, with the reasons; or those that one node holds.
+	// Find lists the shards that count as unled, or are at risk or degraded, with the reasons; or those that one node holds.
 	Find(context.Context, *FindLeasesRequest) (*FindLeasesResponse, error)
 	// Failovers tells of the latest ends of leases. Every server keeps them in memory, so they outlive an election.
 	Failovers(context.Context, *FailoversRequest) (*FailoversResponse, error)

@@ -618,7 +618,10 @@ type Candidacy struct {
 	//
 	// It gains a bound on the writes that a failover loses. It is off because a shard may then stay unled, and because only the
 	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
-	MaxLag        *uint64 `protobuf:"varint,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
+	MaxLag *uint64 `protobuf:"varint,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
+	// Optional: what is wrong with the replica. It is for operators, and bears on no choice, so say unfit too if the replica must not lead.
+	// Stand again whenever it changes. It needs version 10.
+	Condition     Replica_Condition `protobuf:"varint,5,opt,name=condition,proto3,enum=tenure.v1.Replica_Condition" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +682,13 @@ func (x *Candidacy) GetMaxLag() uint64 {
 		return *x.MaxLag
 	}
 	return 0
+}
+
+func (x *Candidacy) GetCondition() Replica_Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return Replica_CONDITION_UNSPECIFIED
 }
 
 type StandRequest struct {
@@ -798,8 +808,8 @@ type CandidacyDigest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32,768.
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	// The sum, modulo 2^64, of each candidacy's XXH64 with a seed of 0. That is taken of its priority in 4 bytes; a byte that has 1 for unfit
-	// and 2 for a max_lag; the max_lag, or zero, in 8 bytes; and the shard's name. Numbers are little-endian.
+	// The sum, modulo 2^64, of each candidacy's XXH64 with a seed of 0. That is taken of its priority in 4 bytes; a byte that has 1 for unfit,
+	// 2 for a max_lag, and 4 times the condition; the max_lag, or zero, in 8 bytes; and the shard's name. Numbers are little-endian.
 	Sum           uint64 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1764,12 +1774,13 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\x1a4\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"}\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xb9\x01\n" +
 	"\tCandidacy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
 	"\x05unfit\x18\x03 \x01(\bR\x05unfit\x12\x1c\n" +
-	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
+	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12:\n" +
+	"\tcondition\x18\x05 \x01(\x0e2\x1c.tenure.v1.Replica.ConditionR\tconditionB\n" +
 	"\n" +
 	"\b_max_lag\"\xb5\x02\n" +
 	"\fStandRequest\x12\x12\n" +
@@ -1894,49 +1905,51 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*BidRequest_Bid)(nil),           // 21: tenure.v1.BidRequest.Bid
 	(*ListNodesResponse_Node)(nil),   // 22: tenure.v1.ListNodesResponse.Node
 	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
-	(*ForgetRequest)(nil),            // 24: tenure.v1.ForgetRequest
-	(*RebuiltRequest)(nil),           // 25: tenure.v1.RebuiltRequest
-	(*FollowsRequest)(nil),           // 26: tenure.v1.FollowsRequest
-	(*ForgetResponse)(nil),           // 27: tenure.v1.ForgetResponse
-	(*RebuiltResponse)(nil),          // 28: tenure.v1.RebuiltResponse
-	(*FollowsResponse)(nil),          // 29: tenure.v1.FollowsResponse
+	(Replica_Condition)(0),           // 24: tenure.v1.Replica.Condition
+	(*ForgetRequest)(nil),            // 25: tenure.v1.ForgetRequest
+	(*RebuiltRequest)(nil),           // 26: tenure.v1.RebuiltRequest
+	(*FollowsRequest)(nil),           // 27: tenure.v1.FollowsRequest
+	(*ForgetResponse)(nil),           // 28: tenure.v1.ForgetResponse
+	(*RebuiltResponse)(nil),          // 29: tenure.v1.RebuiltResponse
+	(*FollowsResponse)(nil),          // 30: tenure.v1.FollowsResponse
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
 	23, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
 	5,  // 1: tenure.v1.HeartbeatRequest.complete:type_name -> tenure.v1.TokenRange
 	20, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
 	11, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
-	7,  // 4: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
-	9,  // 5: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
-	21, // 6: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	22, // 7: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 8: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 9: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 10: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	8,  // 11: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	24, // 12: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
-	12, // 13: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	25, // 14: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
-	26, // 15: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
-	14, // 16: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	16, // 17: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	18, // 18: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
-	1,  // 19: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 20: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 21: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 22: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	27, // 23: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
-	13, // 24: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	28, // 25: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
-	29, // 26: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
-	15, // 27: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	17, // 28: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	19, // 29: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
-	19, // [19:30] is the sub-list for method output_type
-	8,  // [8:19] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	24, // 4: tenure.v1.Candidacy.condition:type_name -> tenure.v1.Replica.Condition
+	7,  // 5: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
+	9,  // 6: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
+	21, // 7: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	22, // 8: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 9: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 10: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 11: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 12: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	25, // 13: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
+	12, // 14: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	26, // 15: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
+	27, // 16: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
+	14, // 17: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	16, // 18: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	18, // 19: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 20: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 21: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 22: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 23: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	28, // 24: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	13, // 25: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	29, // 26: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
+	30, // 27: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
+	15, // 28: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	17, // 29: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	19, // 30: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }

@@ -616,6 +616,11 @@ func (m *Candidacy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Condition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Condition))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MaxLag != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLag))
 		i--
@@ -1744,6 +1749,9 @@ func (m *Candidacy) SizeVT() (n int) {
 	}
 	if m.MaxLag != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxLag))
+	}
+	if m.Condition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Condition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3545,6 +3553,25 @@ func (m *Candidacy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxLag = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Condition", wireType)
+			}
+			m.Condition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Condition |= Replica_Condition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

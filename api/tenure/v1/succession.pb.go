@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Condition is what keeps a standby from being a full copy of its shard.
+type Replica_Condition int32
+
+const (
+	// Nothing is known to be wrong.
+	Replica_CONDITION_UNSPECIFIED Replica_Condition = 0
+	Replica_DOWN                  Replica_Condition = 1
+	// It cannot follow the holder with the data that it has.
+	Replica_NEEDS_REBUILD Replica_Condition = 2
+	// It runs, but does not receive the holder's writes, or is too far behind to be chosen.
+	Replica_BEHIND Replica_Condition = 3
+)
+
+// Enum value maps for Replica_Condition.
+var (
+	Replica_Condition_name = map[int32]string{
+		0: "CONDITION_UNSPECIFIED",
+		1: "DOWN",
+		2: "NEEDS_REBUILD",
+		3: "BEHIND",
+	}
+	Replica_Condition_value = map[string]int32{
+		"CONDITION_UNSPECIFIED": 0,
+		"DOWN":                  1,
+		"NEEDS_REBUILD":         2,
+		"BEHIND":                3,
+	}
+)
+
+func (x Replica_Condition) Enum() *Replica_Condition {
+	p := new(Replica_Condition)
+	*p = x
+	return p
+}
+
+func (x Replica_Condition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Replica_Condition) Descriptor() protoreflect.EnumDescriptor {
+	return file_tenure_v1_succession_proto_enumTypes[0].Descriptor()
+}
+
+func (Replica_Condition) Type() protoreflect.EnumType {
+	return &file_tenure_v1_succession_proto_enumTypes[0]
+}
+
+func (x Replica_Condition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Replica_Condition.Descriptor instead.
+func (Replica_Condition) EnumDescriptor() ([]byte, []int) {
+	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{12, 0}
+}
+
 // A Quorum says that every write which the holder confirms is on so many of the members. The holder's own copy counts, if it is a member.
 type Quorum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +249,12 @@ type Policy struct {
 	// Empty means every shard.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The shards' bare numbers never fork, as in BidRequest.Bid.ordered.
-	Ordered       bool `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Ordered bool `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// Among candidates at the same position and priority, those in this zone win. Rebalancing moves the shards there.
+	PreferZone string `protobuf:"bytes,3,opt,name=prefer_zone,json=preferZone,proto3" json:"prefer_zone,omitempty"`
+	// A candidate in one of these is given a shard only by a move, or if it was the last to hold it. Its position still counts, so
+	// the shard waits if that is the furthest. At most 16.
+	NeverZones    []string `protobuf:"bytes,4,rep,name=never_zones,json=neverZones,proto3" json:"never_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +301,20 @@ func (x *Policy) GetOrdered() bool {
 		return x.Ordered
 	}
 	return false
+}
+
+func (x *Policy) GetPreferZone() string {
+	if x != nil {
+		return x.PreferZone
+	}
+	return ""
+}
+
+func (x *Policy) GetNeverZones() []string {
+	if x != nil {
+		return x.NeverZones
+	}
+	return nil
 }
 
 type PolicyRequest struct {
@@ -665,23 +740,67 @@ func (*FollowsResponse) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{11}
 }
 
-// Risks sums up the shards that are led, and could not fail over. The leader counts them a few at a time, so with millions of
+type Replica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replica) Reset() {
+	*x = Replica{}
+	mi := &file_tenure_v1_succession_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replica) ProtoMessage() {}
+
+func (x *Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_succession_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{12}
+}
+
+// Risks sums up the shards that are led, and need attention. The leader counts them a few at a time, so with millions of
 // shards it may be 20 s old.
 type Risks struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Shards uint32                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards that one more failure would stop.
+	Shards uint32 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Up to five of them.
 	Some []*Risks_Shard `protobuf:"bytes,2,rep,name=some,proto3" json:"some,omitempty"`
 	// Up to 16 prefixes with shards whose nodes give bare numbers, as far as the leader knows, and that no policy calls ordered.
 	// Each is a name up to its first slash, or a whole name that has none.
-	BarePrefixes  []string `protobuf:"bytes,3,rep,name=bare_prefixes,json=barePrefixes,proto3" json:"bare_prefixes,omitempty"`
+	BarePrefixes []string `protobuf:"bytes,3,rep,name=bare_prefixes,json=barePrefixes,proto3" json:"bare_prefixes,omitempty"`
+	// The shards that have a standby in a bad condition, and up to five of them.
+	Degraded     uint32         `protobuf:"varint,4,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	SomeDegraded []*Risks_Shard `protobuf:"bytes,5,rep,name=some_degraded,json=someDegraded,proto3" json:"some_degraded,omitempty"`
+	// Those standbys, by their condition.
+	Down          uint32 `protobuf:"varint,6,opt,name=down,proto3" json:"down,omitempty"`
+	NeedsRebuild  uint32 `protobuf:"varint,7,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	Behind        uint32 `protobuf:"varint,8,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Risks) Reset() {
 	*x = Risks{}
-	mi := &file_tenure_v1_succession_proto_msgTypes[12]
+	mi := &file_tenure_v1_succession_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +812,7 @@ func (x *Risks) String() string {
 func (*Risks) ProtoMessage() {}
 
 func (x *Risks) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_succession_proto_msgTypes[12]
+	mi := &file_tenure_v1_succession_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +825,7 @@ func (x *Risks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risks.ProtoReflect.Descriptor instead.
 func (*Risks) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Risks) GetShards() uint32 {
@@ -730,6 +849,41 @@ func (x *Risks) GetBarePrefixes() []string {
 	return nil
 }
 
+func (x *Risks) GetDegraded() uint32 {
+	if x != nil {
+		return x.Degraded
+	}
+	return 0
+}
+
+func (x *Risks) GetSomeDegraded() []*Risks_Shard {
+	if x != nil {
+		return x.SomeDegraded
+	}
+	return nil
+}
+
+func (x *Risks) GetDown() uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return 0
+}
+
+func (x *Risks) GetNeedsRebuild() uint32 {
+	if x != nil {
+		return x.NeedsRebuild
+	}
+	return 0
+}
+
+func (x *Risks) GetBehind() uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
 type QuorumRequest_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -743,7 +897,7 @@ type QuorumRequest_Shard struct {
 
 func (x *QuorumRequest_Shard) Reset() {
 	*x = QuorumRequest_Shard{}
-	mi := &file_tenure_v1_succession_proto_msgTypes[13]
+	mi := &file_tenure_v1_succession_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +909,7 @@ func (x *QuorumRequest_Shard) String() string {
 func (*QuorumRequest_Shard) ProtoMessage() {}
 
 func (x *QuorumRequest_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_succession_proto_msgTypes[13]
+	mi := &file_tenure_v1_succession_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +956,7 @@ type Risks_Shard struct {
 
 func (x *Risks_Shard) Reset() {
 	*x = Risks_Shard{}
-	mi := &file_tenure_v1_succession_proto_msgTypes[14]
+	mi := &file_tenure_v1_succession_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +968,7 @@ func (x *Risks_Shard) String() string {
 func (*Risks_Shard) ProtoMessage() {}
 
 func (x *Risks_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_succession_proto_msgTypes[14]
+	mi := &file_tenure_v1_succession_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +981,7 @@ func (x *Risks_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risks_Shard.ProtoReflect.Descriptor instead.
 func (*Risks_Shard) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{12, 0}
+	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Risks_Shard) GetShard() string {
@@ -862,10 +1016,14 @@ const file_tenure_v1_succession_proto_rawDesc = "" +
 	"\x06quorum\x18\x02 \x01(\v2\x11.tenure.v1.QuorumR\x06quorum\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05tokenB\x10\n" +
 	"\x0e_if_none_since\"\x10\n" +
-	"\x0eQuorumResponse\":\n" +
+	"\x0eQuorumResponse\"|\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
-	"\aordered\x18\x02 \x01(\bR\aordered\"\x8d\x01\n" +
+	"\aordered\x18\x02 \x01(\bR\aordered\x12\x1f\n" +
+	"\vprefer_zone\x18\x03 \x01(\tR\n" +
+	"preferZone\x12\x1f\n" +
+	"\vnever_zones\x18\x04 \x03(\tR\n" +
+	"neverZones\"\x8d\x01\n" +
 	"\rPolicyRequest\x12)\n" +
 	"\x06policy\x18\x01 \x01(\v2\x11.tenure.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12'\n" +
@@ -891,11 +1049,23 @@ const file_tenure_v1_succession_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\tR\x06shards\x12\x16\n" +
 	"\x06tokens\x18\x04 \x03(\x04R\x06tokens\"\x11\n" +
-	"\x0fFollowsResponse\"\xa1\x01\n" +
+	"\x0fFollowsResponse\"Z\n" +
+	"\aReplica\"O\n" +
+	"\tCondition\x12\x19\n" +
+	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04DOWN\x10\x01\x12\x11\n" +
+	"\rNEEDS_REBUILD\x10\x02\x12\n" +
+	"\n" +
+	"\x06BEHIND\x10\x03\"\xcb\x02\n" +
 	"\x05Risks\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12*\n" +
 	"\x04some\x18\x02 \x03(\v2\x16.tenure.v1.Risks.ShardR\x04some\x12#\n" +
-	"\rbare_prefixes\x18\x03 \x03(\tR\fbarePrefixes\x1a/\n" +
+	"\rbare_prefixes\x18\x03 \x03(\tR\fbarePrefixes\x12\x1a\n" +
+	"\bdegraded\x18\x04 \x01(\rR\bdegraded\x12;\n" +
+	"\rsome_degraded\x18\x05 \x03(\v2\x16.tenure.v1.Risks.ShardR\fsomeDegraded\x12\x12\n" +
+	"\x04down\x18\x06 \x01(\rR\x04down\x12#\n" +
+	"\rneeds_rebuild\x18\a \x01(\rR\fneedsRebuild\x12\x16\n" +
+	"\x06behind\x18\b \x01(\rR\x06behind\x1a/\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03whyB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
@@ -912,34 +1082,38 @@ func file_tenure_v1_succession_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_succession_proto_rawDescData
 }
 
-var file_tenure_v1_succession_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tenure_v1_succession_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tenure_v1_succession_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tenure_v1_succession_proto_goTypes = []any{
-	(*Quorum)(nil),                  // 0: tenure.v1.Quorum
-	(*QuorumRequest)(nil),           // 1: tenure.v1.QuorumRequest
-	(*QuorumResponse)(nil),          // 2: tenure.v1.QuorumResponse
-	(*Policy)(nil),                  // 3: tenure.v1.Policy
-	(*PolicyRequest)(nil),           // 4: tenure.v1.PolicyRequest
-	(*PolicyResponse)(nil),          // 5: tenure.v1.PolicyResponse
-	(*AcceptShardLossRequest)(nil),  // 6: tenure.v1.AcceptShardLossRequest
-	(*AcceptShardLossResponse)(nil), // 7: tenure.v1.AcceptShardLossResponse
-	(*RebuiltRequest)(nil),          // 8: tenure.v1.RebuiltRequest
-	(*RebuiltResponse)(nil),         // 9: tenure.v1.RebuiltResponse
-	(*FollowsRequest)(nil),          // 10: tenure.v1.FollowsRequest
-	(*FollowsResponse)(nil),         // 11: tenure.v1.FollowsResponse
-	(*Risks)(nil),                   // 12: tenure.v1.Risks
-	(*QuorumRequest_Shard)(nil),     // 13: tenure.v1.QuorumRequest.Shard
-	(*Risks_Shard)(nil),             // 14: tenure.v1.Risks.Shard
+	(Replica_Condition)(0),          // 0: tenure.v1.Replica.Condition
+	(*Quorum)(nil),                  // 1: tenure.v1.Quorum
+	(*QuorumRequest)(nil),           // 2: tenure.v1.QuorumRequest
+	(*QuorumResponse)(nil),          // 3: tenure.v1.QuorumResponse
+	(*Policy)(nil),                  // 4: tenure.v1.Policy
+	(*PolicyRequest)(nil),           // 5: tenure.v1.PolicyRequest
+	(*PolicyResponse)(nil),          // 6: tenure.v1.PolicyResponse
+	(*AcceptShardLossRequest)(nil),  // 7: tenure.v1.AcceptShardLossRequest
+	(*AcceptShardLossResponse)(nil), // 8: tenure.v1.AcceptShardLossResponse
+	(*RebuiltRequest)(nil),          // 9: tenure.v1.RebuiltRequest
+	(*RebuiltResponse)(nil),         // 10: tenure.v1.RebuiltResponse
+	(*FollowsRequest)(nil),          // 11: tenure.v1.FollowsRequest
+	(*FollowsResponse)(nil),         // 12: tenure.v1.FollowsResponse
+	(*Replica)(nil),                 // 13: tenure.v1.Replica
+	(*Risks)(nil),                   // 14: tenure.v1.Risks
+	(*QuorumRequest_Shard)(nil),     // 15: tenure.v1.QuorumRequest.Shard
+	(*Risks_Shard)(nil),             // 16: tenure.v1.Risks.Shard
 }
 var file_tenure_v1_succession_proto_depIdxs = []int32{
-	13, // 0: tenure.v1.QuorumRequest.shards:type_name -> tenure.v1.QuorumRequest.Shard
-	3,  // 1: tenure.v1.PolicyRequest.policy:type_name -> tenure.v1.Policy
-	14, // 2: tenure.v1.Risks.some:type_name -> tenure.v1.Risks.Shard
-	0,  // 3: tenure.v1.QuorumRequest.Shard.quorum:type_name -> tenure.v1.Quorum
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	15, // 0: tenure.v1.QuorumRequest.shards:type_name -> tenure.v1.QuorumRequest.Shard
+	4,  // 1: tenure.v1.PolicyRequest.policy:type_name -> tenure.v1.Policy
+	16, // 2: tenure.v1.Risks.some:type_name -> tenure.v1.Risks.Shard
+	16, // 3: tenure.v1.Risks.some_degraded:type_name -> tenure.v1.Risks.Shard
+	1,  // 4: tenure.v1.QuorumRequest.Shard.quorum:type_name -> tenure.v1.Quorum
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_succession_proto_init() }
@@ -956,13 +1130,14 @@ func file_tenure_v1_succession_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_succession_proto_rawDesc), len(file_tenure_v1_succession_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   15,
+			NumEnums:      1,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tenure_v1_succession_proto_goTypes,
 		DependencyIndexes: file_tenure_v1_succession_proto_depIdxs,
+		EnumInfos:         file_tenure_v1_succession_proto_enumTypes,
 		MessageInfos:      file_tenure_v1_succession_proto_msgTypes,
 	}.Build()
 	File_tenure_v1_succession_proto = out.File

@@ -152,7 +152,7 @@ func (h *History) Prefetch(ref Ref) int {
 }
 
 // Granted notes that a shard which was left with that Ref has a holder again.
-func (h *History) Granted(shard string, ref Ref, to int32) {
+func (h *History) Granted(shard string, ref Ref, to int32, token uint64) {
 	l := h.loss(ref)
 	if l == nil {
 		return

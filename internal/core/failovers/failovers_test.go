@@ -37,11 +37,11 @@ func TestWhatANodeLosesAtOnceIsOneLoss(t *testing.T) {
 		t.Error("a loss takes in a lease that has ended much later")
 	}
 	h.Ended(expired("c", 1))
-	h.Granted("a", a, 2)
+	h.Granted("a", a, 2, 0)
 	h.Advance(1300)
-	h.Granted("b", b, 3)
+	h.Granted("b", b, 3, 0)
 	h.Advance(7) // The next leader's clock is wrong.
-	h.Granted("a", h.Ended(End{Shard: "a", Node: 2, Name: "n2", Cause: pb.Failover_HANDED_OVER}), 1)
+	h.Granted("a", h.Ended(End{Shard: "a", Node: 2, Name: "n2", Cause: pb.Failover_HANDED_OVER}), 1, 0)
 
 	expect(t, h.Losses(false, 9), "c n1> 0/1 at 1100 for 0s; other n2> 0/1 at 1000 for 0s; a n1> 2/2 at 1000 for 300ms")
 	expect(t, h.Losses(true, 9), "a n2> 1/1 at 1300 for 0s")
@@ -56,10 +56,10 @@ func TestWhatANodeLosesAtOnceIsOneLoss(t *testing.T) {
 func TestAForgottenNodesNumberNamesNobody(t *testing.T) {
 	h := New()
 	h.Advance(1000)
-	h.Granted("a", h.Ended(expired("a", 1)), 2)
+	h.Granted("a", h.Ended(expired("a", 1)), 2, 0)
 	h.Forgotten(2)
 	h.Advance(2000)
-	h.Granted("a", h.Ended(expired("a", 1)), 2)
+	h.Granted("a", h.Ended(expired("a", 1)), 2, 0)
 	expect(t, h.Of("a", 9, nameOf), "a n1>n2 1/1 at 2000 for 0s; a n1> 1/1 at 1000 for 0s")
 }
 
@@ -67,17 +67,17 @@ func TestTheOldestAreOverwrittenButNoFailureByAHandover(t *testing.T) {
 	h := New()
 	h.journals[planned].last = 1<<32 - 101 // It is about to wrap.
 	h.Advance(1)
-	h.Granted("failed", h.Ended(expired("failed", 1)), 2)
+	h.Granted("failed", h.Ended(expired("failed", 1)), 2, 0)
 	handOver := func(shard string, at int64) Ref {
 		h.Advance(at)
 		return h.Ended(End{Shard: shard, Node: 2, Name: "n2", Cause: pb.Failover_HANDED_OVER})
 	}
-	h.Granted("early", handOver("early", 100), 1)
+	h.Granted("early", handOver("early", 100), 1, 0)
 	stale := handOver("vacant", 200)
 	for i := range int64(keptGrants/plannedShare + blockSize/2) {
-		h.Granted("busy", handOver("busy", 300+100*i), 1)
+		h.Granted("busy", handOver("busy", 300+100*i), 1, 0)
 	}
-	h.Granted("vacant", stale, 1)
+	h.Granted("vacant", stale, 1, 0)
 	expect(t, h.Of("early", 9, nameOf), "")
 	expect(t, h.Of("vacant", 9, nameOf), "")
 	expect(t, h.Of("failed", 9, nameOf), "failed n1>n2 1/1 at 1 for 0s")
@@ -106,7 +106,7 @@ func loseZone(h *History, ends []End, refs []Ref) {
 		}
 	}
 	for i := range ends {
-		h.Granted(ends[i].Shard, refs[i*7919%len(refs)], 1)
+		h.Granted(ends[i].Shard, refs[i*7919%len(refs)], 1, 0)
 	}
 }
 

@@ -112,7 +112,7 @@ func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) (slot int32, asKept 
 		t.candidacies++
 	}
 	candidate := &s.entries()[place]
-	next := Candidate{Node: n.ID, Priority: c.Priority, Unfit: c.Unfit, bounded: c.MaxLag != nil, slot: candidate.slot}
+	next := Candidate{Node: n.ID, Priority: c.Priority, Unfit: c.Unfit, Condition: uint8(c.Condition), bounded: c.MaxLag != nil, slot: candidate.slot}
 	asKept = asKept && *candidate == next && (!next.bounded || t.maxLags[candidacy{id, n.ID}] == *c.MaxLag)
 	*candidate = next
 	delete(t.maxLags, candidacy{id, n.ID})
@@ -127,6 +127,7 @@ func (t *Table) describeCandidacy(n *Node, id ShardID, into *pb.Candidacy) {
 	s := t.Shard(id)
 	c := s.entries()[s.entry(n.ID)]
 	into.Shard, into.Priority, into.Unfit, into.MaxLag = s.Name, c.Priority, c.Unfit, nil
+	into.Condition = pb.Replica_Condition(c.Condition)
 	if c.bounded {
 		into.MaxLag = new(t.maxLags[candidacy{id, n.ID}])
 	}

@@ -41,7 +41,7 @@ func (t *Table) noteEnd(n *Node, s *Shard, how Ending) failovers.Ref {
 
 // noteGrant takes a shard that has just been granted.
 func (t *Table) noteGrant(s *Shard) {
-	t.history.Granted(s.Name, s.failover, int32(s.Holder))
+	t.history.Granted(s.Name, s.failover, int32(s.Holder), uint64(s.Token))
 	s.failover = 0
 }
 

@@ -30,7 +30,10 @@ func (t *Table) PolicyOf(s *Shard) *pb.Policy {
 }
 
 func (t *Table) setPolicy(r *pb.PolicyRequest) *pb.Refusal {
-	wanted := &pb.Policy{Prefix: strings.Clone(r.Policy.GetPrefix()), Ordered: r.Policy.GetOrdered()}
+	wanted := &pb.Policy{Prefix: strings.Clone(r.Policy.GetPrefix()), Ordered: r.Policy.GetOrdered(), PreferZone: strings.Clone(r.Policy.GetPreferZone())}
+	for _, zone := range r.Policy.GetNeverZones() {
+		wanted.NeverZones = append(wanted.NeverZones, strings.Clone(zone))
+	}
 	all := slices.Clone(t.Policies())
 	i, found := slices.BinarySearchFunc(all, wanted.Prefix, func(p *pb.Policy, prefix string) int { return strings.Compare(p.Prefix, prefix) })
 	switch {

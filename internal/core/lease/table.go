@@ -133,9 +133,10 @@ type Shard struct {
 }
 
 type Candidate struct {
-	Node     NodeID
-	Priority int32
-	Unfit    bool
+	Node      NodeID
+	Priority  int32
+	Unfit     bool
+	Condition uint8 // A pb.Replica_Condition, by the node's word.
 
 	bounded bool  // It asks for a max_lag.
 	slot    int32 // The shard's place in the node's Stands.

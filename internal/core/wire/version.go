@@ -40,6 +40,7 @@ var introduced = map[protoreflect.FullName]uint32{
 	"tenure.v1.Call.policy":                10,
 	"tenure.v1.Call.quorum":                10,
 	"tenure.v1.Call.rebuilt":               10,
+	"tenure.v1.Candidacy.condition":        10,
 	"tenure.v1.RegisterRequest.generation": 10,
 	"tenure.v1.StandRequest.restarted":     10,
 	"tenure.wire.Command.choices":          10,

@@ -226,6 +226,9 @@ func (r *AcceptRequest) validate(minTTL time.Duration) *Refusal {
 	if r.GetRequestId() == 0 {
 		return Refuse(Reason_INVALID, "an accept needs a request id")
 	}
+	if refusal := r.Offer.validate(len(r.Shards)); refusal != nil {
+		return refusal
+	}
 	return cmp.Or(ValidName("node", r.Node), validShards(r.Shards, itself, MaxShards), within("ttl", r.Ttl, minTTL, MaxTTL))
 }
 

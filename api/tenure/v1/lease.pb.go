@@ -445,8 +445,11 @@ type AcceptRequest struct {
 	// At most 4,096.
 	Shards []string `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// As in an AcquireRequest, and from the same series of ids, but the id is required.
-	Ttl           *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	RequestId     uint64               `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Ttl       *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	RequestId uint64               `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// In place of shards, and of an invitation. The answer waits for the other candidates' offers, for up to a quarter of the ttl.
+	// If the leader does not know the roster, or has served another copy, the call is a CONFLICT: name the shards, under the same request id.
+	Offer         *Offer `protobuf:"bytes,6,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +517,13 @@ func (x *AcceptRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *AcceptRequest) GetOffer() *Offer {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
 }
 
 type AcceptResponse struct {
@@ -2096,14 +2106,15 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\"'\n" +
 	"\x0fAcquireResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x04R\x05token\"\xa9\x01\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\"\xd1\x01\n" +
 	"\rAcceptRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\tR\x06shards\x12+\n" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x04R\trequestId\"(\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\x12&\n" +
+	"\x05offer\x18\x06 \x01(\v2\x10.tenure.v1.OfferR\x05offer\"(\n" +
 	"\x0eAcceptResponse\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\"\xae\x01\n" +
 	"\fRenewRequest\x12\x12\n" +
@@ -2273,24 +2284,25 @@ var file_tenure_v1_lease_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),     // 29: google.protobuf.Duration
 	(*Quorum)(nil),                  // 30: tenure.v1.Quorum
 	(*Failover)(nil),                // 31: tenure.v1.Failover
-	(*Description)(nil),             // 32: tenure.v1.Description
-	(Replica_Condition)(0),          // 33: tenure.v1.Replica.Condition
-	(*FailoversRequest)(nil),        // 34: tenure.v1.FailoversRequest
-	(*PauseRequest)(nil),            // 35: tenure.v1.PauseRequest
-	(*ResumeRequest)(nil),           // 36: tenure.v1.ResumeRequest
-	(*RetireRequest)(nil),           // 37: tenure.v1.RetireRequest
-	(*QuorumRequest)(nil),           // 38: tenure.v1.QuorumRequest
-	(*PolicyRequest)(nil),           // 39: tenure.v1.PolicyRequest
-	(*AcceptShardLossRequest)(nil),  // 40: tenure.v1.AcceptShardLossRequest
-	(*RebalanceRequest)(nil),        // 41: tenure.v1.RebalanceRequest
-	(*FailoversResponse)(nil),       // 42: tenure.v1.FailoversResponse
-	(*PauseResponse)(nil),           // 43: tenure.v1.PauseResponse
-	(*ResumeResponse)(nil),          // 44: tenure.v1.ResumeResponse
-	(*RetireResponse)(nil),          // 45: tenure.v1.RetireResponse
-	(*QuorumResponse)(nil),          // 46: tenure.v1.QuorumResponse
-	(*PolicyResponse)(nil),          // 47: tenure.v1.PolicyResponse
-	(*AcceptShardLossResponse)(nil), // 48: tenure.v1.AcceptShardLossResponse
-	(*RebalanceResponse)(nil),       // 49: tenure.v1.RebalanceResponse
+	(*Offer)(nil),                   // 32: tenure.v1.Offer
+	(*Description)(nil),             // 33: tenure.v1.Description
+	(Replica_Condition)(0),          // 34: tenure.v1.Replica.Condition
+	(*FailoversRequest)(nil),        // 35: tenure.v1.FailoversRequest
+	(*PauseRequest)(nil),            // 36: tenure.v1.PauseRequest
+	(*ResumeRequest)(nil),           // 37: tenure.v1.ResumeRequest
+	(*RetireRequest)(nil),           // 38: tenure.v1.RetireRequest
+	(*QuorumRequest)(nil),           // 39: tenure.v1.QuorumRequest
+	(*PolicyRequest)(nil),           // 40: tenure.v1.PolicyRequest
+	(*AcceptShardLossRequest)(nil),  // 41: tenure.v1.AcceptShardLossRequest
+	(*RebalanceRequest)(nil),        // 42: tenure.v1.RebalanceRequest
+	(*FailoversResponse)(nil),       // 43: tenure.v1.FailoversResponse
+	(*PauseResponse)(nil),           // 44: tenure.v1.PauseResponse
+	(*ResumeResponse)(nil),          // 45: tenure.v1.ResumeResponse
+	(*RetireResponse)(nil),          // 46: tenure.v1.RetireResponse
+	(*QuorumResponse)(nil),          // 47: tenure.v1.QuorumResponse
+	(*PolicyResponse)(nil),          // 48: tenure.v1.PolicyResponse
+	(*AcceptShardLossResponse)(nil), // 49: tenure.v1.AcceptShardLossResponse
+	(*RebalanceResponse)(nil),       // 50: tenure.v1.RebalanceResponse
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
 	29, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
@@ -2300,62 +2312,63 @@ var file_tenure_v1_lease_proto_depIdxs = []int32{
 	29, // 4: tenure.v1.Lease.restored_ago:type_name -> google.protobuf.Duration
 	29, // 5: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
 	29, // 6: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	27, // 7: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 8: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	0,  // 9: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	1,  // 10: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	18, // 11: tenure.v1.FindLeasesRequest.stop:type_name -> tenure.v1.Stop
-	1,  // 12: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 13: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	28, // 14: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	32, // 15: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
-	33, // 16: tenure.v1.Lease.Candidate.condition:type_name -> tenure.v1.Replica.Condition
-	1,  // 17: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 18: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 19: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 20: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 21: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 22: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
-	12, // 23: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	13, // 24: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	15, // 25: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	17, // 26: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
-	34, // 27: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
-	35, // 28: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
-	36, // 29: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
-	37, // 30: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
-	20, // 31: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	38, // 32: tenure.v1.LeaseService.Quorum:input_type -> tenure.v1.QuorumRequest
-	39, // 33: tenure.v1.LeaseService.Policy:input_type -> tenure.v1.PolicyRequest
-	40, // 34: tenure.v1.LeaseService.AcceptLoss:input_type -> tenure.v1.AcceptShardLossRequest
-	22, // 35: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	41, // 36: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
-	24, // 37: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 38: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 39: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 40: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 41: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	11, // 42: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
-	1,  // 43: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	14, // 44: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	16, // 45: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	19, // 46: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
-	42, // 47: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
-	43, // 48: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
-	44, // 49: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
-	45, // 50: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
-	21, // 51: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	46, // 52: tenure.v1.LeaseService.Quorum:output_type -> tenure.v1.QuorumResponse
-	47, // 53: tenure.v1.LeaseService.Policy:output_type -> tenure.v1.PolicyResponse
-	48, // 54: tenure.v1.LeaseService.AcceptLoss:output_type -> tenure.v1.AcceptShardLossResponse
-	23, // 55: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	49, // 56: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
-	25, // 57: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	38, // [38:58] is the sub-list for method output_type
-	18, // [18:38] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	32, // 7: tenure.v1.AcceptRequest.offer:type_name -> tenure.v1.Offer
+	27, // 8: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	0,  // 9: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	0,  // 10: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	1,  // 11: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	18, // 12: tenure.v1.FindLeasesRequest.stop:type_name -> tenure.v1.Stop
+	1,  // 13: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 14: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	28, // 15: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	33, // 16: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	34, // 17: tenure.v1.Lease.Candidate.condition:type_name -> tenure.v1.Replica.Condition
+	1,  // 18: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 19: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 20: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 21: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 22: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 23: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
+	12, // 24: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	13, // 25: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	15, // 26: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	17, // 27: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
+	35, // 28: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
+	36, // 29: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
+	37, // 30: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
+	38, // 31: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
+	20, // 32: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	39, // 33: tenure.v1.LeaseService.Quorum:input_type -> tenure.v1.QuorumRequest
+	40, // 34: tenure.v1.LeaseService.Policy:input_type -> tenure.v1.PolicyRequest
+	41, // 35: tenure.v1.LeaseService.AcceptLoss:input_type -> tenure.v1.AcceptShardLossRequest
+	22, // 36: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	42, // 37: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	24, // 38: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 39: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 40: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 41: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 42: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	11, // 43: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
+	1,  // 44: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	14, // 45: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	16, // 46: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	19, // 47: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
+	43, // 48: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
+	44, // 49: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
+	45, // 50: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
+	46, // 51: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
+	21, // 52: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	47, // 53: tenure.v1.LeaseService.Quorum:output_type -> tenure.v1.QuorumResponse
+	48, // 54: tenure.v1.LeaseService.Policy:output_type -> tenure.v1.PolicyResponse
+	49, // 55: tenure.v1.LeaseService.AcceptLoss:output_type -> tenure.v1.AcceptShardLossResponse
+	23, // 56: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	50, // 57: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	25, // 58: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	39, // [39:59] is the sub-list for method output_type
+	19, // [19:39] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }

@@ -909,7 +909,9 @@ type Notice struct {
 	// Finish the work under these tokens, and release them.
 	Yield []uint64 `protobuf:"varint,3,rep,packed,name=yield,proto3" json:"yield,omitempty"`
 	// With a canvass or an invitation: the leader's revision, for each bid's canvassed_at.
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Only for a node whose calls say takes_rosters.
+	Roster        *Roster `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +979,13 @@ func (x *Notice) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Notice) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
 }
 
 // A BidRequest answers a canvass. Candidates are compared only by positions that were read once the shard was
@@ -1796,13 +1805,14 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x0fCandidacyDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x0f\n" +
-	"\rStandResponse\"\x84\x01\n" +
+	"\rStandResponse\"\xaf\x01\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06vacant\x18\x05 \x01(\rR\x06vacant\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
 	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf1\x02\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12)\n" +
+	"\x06roster\x18\x06 \x01(\v2\x11.tenure.v1.RosterR\x06roster\"\xf1\x02\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
@@ -1906,12 +1916,13 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*ListNodesResponse_Node)(nil),   // 22: tenure.v1.ListNodesResponse.Node
 	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
 	(Replica_Condition)(0),           // 24: tenure.v1.Replica.Condition
-	(*ForgetRequest)(nil),            // 25: tenure.v1.ForgetRequest
-	(*RebuiltRequest)(nil),           // 26: tenure.v1.RebuiltRequest
-	(*FollowsRequest)(nil),           // 27: tenure.v1.FollowsRequest
-	(*ForgetResponse)(nil),           // 28: tenure.v1.ForgetResponse
-	(*RebuiltResponse)(nil),          // 29: tenure.v1.RebuiltResponse
-	(*FollowsResponse)(nil),          // 30: tenure.v1.FollowsResponse
+	(*Roster)(nil),                   // 25: tenure.v1.Roster
+	(*ForgetRequest)(nil),            // 26: tenure.v1.ForgetRequest
+	(*RebuiltRequest)(nil),           // 27: tenure.v1.RebuiltRequest
+	(*FollowsRequest)(nil),           // 28: tenure.v1.FollowsRequest
+	(*ForgetResponse)(nil),           // 29: tenure.v1.ForgetResponse
+	(*RebuiltResponse)(nil),          // 30: tenure.v1.RebuiltResponse
+	(*FollowsResponse)(nil),          // 31: tenure.v1.FollowsResponse
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
 	23, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
@@ -1921,35 +1932,36 @@ var file_tenure_v1_node_proto_depIdxs = []int32{
 	24, // 4: tenure.v1.Candidacy.condition:type_name -> tenure.v1.Replica.Condition
 	7,  // 5: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
 	9,  // 6: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
-	21, // 7: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	22, // 8: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 9: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 10: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 11: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	8,  // 12: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	25, // 13: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
-	12, // 14: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	26, // 15: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
-	27, // 16: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
-	14, // 17: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	16, // 18: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	18, // 19: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
-	1,  // 20: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 21: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 22: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 23: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	28, // 24: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
-	13, // 25: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	29, // 26: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
-	30, // 27: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
-	15, // 28: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	17, // 29: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	19, // 30: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	25, // 7: tenure.v1.Notice.roster:type_name -> tenure.v1.Roster
+	21, // 8: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	22, // 9: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 10: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 11: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 12: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 13: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	26, // 14: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
+	12, // 15: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	27, // 16: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
+	28, // 17: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
+	14, // 18: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	16, // 19: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	18, // 20: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 21: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 22: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 23: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 24: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	29, // 25: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	13, // 26: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	30, // 27: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
+	31, // 28: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
+	15, // 29: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	17, // 30: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	19, // 31: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	21, // [21:32] is the sub-list for method output_type
+	10, // [10:21] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }

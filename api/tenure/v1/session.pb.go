@@ -82,6 +82,8 @@ type Call struct {
 	// The call is UNSUPPORTED unless the cluster is at this version or a later one. A server drops the fields that it does not
 	// know, so a call that relies on one from after version 9 should say so. A unary call has the header tenure-version.
 	NeedsVersion uint32 `protobuf:"varint,250,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	// On each renewal and stand of a session: the node answers a Notice's roster.
+	TakesRosters bool `protobuf:"varint,39,opt,name=takes_rosters,json=takesRosters,proto3" json:"takes_rosters,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
 	//	*Call_Heartbeat
@@ -191,6 +193,13 @@ func (x *Call) GetNeedsVersion() uint32 {
 		return x.NeedsVersion
 	}
 	return 0
+}
+
+func (x *Call) GetTakesRosters() bool {
+	if x != nil {
+		return x.TakesRosters
+	}
+	return false
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -1734,12 +1743,13 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\x1a\x1atenure/v1/succession.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x99\x15\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xbe\x15\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x128\n" +
 	"\vcertificate\x184 \x01(\v2\x16.tenure.v1.CertificateR\vcertificate\x12$\n" +
-	"\rneeds_version\x18\xfa\x01 \x01(\rR\fneedsVersion\x12;\n" +
+	"\rneeds_version\x18\xfa\x01 \x01(\rR\fneedsVersion\x12#\n" +
+	"\rtakes_rosters\x18' \x01(\bR\ftakesRosters\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
 	"\bregister\x18\x04 \x01(\v2\x1a.tenure.v1.RegisterRequestH\x00R\bregister\x12/\n" +
 	"\x05stand\x18\x05 \x01(\v2\x17.tenure.v1.StandRequestH\x00R\x05stand\x12)\n" +

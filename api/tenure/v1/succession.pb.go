@@ -77,6 +77,60 @@ func (Replica_Condition) EnumDescriptor() ([]byte, []int) {
 	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{12, 0}
 }
 
+type Offer_Kind int32
+
+const (
+	// The replicas keep no position.
+	Offer_KIND_NONE Offer_Kind = 0
+	Offer_BARE      Offer_Kind = 1
+	Offer_ORDERED   Offer_Kind = 2
+	// They give an epoch.
+	Offer_PAIRED Offer_Kind = 3
+)
+
+// Enum value maps for Offer_Kind.
+var (
+	Offer_Kind_name = map[int32]string{
+		0: "KIND_NONE",
+		1: "BARE",
+		2: "ORDERED",
+		3: "PAIRED",
+	}
+	Offer_Kind_value = map[string]int32{
+		"KIND_NONE": 0,
+		"BARE":      1,
+		"ORDERED":   2,
+		"PAIRED":    3,
+	}
+)
+
+func (x Offer_Kind) Enum() *Offer_Kind {
+	p := new(Offer_Kind)
+	*p = x
+	return p
+}
+
+func (x Offer_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Offer_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_tenure_v1_succession_proto_enumTypes[1].Descriptor()
+}
+
+func (Offer_Kind) Type() protoreflect.EnumType {
+	return &file_tenure_v1_succession_proto_enumTypes[1]
+}
+
+func (x Offer_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Offer_Kind.Descriptor instead.
+func (Offer_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{15, 0}
+}
+
 // A Quorum says that every write which the holder confirms is on so many of the members. The holder's own copy counts, if it is a member.
 type Quorum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -884,6 +938,134 @@ func (x *Risks) GetBehind() uint32 {
 	return 0
 }
 
+// A Roster is a canvass of vacant shards that may be answered with an accept, which saves a round trip and most of the leader's work.
+// Read each replica as for a vacancy, and put its position in an AcceptRequest's offer. Bid by name, with the notice's revision, for
+// one that is declined or that the node would not take now.
+type Roster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A repeat has the same.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Their names, each followed by a space.
+	Shards        string `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_tenure_v1_succession_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_succession_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Roster) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Roster) GetShards() string {
+	if x != nil {
+		return x.Shards
+	}
+	return ""
+}
+
+// An Offer gives positions for some shards of a Roster, and accepts each that they win.
+type Offer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Roster uint64                 `protobuf:"fixed64,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Three varints for each shard: its place in the roster, from zero; its epoch; and its position. No place may be offered twice.
+	Readings []byte `protobuf:"bytes,2,opt,name=readings,proto3" json:"readings,omitempty"`
+	// These are as in a bid, and the same for all.
+	Kind          Offer_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=tenure.v1.Offer_Kind" json:"kind,omitempty"`
+	Following     bool       `protobuf:"varint,4,opt,name=following,proto3" json:"following,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_tenure_v1_succession_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_succession_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_succession_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Offer) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
+func (x *Offer) GetReadings() []byte {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+func (x *Offer) GetKind() Offer_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Offer_KIND_NONE
+}
+
+func (x *Offer) GetFollowing() bool {
+	if x != nil {
+		return x.Following
+	}
+	return false
+}
+
 type QuorumRequest_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -897,7 +1079,7 @@ type QuorumRequest_Shard struct {
 
 func (x *QuorumRequest_Shard) Reset() {
 	*x = QuorumRequest_Shard{}
-	mi := &file_tenure_v1_succession_proto_msgTypes[14]
+	mi := &file_tenure_v1_succession_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1091,7 @@ func (x *QuorumRequest_Shard) String() string {
 func (*QuorumRequest_Shard) ProtoMessage() {}
 
 func (x *QuorumRequest_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_succession_proto_msgTypes[14]
+	mi := &file_tenure_v1_succession_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1138,7 @@ type Risks_Shard struct {
 
 func (x *Risks_Shard) Reset() {
 	*x = Risks_Shard{}
-	mi := &file_tenure_v1_succession_proto_msgTypes[15]
+	mi := &file_tenure_v1_succession_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1150,7 @@ func (x *Risks_Shard) String() string {
 func (*Risks_Shard) ProtoMessage() {}
 
 func (x *Risks_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_succession_proto_msgTypes[15]
+	mi := &file_tenure_v1_succession_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1250,21 @@ const file_tenure_v1_succession_proto_rawDesc = "" +
 	"\x06behind\x18\b \x01(\rR\x06behind\x1a/\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03whyB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
+	"\x03why\x18\x02 \x01(\tR\x03why\"0\n" +
+	"\x06Roster\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\tR\x06shards\"\xbe\x01\n" +
+	"\x05Offer\x12\x16\n" +
+	"\x06roster\x18\x01 \x01(\x06R\x06roster\x12\x1a\n" +
+	"\breadings\x18\x02 \x01(\fR\breadings\x12)\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x15.tenure.v1.Offer.KindR\x04kind\x12\x1c\n" +
+	"\tfollowing\x18\x04 \x01(\bR\tfollowing\"8\n" +
+	"\x04Kind\x12\r\n" +
+	"\tKIND_NONE\x10\x00\x12\b\n" +
+	"\x04BARE\x10\x01\x12\v\n" +
+	"\aORDERED\x10\x02\x12\n" +
+	"\n" +
+	"\x06PAIRED\x10\x03B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
 	file_tenure_v1_succession_proto_rawDescOnce sync.Once
@@ -1082,38 +1278,42 @@ func file_tenure_v1_succession_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_succession_proto_rawDescData
 }
 
-var file_tenure_v1_succession_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tenure_v1_succession_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tenure_v1_succession_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tenure_v1_succession_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tenure_v1_succession_proto_goTypes = []any{
 	(Replica_Condition)(0),          // 0: tenure.v1.Replica.Condition
-	(*Quorum)(nil),                  // 1: tenure.v1.Quorum
-	(*QuorumRequest)(nil),           // 2: tenure.v1.QuorumRequest
-	(*QuorumResponse)(nil),          // 3: tenure.v1.QuorumResponse
-	(*Policy)(nil),                  // 4: tenure.v1.Policy
-	(*PolicyRequest)(nil),           // 5: tenure.v1.PolicyRequest
-	(*PolicyResponse)(nil),          // 6: tenure.v1.PolicyResponse
-	(*AcceptShardLossRequest)(nil),  // 7: tenure.v1.AcceptShardLossRequest
-	(*AcceptShardLossResponse)(nil), // 8: tenure.v1.AcceptShardLossResponse
-	(*RebuiltRequest)(nil),          // 9: tenure.v1.RebuiltRequest
-	(*RebuiltResponse)(nil),         // 10: tenure.v1.RebuiltResponse
-	(*FollowsRequest)(nil),          // 11: tenure.v1.FollowsRequest
-	(*FollowsResponse)(nil),         // 12: tenure.v1.FollowsResponse
-	(*Replica)(nil),                 // 13: tenure.v1.Replica
-	(*Risks)(nil),                   // 14: tenure.v1.Risks
-	(*QuorumRequest_Shard)(nil),     // 15: tenure.v1.QuorumRequest.Shard
-	(*Risks_Shard)(nil),             // 16: tenure.v1.Risks.Shard
+	(Offer_Kind)(0),                 // 1: tenure.v1.Offer.Kind
+	(*Quorum)(nil),                  // 2: tenure.v1.Quorum
+	(*QuorumRequest)(nil),           // 3: tenure.v1.QuorumRequest
+	(*QuorumResponse)(nil),          // 4: tenure.v1.QuorumResponse
+	(*Policy)(nil),                  // 5: tenure.v1.Policy
+	(*PolicyRequest)(nil),           // 6: tenure.v1.PolicyRequest
+	(*PolicyResponse)(nil),          // 7: tenure.v1.PolicyResponse
+	(*AcceptShardLossRequest)(nil),  // 8: tenure.v1.AcceptShardLossRequest
+	(*AcceptShardLossResponse)(nil), // 9: tenure.v1.AcceptShardLossResponse
+	(*RebuiltRequest)(nil),          // 10: tenure.v1.RebuiltRequest
+	(*RebuiltResponse)(nil),         // 11: tenure.v1.RebuiltResponse
+	(*FollowsRequest)(nil),          // 12: tenure.v1.FollowsRequest
+	(*FollowsResponse)(nil),         // 13: tenure.v1.FollowsResponse
+	(*Replica)(nil),                 // 14: tenure.v1.Replica
+	(*Risks)(nil),                   // 15: tenure.v1.Risks
+	(*Roster)(nil),                  // 16: tenure.v1.Roster
+	(*Offer)(nil),                   // 17: tenure.v1.Offer
+	(*QuorumRequest_Shard)(nil),     // 18: tenure.v1.QuorumRequest.Shard
+	(*Risks_Shard)(nil),             // 19: tenure.v1.Risks.Shard
 }
 var file_tenure_v1_succession_proto_depIdxs = []int32{
-	15, // 0: tenure.v1.QuorumRequest.shards:type_name -> tenure.v1.QuorumRequest.Shard
-	4,  // 1: tenure.v1.PolicyRequest.policy:type_name -> tenure.v1.Policy
-	16, // 2: tenure.v1.Risks.some:type_name -> tenure.v1.Risks.Shard
-	16, // 3: tenure.v1.Risks.some_degraded:type_name -> tenure.v1.Risks.Shard
-	1,  // 4: tenure.v1.QuorumRequest.Shard.quorum:type_name -> tenure.v1.Quorum
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	18, // 0: tenure.v1.QuorumRequest.shards:type_name -> tenure.v1.QuorumRequest.Shard
+	5,  // 1: tenure.v1.PolicyRequest.policy:type_name -> tenure.v1.Policy
+	19, // 2: tenure.v1.Risks.some:type_name -> tenure.v1.Risks.Shard
+	19, // 3: tenure.v1.Risks.some_degraded:type_name -> tenure.v1.Risks.Shard
+	1,  // 4: tenure.v1.Offer.kind:type_name -> tenure.v1.Offer.Kind
+	2,  // 5: tenure.v1.QuorumRequest.Shard.quorum:type_name -> tenure.v1.Quorum
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_succession_proto_init() }
@@ -1130,8 +1330,8 @@ func file_tenure_v1_succession_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_succession_proto_rawDesc), len(file_tenure_v1_succession_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   16,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

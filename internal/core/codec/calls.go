@@ -45,11 +45,14 @@ func (r *Room) Call(f Fields) *pb.Call {
 	var id uint64
 	var stamp []byte
 	var by *pb.Certificate
+	var takesRosters bool
 	var c *pb.Call
 	for f.Next() {
 		switch {
 		case f.Tag == 1<<3|Varint:
 			id = f.Number
+		case f.Tag == 39<<3|Varint:
+			takesRosters = f.Number != 0
 		case f.Tag == 40<<3|Sized:
 			stamp = f.Bytes()
 		case f.Tag == 52<<3|Sized:
@@ -66,7 +69,7 @@ func (r *Room) Call(f Fields) *pb.Call {
 	if c == nil {
 		c = new(pb.Call)
 	}
-	c.Id, c.Stamp, c.Certificate = id, stamp, by
+	c.Id, c.Stamp, c.Certificate, c.TakesRosters = id, stamp, by, takesRosters
 	return c
 }
 
@@ -293,9 +296,16 @@ func position(f Fields, b *pb.BidRequest_Bid) {
 func accept(f Fields) *pb.AcceptRequest {
 	r := new(pb.AcceptRequest)
 	for f.Next() {
-		if f.Tag == 3<<3|Sized {
+		switch f.Tag {
+		case 1<<3 | Sized:
+			r.Node = f.Text()
+		case 2<<3 | Varint:
+			r.Incarnation = f.Number
+		case 3<<3 | Sized:
 			f.texts(&r.Shards)
-		} else {
+		case 5<<3 | Varint:
+			r.RequestId = f.Number
+		default:
 			f.Merge(r)
 		}
 	}

@@ -35,6 +35,7 @@ var introduced = map[protoreflect.FullName]uint32{
 
 	"tenure.v1.RetireRequest.before_deleting": 10,
 
+	"tenure.v1.AcceptRequest.offer":        10,
 	"tenure.v1.Call.accept_shard_loss":     10,
 	"tenure.v1.Call.follows":               10,
 	"tenure.v1.Call.policy":                10,

@@ -18,6 +18,12 @@ func TestNoCallWithAStringThatIsNotUTF8IsValid(t *testing.T) {
 			}
 			stand.AsBefore = nil
 		}
+		if accept := call.GetAccept(); accept != nil {
+			if call.Validate() == nil {
+				t.Error("an accept is valid with both names and an offer")
+			}
+			accept.Offer = nil
+		}
 		if quorum := call.GetQuorum(); quorum != nil {
 			quorum.Shards[0].Quorum.Members[0], quorum.Shards[0].Quorum.Members[2], quorum.Shards[0].Quorum.Copies = "y", "z", 1
 		}

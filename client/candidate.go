@@ -44,6 +44,10 @@ const (
 // It is then never kept waiting for another candidate that might be further ahead.
 var ErrNoPosition = errors.New("the replica has no position")
 
+// ErrReplicaDown is what a [Config.Progress] returns for a replica that is known to have failed. It differs from other errors only
+// for a last position: the shard then fails over as if the node had died, and does not wait for it.
+var ErrReplicaDown = errors.New("the replica is down")
+
 // Stand adds candidacies, or replaces those for the same shards. Whenever one of the shards is
 // vacant, the cluster asks its candidates for their [Config.Progress], and the lease of the best
 // arrives at its [Config.OnLease]. After [ErrNoAnswer], or if ctx ends, the change goes on regardless:

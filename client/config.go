@@ -52,7 +52,8 @@ type Config struct {
 	// for a [Quorum] or about once a second for a [Candidacy.MaxLag]. It is called once more before [Node.Close] releases a shard, or the
 	// program does so as [Planned] or when asked to yield. The release waits for that call.
 	//
-	// An error says that the replica is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is
+	// If that last call fails, the shard waits until the replica gives a position, unless the error is [ErrReplicaDown]. Otherwise
+	// an error says that the replica is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is
 	// waited for. Its ctx ends 15 s after the calls that it may be queued behind have returned. It is then made again, and the replica
 	// counts as down until one returns. Nil is like returning [ErrNoPosition], which ranks as zero.
 	//

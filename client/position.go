@@ -30,7 +30,7 @@ func (n *Node) read(ctx context.Context, shard string) holder.Reading {
 	none := errors.Is(err, ErrNoPosition)
 	return holder.Reading{
 		Position: position.Offset, Epoch: position.Epoch, HasEpoch: !position.Bare, Ordered: position.Bare && n.cfg.Ordered,
-		None: none, Failed: err != nil && !none, Following: n.cfg.Leading != nil && !n.cfg.Leading(shard),
+		None: none, Failed: err != nil && !none, Down: errors.Is(err, ErrReplicaDown), Following: n.cfg.Leading != nil && !n.cfg.Leading(shard),
 	}
 }
 
@@ -76,8 +76,8 @@ func (n *Node) bid(ctx context.Context, shard string) {
 }
 
 // tellLastPositions takes leases whose holders have stopped, and that are about to be released by plan. The node may be gone before
-// it could be canvassed. For a position that has not been read by the last moment of Close the cluster is told so, and gives
-// the shard to no replica that may be behind.
+// it could be canvassed. If a reading fails, or has not returned by the last moment of Close, the cluster is told so,
+// and gives the shard to no replica that may be behind.
 func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 	if !n.cfg.positions() {
 		return
@@ -103,7 +103,7 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 	})
 	for _, read := range reading {
 		if await(ctx, read) != nil {
-			n.stepWithOthers(func(Instant) { n.tellLast(holder.Reading{Unread: true}, tokens...) })
+			n.stepWithOthers(func(Instant) { n.tellLast(holder.Reading{Failed: true}, tokens...) })
 			return
 		}
 	}
@@ -117,7 +117,7 @@ func (n *Node) readLast(ctx context.Context, token holder.Token, g *grant) {
 		n.stepWithOthers(func(Instant) { n.tellLast(last, token) })
 		close(g.lastRead)
 	}
-	n.readUnlessHung(ctx, g.shard, tell, func() { tell(holder.Reading{Unread: true}) })
+	n.readUnlessHung(ctx, g.shard, tell, func() { tell(holder.Reading{Failed: true}) })
 }
 
 // tellLast is called with the lock. A position that comes late may take the place of the word that it was unread, but never the reverse.
@@ -126,12 +126,12 @@ func (n *Node) tellLast(last holder.Reading, tokens ...holder.Token) {
 	for _, token := range tokens {
 		if g := n.grants[token]; g != nil && !g.lastTold {
 			n.core.TellLast(token, last)
-			if g.lastTold = !last.Unread; last.Unread {
+			if g.lastTold = !last.Unread(); last.Unread() {
 				unread++
 			}
 		}
 	}
 	if unread > 0 {
-		go n.cfg.Cluster.log().Warn("some last positions were not read in time, so their shards will wait for this node", "node", n.cfg.Name, "shards", unread)
+		go n.cfg.Cluster.log().Warn("some last positions could not be read, so their shards will wait for this node", "node", n.cfg.Name, "shards", unread)
 	}
 }

@@ -107,7 +107,9 @@ func TestCloseReleasesNoShardWithoutItsLastPosition(t *testing.T) {
 		Progress: func(ctx context.Context, shard string) (client.Position, error) {
 			switch shard {
 			case "down":
-				return client.Position{}, errors.New("the replica is down")
+				return client.Position{}, client.ErrReplicaDown
+			case "restarting":
+				return client.Position{Offset: 1}, errors.New("connection refused")
 			case "slow":
 				<-ctx.Done()
 			}
@@ -115,7 +117,7 @@ func TestCloseReleasesNoShardWithoutItsLastPosition(t *testing.T) {
 		},
 	})
 	tokens := map[string]uint64{}
-	for _, shard := range []string{"quick", "slow", "down"} {
+	for _, shard := range []string{"quick", "slow", "down", "restarting"} {
 		tokens[shard] = acquire(t, primary, shard).Token()
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
@@ -126,6 +128,8 @@ func TestCloseReleasesNoShardWithoutItsLastPosition(t *testing.T) {
 	want := map[string]*pb.BidRequest_Bid{
 		"quick": {Shard: "quick", Epoch: new(uint64(1)), Position: 200, Last: true, CanvassedAt: tokens["quick"]},
 		"slow":  {Shard: "slow", Decline: true, Last: true, Unread: true, CanvassedAt: tokens["slow"]},
+
+		"restarting": {Shard: "restarting", Decline: true, Last: true, Unread: true, CanvassedAt: tokens["restarting"]},
 	}
 	last := map[string]*pb.BidRequest_Bid{}
 	for _, bid := range told.made {

@@ -184,7 +184,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [max-lag-is-exceeded](bug-max-lag-is-exceeded.md) | the known position can be old | fixed |
 | [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | fixed |
 | [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
-| [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | open |
+| [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | by design |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
@@ -743,7 +743,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | fixed |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
 | [restart-in-a-promotion](bug-restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | open |
-| [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | open |
+| [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | fixed |
 | [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md) | after an election, a failed promotion's token passes for a reign | open |
 | [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | fixed with epochs |
 | [late-is-called-revoked](bug-late-is-called-revoked.md) | a restarted server blamed an operator for a lease that was revoked for lateness | fixed |

@@ -1,15 +1,17 @@
 # stopped-database-loses-its-tail: a planned handover loses the last writes of a database that gives no position once it is demoted
 
-**Open.** Found by a model that tested [epochs and quorums](epochs-and-quorums.md) on the real programs. f716d47a has it too.
+**Fixed.** Found by a model that tested [epochs and quorums](epochs-and-quorums.md) on the real programs. f716d47a has it too.
 
 **How it showed.** The demote hook restarted the database, which took 8 s. The position hook failed meanwhile, so only the position from just before the demotion bound the choice.
 After 5 s a standby that had reached that one won, without the writes that came after it, and `tenure lease move` reported success.
 
-**Cause.** A last reading that fails says that the replica is down, and that counts as a failure of the holder. One that hangs makes the shard wait.
+**Cause.** A last reading that fails said that the replica was down, and that counted as a failure of the holder. One that hung made the shard wait.
 
-**What was considered.** To wait for the node in both cases loses nothing, and takes one line in `TellLast`. But no move could then succeed for a database whose demotion stops it for good, nor could any orderly stop of a node whose database has just died.
-The node would have to say which kind it is. That has not been designed.
+**The fix.** A last reading that fails now counts as one that hangs, so the shard waits until that replica gives a position or the loss is accepted. So does one that falls within a restart which the cluster has yet to hear of.
+The servers needed no change. A node that knows its replica to have failed says so: a Go program by `ReleaseAs(ReplicaDown)` or `ErrReplicaDown`, `hold` when its checks or `--pids` showed that before the demotion, and a Python program by leaving its `with` on an exception.
 
-**Until then.** Set a quorum, or have the position hook wait for the restart, or read the position from the stopped database's files.
+**The cost.** With no quorum, a database whose demotion stops it for good cannot be moved unless its position can be read from its files. An orderly stop just after a death that the node has not noticed waits too.
 
-**Test.** There is none yet. [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) is the same wait of 5 s, seen as a delay.
+**Rejected.** A longer limit than 5 s only needs a slower restart. To take the reading from before the demotion for the last is the bug. To let Python's `None` mean "failed" would keep the loss for each program that returns it while its database restarts.
+
+**Tests.** `TestAMoveWaitsForADatabaseThatItsDemotionHasStopped` in `verify/e2e` moved the shard to the standby before the fix. `TestCloseReleasesNoShardWithoutItsLastPosition` and `TestThePythonClientBidsOnlyWhatStillHolds` have the clients' part.

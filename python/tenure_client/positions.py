@@ -97,15 +97,21 @@ class Positions:
 
     def ask_last(self, shard: str, token: int) -> None:
         """For a token under which the program has ceased to act."""
-        if not self._restarting[shard]:
-            self._owed[shard] = max(token, self._owed.get(shard, 0))
+        self._owed[shard] = max(token, self._owed.get(shard, 0))
+        if self._restarting[shard]:
+            self._tell_unread(shard, self._owed[shard])
+        else:
             self.ask(shard, token)
+
+    def _tell_unread(self, shard: str, token: int) -> None:
+        """The replica may have writes that no other has, so the shard must wait for it."""
+        self._gather(shard, {"canvassed_at": token, "last": True, "decline": True, "unread": True})
 
     def owes(self, shard: str) -> bool:
         """Reports whether the shard's release has to wait. If its last position takes too long, the cluster is told that instead."""
         if shard in self._owed and (reading := self._open.get(shard)) and "last" not in self._bids.get(shard, {}):
             if self._has_hung(reading) or now() - max(reading.asked, self._returned_at) >= HUNG_AFTER:
-                self._gather(shard, {"canvassed_at": self._owed[shard], "last": True, "decline": True, "unread": True})
+                self._tell_unread(shard, self._owed[shard])
         return shard in self._owed
 
     def answered(self, bids: list[dict[str, Any]]) -> None:
@@ -119,7 +125,8 @@ class Positions:
             self._restarting[shard] += 1
             self._unread.add(shard)
             self._bids.pop(shard, None)
-            self._owed.pop(shard, None)
+            if shard in self._owed:
+                self._tell_unread(shard, self._owed[shard])
             if shard in self._open:
                 self._open[shard].spoiled = True
 
@@ -149,9 +156,8 @@ class Positions:
             later = later or (Canvass(self._owed[shard]) if shard in self._owed else None)
         elif reading.last and position:
             self._gather(shard, position | {"canvassed_at": reading.last, "last": True})
-        elif reading.last:  # The replica is down, so there is nothing to wait for.
-            self.answered([{"shard": shard, "canvassed_at": reading.last, "last": True}])
-            self.decline(shard, reading.canvass.revision)
+        elif reading.last:
+            self._tell_unread(shard, reading.last)
         elif not position:
             self.decline(shard, reading.canvass.revision)
         elif reading.canvass.vacant or not (later and later.vacant):  # Otherwise the replica may have gone on receiving.

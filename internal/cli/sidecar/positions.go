@@ -63,7 +63,7 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 	led, last := ctx.Value(hasLed{}).(bool)
 	switch r := k.serving.Load(); {
 	case !led && (last || k.life.Err() != nil):
-		return position, errLeaving
+		return position, client.ErrReplicaDown // It has taken no writes that a shard should wait for, or has died.
 	case r != nil:
 		position, err = r.position(ctx)
 	case k.busy.Load():
@@ -71,6 +71,9 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 	default:
 		if position, err = k.standbysPosition(ctx); err != nil {
 			k.db.log().Warn("declining", "because", err)
+		}
+		if err != nil && last { // A database that could not lead again, such as one that is stopped, may still tell where its writes end.
+			position, err = k.db.askPosition(ctx, math.MaxInt64)
 		}
 	}
 	if err == nil && k.db.Position == "" {

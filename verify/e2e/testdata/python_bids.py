@@ -74,14 +74,14 @@ async def nothing_from_before_a_restart_counts(w: World) -> None:
     assert len({request["request_id"] for request in w.requests("lease/accept")}) == 2
 
 
-async def a_planned_release_says_why_it_has_no_position(w: World, hangs: bool, last: list[Any]) -> None:
+async def a_planned_release_says_why_it_has_no_position(w: World, hangs: bool) -> None:
     node = await w.leading()
     w.position = lambda _: None
     if hangs:
         mock.patch.object(positions.Positions, "_finish").start()
     await notice(w, **{"yield": [TOKEN]})
     await asyncio.sleep(positions.HUNG_AFTER + 1)
-    assert [bid for bid in bids(w) if bid.get("last")] == last, bids(w)
+    assert [bid for bid in bids(w) if bid.get("last")] == [{"shard": "s", "canvassed_at": TOKEN, "last": True, "decline": True, "unread": True}], bids(w)
     assert [path for _, _, path, _, _ in w.calls if path in ("node/bid", "lease/releasemany")][-1] == "lease/releasemany"
     assert node.token("s") is None
 
@@ -95,5 +95,5 @@ for wrong in (1, 2, 3), (None, 5), (-1, 5), (3, 2**64), "35", b"35":
 play(it_says_which_readings_are_for_a_vacancy)
 play(a_vacancy_gets_a_reading_of_its_own)
 play(nothing_from_before_a_restart_counts)
-play(a_planned_release_says_why_it_has_no_position, False, [])
-play(a_planned_release_says_why_it_has_no_position, True, [{"shard": "s", "canvassed_at": TOKEN, "last": True, "decline": True, "unread": True}])
+play(a_planned_release_says_why_it_has_no_position, False)
+play(a_planned_release_says_why_it_has_no_position, True)

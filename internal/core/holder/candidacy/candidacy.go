@@ -74,9 +74,12 @@ type Reading struct {
 	Ordered   bool // That number never forks.
 	None      bool // The replica keeps no position, and cannot lag.
 	Failed    bool // It cannot lead.
-	Unread    bool // It is sound, but its last position could not be read in time.
+	Down      bool // With Failed: it is known to have broken, and is not merely slow, restarting or stopped by its demotion.
 	Following bool // It does not lead at present.
 }
+
+// Unread reports whether a holder that ends with this reading may have writes, of which it could tell later, that no other replica has.
+func (r Reading) Unread() bool { return r.Failed && !r.Down }
 
 // A change is a Stand, and the entries of fit that it has replaced or removed.
 type change struct {
@@ -296,12 +299,17 @@ func (c *Candidate) readAgain(shard string, asked canvass) {
 
 // TellLast gives the position at which the holder of a token has stopped, or says that it could not be read.
 func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
-	if !r.None && !r.Failed && !c.restarting(shard) {
-		r.Following = false
-		c.bids.add(shard, bid{reading: r, canvassedAt: token, last: true, decline: r.Unread})
-		c.toTell[shard] = true
-		c.spoil(shard) // Its answer must not take the place of this one.
+	if r.None || r.Down {
+		return
 	}
+	last := bid{canvassedAt: token, last: true, decline: r.Unread() || c.restarting(shard)}
+	if !last.decline {
+		last.reading = r
+		last.reading.Following = false
+	}
+	c.bids.add(shard, last)
+	c.toTell[shard] = true
+	c.spoil(shard) // Its answer must not take the place of this one.
 }
 
 func (c *Candidate) decline(shard string, revision uint64) {

@@ -92,6 +92,9 @@ func confine(thread int, cores []int) error {
 	return unix.SchedSetaffinity(thread, &set)
 }
 
+// Pid is the process's id.
+func (p *Process) Pid() int { return p.cmd.Process.Pid }
+
 // Exited is closed when the process has ended.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
 

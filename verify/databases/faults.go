@@ -1,0 +1,208 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+
+	"tenure/verify/lab/process"
+	"tenure/verify/rig"
+)
+
+type faultsCommand struct {
+	options
+	Count   int      `default:"200" help:"How many faults."`
+	Seed    uint64   `default:"1" help:"Chooses the faults, their shards and their lengths."`
+	Only    []string `help:"Draw from these kinds alone."`
+	Control bool     `help:"Give Tenure no quorum, and succeed only if the rig then finds a lost write."`
+}
+
+// A blow is one fault at a shard that is whole. What it leaves broken is mended after a random time.
+type blow struct {
+	*site
+	ctx                     context.Context
+	primary, standby, third *replica
+}
+
+var faults = map[string]func(blow) error{
+	"kill-primary": func(b blow) error { return b.kill(b.primary) },
+	"kill-standby": func(b blow) error { return b.kill(b.standby) },
+	"kill-all":     func(b blow) error { return b.kill(b.primary, b.standby, b.third) },
+	"restart-primary": func(b blow) error {
+		return inOrder(func() error { return b.kill(b.primary) }, b.primary.machine.boot)
+	},
+	"stop-all": func(b blow) error { // No `tenure hold` is told.
+		end(b.engine.stopSignal(), b.primary.process(), b.standby.process(), b.third.process())
+		return nil
+	},
+	"hang-primary": func(b blow) error { return b.primary.signal(syscall.SIGSTOP) },
+	"kill-confirming-pair": func(b blow) error {
+		return b.withThirdBehind(func() error { return b.kill(b.primary, b.standby) })
+	},
+	"lose-confirming-pair": func(b blow) error {
+		return b.withThirdBehind(func() error { return lose(b.primary.machine, b.standby.machine) })
+	},
+	"kill-all-with-one-behind": func(b blow) error {
+		return b.withThirdBehind(func() error { return b.kill(b.primary, b.standby, b.third) })
+	},
+	"lose-machine": func(b blow) error { return lose(b.primary.machine) },
+	"lose-zone":    func(b blow) error { return lose(b.zone(b.primary.machine.zone)...) },
+	"cut-primary":  func(b blow) error { return b.primary.machine.cutOff(applicationHost) },
+	"cut-primary-with-a-standby": func(b blow) error { // It can go on confirming until it is demoted.
+		return b.primary.machine.cutOff(applicationHost, b.standby.machine.host)
+	},
+	"pause-machine": func(b blow) error { b.primary.machine.signal(syscall.SIGSTOP); return nil },
+	"kill-hold":     func(b blow) error { end(syscall.SIGKILL, b.primary.machine.running[agent]); return nil },
+	"freeze-hold":   func(b blow) error { b.primary.machine.running[agent].Signal(syscall.SIGSTOP); return nil },
+	"move":          func(b blow) error { return b.manager.move(b.ctx, b.standby) },
+	"kill-successor": func(b blow) error { // One of the standbys dies at about the time of its promotion.
+		return inOrder(func() error { return b.kill(b.primary) }, func() error {
+			time.Sleep(rand.N(100 * time.Millisecond))
+			return b.kill(b.standby)
+		})
+	},
+	"wipe-primary": func(b blow) error {
+		return inOrder(func() error { return b.kill(b.primary) }, func() error { return os.RemoveAll(b.primary.dir) },
+			func() error { return b.engine.rebuild(b.ctx, b.primary) }, b.primary.machine.boot)
+	},
+	"old-disk-primary": blow.putOldDiskBack,
+}
+
+// kill returns once all have ended. They are stopped first, so that none outlives another.
+func (b blow) kill(replicas ...*replica) (err error) {
+	var processes []*process.Process
+	for _, sig := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		for _, r := range replicas {
+			err, processes = errors.Join(err, r.signal(sig)), append(processes, r.process())
+		}
+	}
+	end(syscall.SIGKILL, processes...)
+	return err
+}
+
+// withThirdBehind has only the primary and one standby hold the last writes, when the fault comes. The third then reaches the coordinators
+// for longer than a failover takes.
+func (b blow) withThirdBehind(fault func() error) error {
+	reached := []string{applicationHost}
+	for _, m := range b.coordinators {
+		reached = append(reached, m.host)
+	}
+	return inOrder(
+		func() error { return b.third.machine.cutOff(reached...) },
+		func() error { time.Sleep(50*time.Millisecond + rand.N(time.Second)); return fault() },
+		func() error { time.Sleep(b.TTL + 7*time.Second); return nil }, // A replica that does not answer is waited for for 5 s.
+	)
+}
+
+// putOldDiskBack has the primary come back at once, from a copy that was taken some seconds before its death.
+func (b blow) putOldDiskBack() error {
+	r := b.primary
+	return inOrder(
+		func() error { return r.signal(syscall.SIGSTOP) },
+		func() error { return rig.Run(exec.Command("cp", "-a", r.dir, r.dir+".old")) },
+		func() error { return r.signal(syscall.SIGCONT) },
+		func() error { time.Sleep(2 * time.Second); return b.kill(r) },
+		func() error { return os.RemoveAll(r.dir) },
+		func() error { return os.Rename(r.dir+".old", r.dir) },
+		r.machine.boot,
+	)
+}
+
+func (c *faultsCommand) Run(ctx context.Context) (err error) {
+	kinds := slices.Sorted(maps.Keys(faults))
+	for _, kind := range c.Only {
+		if faults[kind] == nil {
+			return fmt.Errorf("%q is none of %v", kind, kinds)
+		}
+	}
+	if len(c.Only) > 0 {
+		kinds = c.Only
+	}
+	s, err := newSite(c.options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = s.close(err) }()
+	s.manager = &tenure{site: s, noQuorum: c.Control}
+	if err := s.start(ctx); err != nil {
+		return err
+	}
+	app, err := s.startApplication(ctx)
+	defer app.stop()
+	if err != nil {
+		return err
+	}
+	app.bypassProxy()
+
+	random, ran := rand.New(rand.NewPCG(c.Seed, 0)), map[string]int{}
+	for i := range c.Count {
+		kind := kinds[random.IntN(len(kinds))]
+		lost, err := app.suffer(ctx, fmt.Sprint(i+1, " ", kind), faults[kind], random)
+		switch ran[kind]++; {
+		case err != nil:
+			return fmt.Errorf("fault %d, %s: %w", i+1, kind, err)
+		case lost > 0 && c.Control:
+			fmt.Printf("With no quorum, fault %d lost %d confirmed writes, and the rig found that.\n", i+1, lost)
+			return nil
+		case lost > 0:
+			return fmt.Errorf("fault %d, %s: %d confirmed writes were lost", i+1, kind, lost)
+		}
+	}
+	if c.Control {
+		return errors.New("the control lost no write, so the rig may be unable to find one")
+	}
+	return app.judge(ran)
+}
+
+// suffer causes one fault, mends it, and returns how many confirmed writes it lost.
+func (a *application) suffer(ctx context.Context, title string, fault func(blow) error, random *rand.Rand) (lost int, err error) {
+	s := a.site
+	sh, first, lasts := s.shards[random.IntN(len(s.shards))], random.IntN(2), time.Duration(random.Int64N(int64(2*s.TTL)))
+	var primary *replica
+	if err := eventually(ctx, func() (err error) { primary, err = sh.primary(ctx); return err }); err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	fmt.Fprintf(os.Stderr, "%s %s, at %v, for %.1f s: ", began.Format("15:04:05.000"), title, primary, lasts.Seconds())
+	defer func() {
+		fmt.Fprintf(os.Stderr, "no write for %.2f s, and %d lost\n", a.longestGap(began).Seconds(), lost)
+	}()
+	err = inOrder(
+		func() error { return fault(blow{s, ctx, primary, primary.others()[first], primary.others()[1-first]}) },
+		func() error { time.Sleep(lasts); return s.mend(ctx) },
+		func() error { return a.awaitWrites(ctx) },
+		func() error { lost, err = a.countLost(ctx); return err },
+	)
+	return lost, err
+}
+
+func (a *application) judge(ran map[string]int) error {
+	count, writes, reigns := 0, 0, 0
+	for _, kind := range slices.Sorted(maps.Keys(ran)) {
+		fmt.Printf("%4d %s\n", ran[kind], kind)
+		count += ran[kind]
+	}
+	for _, sh := range a.site.shards {
+		confirmed := a.confirmations(sh)
+		writes += len(confirmed)
+		tokens, err := onePrimaryAtATime(confirmed)
+		if err != nil {
+			return err
+		}
+		if tokens == 0 {
+			return fmt.Errorf("%s confirmed no write under a known token, so the run is void", sh.name)
+		}
+		reigns += tokens
+	}
+	fmt.Printf("%d faults, %d tokens and %d confirmed writes. None was lost, and no two primaries confirmed at once.\n", count, reigns, writes)
+	return nil
+}

@@ -1,0 +1,120 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"tenure/verify/rig"
+)
+
+const healthPort = 8008
+
+// tenure is three servers, and one `tenure hold` on each machine with databases.
+type tenure struct {
+	*site
+	// noQuorum leaves the quorum out, so that a failover can lose confirmed writes.
+	noQuorum bool
+}
+
+func (t *tenure) name() string { return "Tenure" }
+
+func (t *tenure) server(m *machine) rig.Server {
+	return rig.Server{Name: m.name, Host: m.host, Dir: filepath.Join(m.dir, "data")}
+}
+
+func (t *tenure) addresses() (addresses []string) {
+	for _, m := range t.coordinators {
+		addresses = append(addresses, t.server(m).Address())
+	}
+	return addresses
+}
+
+// ask runs one of the operator's commands.
+func (t *tenure) ask(ctx context.Context, args ...string) error {
+	return rig.Run(exec.CommandContext(ctx, t.Program, append(args, "--insecure", "--servers", strings.Join(t.addresses(), ","))...))
+}
+
+func (t *tenure) found(ctx context.Context) error {
+	for _, m := range t.machines {
+		var lines string
+		for _, r := range m.replicas {
+			lines += r.name + " database=" + t.engine.url(r) + t.quorum(r.shard) + "\n"
+		}
+		if err := os.WriteFile(filepath.Join(m.dir, "shards"), []byte(lines), 0o600); err != nil {
+			return err
+		}
+	}
+	for _, m := range t.coordinators {
+		if err := m.boot(); err != nil {
+			return err
+		}
+	}
+	return rig.Run(rig.Init(t.Program, t.addresses(), "--insecure"))
+}
+
+func (t *tenure) quorum(s *shard) string {
+	if t.noQuorum {
+		return ""
+	}
+	var members []string
+	for _, r := range s.replicas {
+		members = append(members, r.machine.name)
+	}
+	return " copies=2 members=" + strings.Join(members, ",")
+}
+
+func (t *tenure) programs(m *machine) []program {
+	if len(m.replicas) == 0 {
+		return []program{{"server", "root", t.server(m).Command(t.Program, "--insecure", "--zone", m.zone, "--witness-dir", m.memory()).Args}}
+	}
+	return []program{{agent, t.engine.owner(), append([]string{t.Program, "hold", "--insecure", "--servers", strings.Join(t.addresses(), ","),
+		"--node", m.name, "--zone", m.zone, "--address", m.host, "--shards-file", "shards", "--state-file", "state.json",
+		"--health-listen", fmt.Sprint(m.host, ":", healthPort), "--ttl", t.TTL.String(),
+		"--check-time", (t.TTL / 2).String(), "--demote-time", (t.TTL / 5).String(), "--stop-time", (t.TTL / 10).String(),
+	}, t.engine.holdFlags(m)...)}}
+}
+
+// proxyDefaults are the same for every manager.
+const proxyDefaults = `global
+	nbthread 1
+	maxconn 2000
+defaults
+	mode tcp
+	retries 0
+	timeout connect 250ms
+	timeout check 500ms
+	timeout client 1h
+	timeout server 1h
+	default-server inter 100ms rise 1 fall 1 on-marked-down shutdown-sessions
+`
+
+func (t *tenure) proxy() (string, error) {
+	config := proxyDefaults
+	for _, s := range t.shards {
+		config += fmt.Sprintf("listen %[1]s\n\tbind %[2]s\n\toption httpchk GET /primary/%[1]s\n", s.name, s.proxyAddress())
+		for _, r := range s.replicas {
+			config += fmt.Sprintf("\tserver %s %s check port %d\n", r.machine.name, r.address(), healthPort)
+		}
+	}
+	return config, nil
+}
+
+func (t *tenure) settled(ctx context.Context) bool { return t.ask(ctx, "health", "--strict") == nil }
+
+func (t *tenure) lead(ctx context.Context, m *machine) error {
+	return t.ask(ctx, "cluster", "transfer", m.name)
+}
+
+func (t *tenure) move(ctx context.Context, to *replica) error {
+	return t.ask(ctx, "lease", "move", to.name, to.machine.name)
+}
+
+func (t *tenure) drain(ctx context.Context, m *machine) (undo func() error, err error) {
+	return func() error { return t.ask(ctx, "node", "drain", m.name, "--undo") }, t.ask(ctx, "node", "drain", m.name)
+}

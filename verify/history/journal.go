@@ -150,10 +150,12 @@ func (j *Journal) grow(i int64) *segment {
 	return seg
 }
 
+var zeros [segmentSlots * slotBytes]byte
+
 func mapSegment(f *os.File, i int64) (*segment, error) {
 	const size = segmentSlots * slotBytes
 	// Writing the zeros claims the space. A full disk under a sparse mapping would be a SIGBUS.
-	if _, err := f.WriteAt(make([]byte, size), i*int64(size)); err != nil {
+	if _, err := f.WriteAt(zeros[:], i*int64(size)); err != nil {
 		return nil, err
 	}
 	b, err := unix.Mmap(int(f.Fd()), i*int64(size), size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

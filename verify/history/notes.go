@@ -189,6 +189,9 @@ func (r *Router) Follows(shard int32) bool { return r.First <= shard && shard < 
 // Samples reports whether a shard on its map is in its table too.
 func (r *Router) Samples(shard int32) bool { return shard%r.Every == r.Offset }
 
+// FirstSampled is the least shard from First on that it would sample. The others follow at steps of Every.
+func (r *Router) FirstSampled() int32 { return r.First + (r.Offset+r.Every-r.First%r.Every)%r.Every }
+
 // A Stall is a time, longer than [Late], for which a process of routers was kept from running.
 type Stall struct {
 	At  Time

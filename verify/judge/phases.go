@@ -36,12 +36,12 @@ type Recovery struct {
 	Servers []Effort
 }
 
-// Quantiles are the times within which half, 90% and all of something lie.
-type Quantiles struct{ Half, Most, All time.Duration }
+// Quantiles are the times within which the first, half, 90% and all of something lie.
+type Quantiles struct{ First, Half, Most, All time.Duration }
 
 func quantilesOf(times []time.Duration) Quantiles {
 	slices.Sort(times)
-	return Quantiles{Half: times[len(times)/2], Most: times[len(times)*9/10], All: times[len(times)-1]}
+	return Quantiles{First: times[0], Half: times[len(times)/2], Most: times[len(times)*9/10], All: times[len(times)-1]}
 }
 
 // An Effort is what a server did in some time. Each figure is seconds of work for each second.
@@ -94,7 +94,7 @@ func (r *run) recovery(fired history.Time, shards [][Phases]history.Time) *Recov
 		}
 		return to - from
 	}
-	done, took, first := make([]time.Duration, len(shards)), make([]time.Duration, len(shards)), history.Never
+	done, took := make([]time.Duration, len(shards)), make([]time.Duration, len(shards))
 	for phase := range Phases {
 		for i, at := range shards {
 			done[i] = since(fired, at[phase])
@@ -102,11 +102,10 @@ func (r *run) recovery(fired history.Time, shards [][Phases]history.Time) *Recov
 			if phase != Expiry {
 				took[i] = since(at[phase-1], at[phase])
 			}
-			first = min(first, at[phase])
 		}
 		sum.Done[phase], sum.Took[phase], sum.Last[phase] = quantilesOf(done), quantilesOf(took), since(fired, last[phase])
 	}
-	sum.Servers = r.efforts(span{first, fired + sum.Done[Grant].Most})
+	sum.Servers = r.efforts(span{fired + sum.Done[Expiry].First, fired + sum.Done[Grant].Most})
 	return sum
 }
 

@@ -52,8 +52,7 @@ func (r *run) indexRouters() {
 	r.routers.sampling = make([][]*router, len(r.shards))
 	for one := range r.routers.each {
 		slices.SortFunc(one.progress, byEnd)
-		first := one.First + (one.Offset+one.Every-one.First%one.Every)%one.Every
-		for shard := first; one.Follows(shard) && int(shard) < len(r.shards); shard += one.Every {
+		for shard := one.FirstSampled(); one.Follows(shard) && int(shard) < len(r.shards); shard += one.Every {
 			r.routers.sampling[shard] = append(r.routers.sampling[shard], one)
 		}
 	}

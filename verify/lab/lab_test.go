@@ -155,6 +155,7 @@ func TestNodesReplicateAndAFailoverUnderAQuorumLosesNothing(t *testing.T) {
 			run(t, "run", path, "--out", out, "--positions", positions, "--spread")
 			record, result := judged(t, out)
 			requireSome(t, record, history.OK, history.Reading, history.Canvass, history.Promotion)
+			requireHandoversToMove(t, record)
 			failedOver := result.Events[0].Recovery
 			if failedOver == nil || failedOver.Done[judge.Grant].Half > 5*time.Second {
 				t.Skip("the machine was too busy for any shard to fail over before the zone returned")
@@ -164,6 +165,27 @@ func TestNodesReplicateAndAFailoverUnderAQuorumLosesNothing(t *testing.T) {
 				t.Errorf("%d writes were lost in %d failovers", lost, failedOver.Shards)
 			}
 		})
+	}
+}
+
+// A node that has handed a shard over is its furthest replica, and would win it back at once if it did not decline.
+func requireHandoversToMove(t *testing.T, record *history.Record) {
+	for _, release := range record.Ops {
+		if release.Kind != history.Release || release.Outcome != history.OK {
+			continue
+		}
+		shunned := func(op history.Op) bool {
+			return op.Shard == release.Shard && release.Sent < op.Sent && op.Sent < release.Due+time.Second/2 && op.Outcome == history.OK
+		}
+		var next history.Op
+		for _, op := range record.Ops {
+			if op.Kind == history.Acquire && shunned(op) && (next.Token == 0 || op.Token < next.Token) {
+				next = op
+			}
+		}
+		if next.Token != 0 && next.Node == release.Node {
+			t.Errorf("node %d handed shard %d over to itself", release.Node, release.Shard)
+		}
 	}
 }
 

@@ -30,9 +30,12 @@ func appendDistrict(b []byte, districts []int32, shard, size int32) []byte {
 
 // number undoes name and shardName. A name that has no number gets one that nothing has.
 func number(prefix, name string) int32 {
-	n, err := strconv.ParseInt(strings.TrimPrefix(name[strings.LastIndexByte(name, '/')+1:], prefix), 10, 32)
-	if err != nil {
+	n, start := 0, len(name)
+	for place := 1; start > 0 && name[start-1]-'0' <= 9 && place < math.MaxInt32; start, place = start-1, place*10 {
+		n += place * int(name[start-1]-'0')
+	}
+	if before := name[:start]; start == len(name) || before != prefix && !strings.HasSuffix(before, "/") {
 		return math.MaxInt32
 	}
-	return int32(n)
+	return int32(min(n, math.MaxInt32))
 }

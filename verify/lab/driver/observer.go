@@ -28,6 +28,7 @@ func (n *node) Started(sent *client.Op) {
 		op.Kind, op.Shard, op.Token = history.Release, number(shardPrefix, release.Shard), release.Token
 		op.Due = cmp.Or(n.swapReleaseDue(op.Token, 0).releaseDue, op.Due)
 		begun = append(begun, n.host.Journal().Begin(op))
+		n.host.Releases(system.Lease{Shard: op.Shard, Token: op.Token})
 	}
 	if begun != nil {
 		sent.Tag = begun

@@ -37,8 +37,15 @@ type node struct {
 
 	mu     sync.Mutex
 	held   map[int32]holding
-	kept   history.Time      // Until when it holds those that are shared.
-	handed map[int32]holding // The last lease of each shard that it handed over, and how long it shuns it.
+	kept   history.Time     // Until when it holds those that are shared.
+	handed map[int32]handed // The last lease of each shard that it has stopped acting on.
+}
+
+type handed struct {
+	token    uint64
+	reign    replication.Reign
+	until    history.Time // It shuns the shard for so long.
+	released bool
 }
 
 type holding struct {
@@ -51,7 +58,7 @@ type holding struct {
 const shared = replication.Kept
 
 func (c *crew) connect(number int32, shards []int32) (n *node, err error) {
-	n = &node{crew: c, number: number, shards: shards, held: map[int32]holding{}, handed: map[int32]holding{}}
+	n = &node{crew: c, number: number, shards: shards, held: map[int32]holding{}, handed: map[int32]handed{}}
 	n.driver, err = c.System.Connect(n)
 	return n, err
 }
@@ -82,7 +89,7 @@ func (n *node) Wants(shard int32) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if h := n.handed[shard]; now < h.until {
-		n.handed[shard] = holding{token: h.token}
+		n.handed[shard] = handed{token: h.token}
 		return false
 	}
 	return !n.crew.leaving.Load()
@@ -107,6 +114,15 @@ func (n *node) Keeps(until history.Time) {
 	}
 }
 
+func (n *node) Releases(l system.Lease) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h := n.handed[l.Shard]; h.token == l.Token {
+		h.released = true
+		n.handed[l.Shard] = h
+	}
+}
+
 func (n *node) Lost(l system.Lease) {
 	if n.drop(l, false, 0) {
 		n.crew.remember(former{n, l})
@@ -127,13 +143,14 @@ func (n *node) Yield(l system.Lease) {
 func (n *node) drop(l system.Lease, planned bool, shunUntil history.Time) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.held[l.Shard].token != l.Token {
+	h := n.held[l.Shard]
+	if h.token != l.Token {
 		return false
 	}
-	n.demote(n.held[l.Shard], planned)
+	n.demote(h, planned)
 	delete(n.held, l.Shard)
 	n.holding.Store(int64(len(n.held)))
-	n.handed[l.Shard] = holding{token: l.Token, until: shunUntil}
+	n.handed[l.Shard] = handed{token: l.Token, reign: h.reign, until: shunUntil}
 	return true
 }
 

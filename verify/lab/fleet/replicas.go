@@ -39,12 +39,15 @@ func (n *node) Position(shard int32, vacant bool) (epoch, offset uint64, ok bool
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	op := history.Op{Kind: history.Reading, Node: n.number, Shard: shard, Token: epoch, Value: history.Value(p.Offset)}
-	if vacant {
+	h := n.handed[shard]
+	shuns := now < h.until
+	// After a final position, the system does not say that the shard is vacant, so that standbys go on receiving.
+	if vacant || shuns && h.released && n.crew.replicas.Latest(shard) == h.reign {
 		op.Kind = history.Canvass
-		if now < n.handed[shard].until || n.crew.leaving.Load() {
+		if shuns || n.crew.leaving.Load() {
 			op.Flags = history.Withheld
 		}
-	} else if n.handed[shard].token == epoch {
+	} else if h.token == epoch {
 		op.Flags = history.Final
 	}
 	n.Journal().AddNews(now, op)

@@ -14,11 +14,13 @@ import (
 type router struct {
 	crew *crew
 	history.Router
-	table map[int32]route
-	// news is what it has seen since its map was last whole. Until it is again, a real router would use none of that.
-	news   map[int32]route
+	table []entry // One for every so many of its shards.
+	// news lists the shards that it has seen since its map was last whole. Until it is again, a real router would use none of that.
+	news   []int32
 	latest history.Time
 }
+
+type entry struct{ shown, seen route }
 
 // The zero route is that of a vacant shard.
 type route struct {
@@ -29,7 +31,7 @@ type route struct {
 // route is the whole life of one router.
 func (c *crew) route(ctx context.Context, number int) error {
 	planned := c.Plan.Router(number)
-	r := &router{crew: c, table: map[int32]route{}, Router: history.Router{
+	r := &router{crew: c, table: make([]entry, planned.Shards/planned.Every+1), Router: history.Router{
 		Number: int32(number), First: planned.First, Shards: planned.Shards, Every: planned.Every, Offset: planned.Offset,
 	}}
 	if planned.From == nil {
@@ -44,6 +46,11 @@ func (c *crew) route(ctx context.Context, number int) error {
 		return nil
 	}
 	c.Note(r.Router)
+	// A router has a machine of its own, and its start takes that a few milliseconds. Were thousands to start at once here, each would wait
+	// for all the others, blame the servers, and begin again. This waits only for the CPU, and counts as filling.
+	if err := c.caughtUp.wait(); err != nil {
+		return err
+	}
 	if err := c.System.(system.Follower).Follow(ctx, r); ctx.Err() == nil {
 		return err
 	}
@@ -60,9 +67,11 @@ func (r *router) Address() netip.Addr {
 	return network.Router(int(r.Number()))
 }
 
+func (r *router) entry(shard int32) *entry { return &r.table[(shard-r.First)/r.Every] }
+
 func (r *router) Anew() {
-	r.news = nil
-	for shard := range r.table {
+	r.news = r.news[:0]
+	for shard := r.FirstSampled(); r.Follows(shard); shard += r.Every {
 		r.Sees(system.Lease{Shard: shard}, 0)
 	}
 }
@@ -71,13 +80,17 @@ func (r *router) Anew() {
 func (r *router) Keeps(shard int32) bool { return r.Samples(shard) || !r.Follows(shard) }
 
 func (r *router) Sees(l system.Lease, holder int32) {
-	if r.news == nil {
-		r.news = map[int32]route{}
-	}
 	if l.Token == 0 {
 		holder = 0
 	}
-	r.news[l.Shard] = route{holder, l.Token}
+	if !r.Follows(l.Shard) {
+		r.note(r.crew.Now(), l.Shard, route{holder, l.Token})
+		return
+	}
+	e := r.entry(l.Shard)
+	if e.seen = (route{holder, l.Token}); e.seen != e.shown {
+		r.news = append(r.news, l.Shard)
+	}
 }
 
 func (r *router) Knows(through uint64) {
@@ -85,14 +98,18 @@ func (r *router) Knows(through uint64) {
 		r.crew.routersReady.Add(1)
 	}
 	r.latest = max(r.crew.Now(), r.latest+1) // The record has only the times to put them in order by.
-	for shard, now := range r.news {
-		if r.table[shard] != now {
-			r.table[shard] = now
-			r.crew.AddNews(r.latest, history.Op{Kind: history.Sighting, Node: r.Number(), Shard: shard, Holder: now.holder, Token: now.token})
+	for _, shard := range r.news {
+		if e := r.entry(shard); e.shown != e.seen {
+			e.shown = e.seen
+			r.note(r.latest, shard, e.shown)
 		}
 	}
-	r.news = nil
+	r.news = r.news[:0]
 	r.crew.AddNews(r.latest, history.Op{Kind: history.Progress, Node: r.Number(), Token: through})
+}
+
+func (r *router) note(at history.Time, shard int32, shown route) {
+	r.crew.AddNews(at, history.Op{Kind: history.Sighting, Node: r.Number(), Shard: shard, Holder: shown.holder, Token: shown.token})
 }
 
 // noteStalls records when this process was too busy to hear news. Routers send nothing on a schedule, so their

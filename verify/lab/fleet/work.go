@@ -48,6 +48,7 @@ type crew struct {
 	assignment
 	nodes    []*node
 	replicas *replication.Table // Nil if the nodes have no positions.
+	caughtUp *bell
 
 	seek, preload, quorums, routing chan struct{} // Closed when the orders say so.
 	scheduled                       chan struct{} // Closed when began is set.
@@ -92,10 +93,8 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	failed := make(chan error, len(c.nodes)+c.Routers.Len()+1)
-	if len(c.nodes) >= largeWorker {
+	if len(c.nodes)+c.Routers.Len() >= largeWorker {
 		go func() { failed <- workInRounds() }()
-	} else if c.Routers.Len() >= largeWorker {
-		runtime.GOMAXPROCS(2) // Idle threads would spin on the others' time.
 	}
 	for _, n := range c.nodes {
 		go func() {
@@ -142,12 +141,14 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 	sys, err1 := open(a.Settings)
 	journal, err2 := history.Create(a.Journals, a.Origin)
 	p, err3 := plan.Open(a.Settings.Workload, a.planPath())
-	if err := errors.Join(err1, err2, err3); err != nil {
+	caughtUp, err4 := newBell()
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
 		return nil, err
 	}
 	c := &crew{
 		Rig:        &system.Rig{System: sys, Plan: p, Clock: a.Clock, Journal: journal},
 		assignment: a,
+		caughtUp:   caughtUp,
 		seek:       make(chan struct{}), preload: make(chan struct{}), routing: make(chan struct{}), scheduled: make(chan struct{}),
 		quorums: make(chan struct{}), quorumTurns: make(chan struct{}, quorumCallsOpen),
 	}

@@ -53,14 +53,14 @@ func (t *Table) position(shard int32, number Reign, place int32, now history.Tim
 			return t.inheritance(number)[place]
 		}
 	}
-	return Position{number, t.inheritance(number)[r.holder].Offset + 1 + uint32((upTo-r.began)/WriteEvery)}
+	return Position{number, r.first + uint32((upTo-r.began)/WriteEvery)}
 }
 
 // wrote returns the time of a holder's last write, as of now. One that was frozen makes up for it when it wakes within its lease.
 func (t *Table) wrote(r *reign, nodes []int32, now history.Time) history.Time {
 	holder, until := nodes[r.holder], history.Time(r.until.Load())
 	if until == Kept {
-		until = history.Time(t.nodes[holder].kept.Load())
+		until = history.Time(t.kept[holder].Load())
 	}
 	return max(r.began, t.last(holder, min(now, until), func(c *change) (history.Time, bool) { return c.at, c.runs() && c.life == r.life }))
 }
@@ -91,7 +91,7 @@ func (t *Table) inTouch(r *reign, nodes []int32, place int32, now history.Time) 
 
 // last returns the latest time, up to the given one, at which something was so of a node. The test says whether it is so under a change, and from when.
 func (t *Table) last(node int32, upTo history.Time, test func(*change) (from history.Time, so bool)) history.Time {
-	for i := t.nodes[node].change.Load(); i != 0; i = t.changes[i].previous {
+	for i := t.changed[node].Load(); i != 0; i = t.changes[i].previous {
 		if from, so := test(&t.changes[i]); so && from <= upTo {
 			return upTo
 		}

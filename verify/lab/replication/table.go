@@ -32,7 +32,8 @@ type Table struct {
 
 	used    *struct{ reigns, changes atomic.Int32 }
 	latest  []atomic.Int32 // Of each shard: its reign.
-	nodes   []node
+	kept    []atomic.Int64 // Of each node: see Keep. It is often written, and so lies apart from what is often read.
+	changed []atomic.Int32 // Of each node: its latest change.
 	changes []change
 	reigns  []reign
 	// inherited has, for each reign in turn, what each of the shard's replicas had when it began.
@@ -50,17 +51,13 @@ type reign struct {
 	// until is when the holder stops writing, unless it is killed or frozen sooner.
 	until    atomic.Int64
 	released atomic.Bool
+	first    uint32 // The offset of its first write.
 }
 
 // Kept stands for the time that a node last gave to [Table.Keep], as the end of a lease.
 const Kept = history.Never
 
-type node struct {
-	kept   atomic.Int64
-	change atomic.Int32 // The latest.
-}
-
-// A change is a node's condition from some time on.
+// A change is the condition of some nodes from some time on. Those with the same history share it, so it is always in the cache.
 type change struct {
 	at            history.Time
 	previous      int32
@@ -98,7 +95,8 @@ func (t *Table) layOut(memory []byte) (size int) {
 		t.used = &counts[0]
 	}
 	t.latest = plan.Cut[atomic.Int32](a, t.plan.Shards)
-	t.nodes = plan.Cut[node](a, t.plan.Nodes)
+	t.kept = plan.Cut[atomic.Int64](a, t.plan.Nodes)
+	t.changed = plan.Cut[atomic.Int32](a, t.plan.Nodes)
 	t.changes = plan.Cut[change](a, maxChanges)
 	t.reigns = plan.Cut[reign](a, maxReigns)
 	t.inherited = plan.Cut[Position](a, maxReigns*t.plan.Replicas)
@@ -107,29 +105,37 @@ func (t *Table) layOut(memory []byte) (size int) {
 
 // Change records what has befallen some nodes. Calls for one node must not overlap.
 func (t *Table) Change(noted history.NodeChange) {
-	for _, number := range noted.Nodes {
-		previous := t.nodes[number].change.Load()
-		c := t.changes[previous]
-		c.at = noted.At
-		c.previous = previous
-		c.hasBeenUp = c.life > 0
-		switch noted.Now {
-		case history.Started:
-			c.life++
-			c.alive, c.frozen = true, false
-		case history.Stopping, history.Killed:
-			c.alive = false
-		case history.Paused, history.Resumed:
-			c.frozen = noted.Now == history.Paused
-		case history.Cut:
-			c.cuts++
-		case history.Mended:
-			c.cuts--
+	after := map[int32]int32{}
+	for _, node := range noted.Nodes {
+		previous := t.changed[node].Load()
+		if after[previous] == 0 {
+			after[previous] = t.addChange(previous, noted)
 		}
-		next := t.used.changes.Add(1)
-		t.changes[next] = c
-		t.nodes[number].change.Store(next)
+		t.changed[node].Store(after[previous])
 	}
+}
+
+func (t *Table) addChange(previous int32, noted history.NodeChange) (next int32) {
+	c := t.changes[previous]
+	c.at = noted.At
+	c.previous = previous
+	c.hasBeenUp = c.life > 0
+	switch noted.Now {
+	case history.Started:
+		c.life++
+		c.alive, c.frozen = true, false
+	case history.Stopping, history.Killed:
+		c.alive = false
+	case history.Paused, history.Resumed:
+		c.frozen = noted.Now == history.Paused
+	case history.Cut:
+		c.cuts++
+	case history.Mended:
+		c.cuts--
+	}
+	next = t.used.changes.Add(1)
+	t.changes[next] = c
+	return next
 }
 
 // A Promotion is what was true when a replica became its shard's primary.
@@ -150,11 +156,12 @@ func (t *Table) Promote(node, shard int32, token uint64, now, until history.Time
 		}
 		next := t.used.reigns.Add(1)
 		r, had := &t.reigns[next], t.inheritance(next)
-		r.token, r.began, r.holder, r.life = token, now, t.placeOf(node, shard), t.changes[t.nodes[node].change.Load()].life
+		r.token, r.began, r.holder, r.life = token, now, t.placeOf(node, shard), t.changes[t.changed[node].Load()].life
 		r.until.Store(int64(until))
 		for place := range had {
 			had[place] = t.position(shard, last, int32(place), now)
 		}
+		r.first = had[r.holder].Offset + 1
 		promotion := Promotion{Reign: next, Had: had[r.holder], Confirmed: t.confirmed(shard, last, now)}
 		if t.latest[shard].CompareAndSwap(last, next) {
 			return promotion, true
@@ -166,7 +173,7 @@ func (t *Table) Promote(node, shard int32, token uint64, now, until history.Time
 func (t *Table) Hold(r Reign, until history.Time) { t.reigns[r].until.Store(int64(until)) }
 
 // Keep moves the time for which [Kept] stands.
-func (t *Table) Keep(node int32, until history.Time) { t.nodes[node].kept.Store(int64(until)) }
+func (t *Table) Keep(node int32, until history.Time) { t.kept[node].Store(int64(until)) }
 
 // Release records that a holder has stopped by plan, and so has sent its standbys all that it wrote.
 func (t *Table) Release(r Reign) { t.reigns[r].released.Store(true) }

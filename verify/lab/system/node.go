@@ -73,13 +73,15 @@ type Host interface {
 	// Wants reports whether the node would take a shard that has fallen vacant. It says no once to
 	// one that it has just handed over, so that another replica gets it.
 	Wants(shard int32) bool
-	// Position returns where the node's replica stands. It reports false if the shard is vacant and the node would not take it.
+	// Position returns where the node's replica stands. It reports false if the shard is vacant, or the node has just handed it over, and it would not take it.
 	Position(shard int32, vacant bool) (epoch, offset uint64, ok bool)
 	// Holds tells of a grant or a renewal, which lets the node act until the given time.
 	Holds(l Lease, until history.Time)
 	// Shares tells that the node may act on a lease until the time that Keeps last gave, and from now on gives.
 	Shares(Lease)
 	Keeps(until history.Time)
+	// Releases tells that the release of a lease is about to leave, and so that its final position has been read.
+	Releases(Lease)
 	// Lost tells that the system has called the token dead.
 	Lost(Lease)
 	// Yield tells that the system wants the lease released.

@@ -139,7 +139,7 @@ func (t *Table) noteReturn(now mono.Instant, n *Node) {
 // noteRestart takes a registration that is about to withdraw a node's candidacies.
 func (t *Table) noteRestart(now mono.Instant, n *Node) {
 	t.noteReturn(now, n)
-	n.Restart = Restart{now, cmp.Or(n.company, math.MaxInt)}
+	n.Restart = Restart{now, cmp.Or(int(t.company[n.ID]), math.MaxInt)}
 	if !t.Restarting(now) {
 		clear(t.returns.restarting) // They do not mean to stand.
 	}
@@ -152,7 +152,6 @@ func (t *Table) noteRestart(now mono.Instant, n *Node) {
 // noteCompany takes a shard that has gained a candidate.
 func (t *Table) noteCompany(s *Shard) {
 	for _, c := range s.Candidates {
-		n := t.nodes[c.Node]
-		n.company = max(n.company, len(s.Candidates))
+		t.company[c.Node] = max(t.company[c.Node], uint8(len(s.Candidates)))
 	}
 }

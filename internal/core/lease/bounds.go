@@ -15,7 +15,7 @@ func (t *Table) MaxLag(id ShardID) *uint64 {
 		return asked
 	}
 	if r := t.Record(id); r.Bounded {
-		return &r.MaxLag
+		return new(r.MaxLag)
 	}
 	return nil
 }

@@ -67,7 +67,8 @@ func (t *Table) stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 
 // change takes candidacies that are given by name.
 func (t *Table) change(n *Node, r *pb.StandRequest) *pb.Refusal {
-	if refusal := t.roomForCandidacies(n, r.Candidacies); refusal != nil {
+	ids := t.ShardsNamed(shardsOf(r.Candidacies))
+	if refusal := t.roomForCandidacies(n, ids); refusal != nil {
 		return refusal
 	}
 	for _, name := range r.Withdrawn {
@@ -75,10 +76,13 @@ func (t *Table) change(n *Node, r *pb.StandRequest) *pb.Refusal {
 			t.withdraw(n, id)
 		}
 	}
-	for _, c := range r.Candidacies {
-		id := t.useShard(c.Shard)
-		s := t.touch(id)
-		rejoins := s.entry(n.ID) < 0 && t.Record(id).Quorum.Has(n.Name) // Its replica may have been deleted and made again.
+	for i, c := range r.Candidacies {
+		id := ids[i]
+		if id == 0 {
+			id = t.addShard(c.Shard)
+		}
+		s := t.touch(t.use(id))
+		rejoins := s.entry(n.ID) < 0 && s.form != noRecord && t.Record(id).Quorum.Has(n.Name) // Its replica may have been deleted and made again.
 		if slot, asKept := t.enter(n, id, c); !asKept {
 			t.editPage(n, slot)
 		}
@@ -114,8 +118,10 @@ func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) (slot int32, asKept 
 	candidate := &s.entries()[place]
 	next := Candidate{Node: n.ID, Priority: c.Priority, Unfit: c.Unfit, Condition: uint8(c.Condition), bounded: c.MaxLag != nil, slot: candidate.slot}
 	asKept = asKept && *candidate == next && (!next.bounded || t.maxLags[candidacy{id, n.ID}] == *c.MaxLag)
+	if candidate.bounded {
+		delete(t.maxLags, candidacy{id, n.ID})
+	}
 	*candidate = next
-	delete(t.maxLags, candidacy{id, n.ID})
 	if candidate.bounded {
 		t.maxLags[candidacy{id, n.ID}] = *c.MaxLag
 	}
@@ -188,7 +194,7 @@ func (t *Table) endPrivileges(id ShardID, n *Node) {
 
 // noteCandidate takes one that has come or gone. That is no news of a shard that has a holder, unless it changes the shard's bound, or the shard has a record.
 func (t *Table) noteCandidate(id ShardID, c Candidate) {
-	if t.Shard(id).Token == 0 || c.bounded || t.Shard(id).known || t.Record(id).Marked() {
+	if s := t.Shard(id); s.Token == 0 || c.bounded || s.known || !s.simple() && t.Record(id).Marked() {
 		t.touch(id)
 	}
 }

@@ -43,31 +43,36 @@ type Changes struct {
 type ShardRecord struct {
 	Name string
 
-	holder, address                      string
-	token, incarnation, request, movedAt uint64
-	ttl                                  int64
-	whole                                *wire.Shard // In place of those, if it has any other field.
+	token, movedAt uint64 // The token is the last one, if the shard is vacant.
+	rest           *restOfRecord
 }
 
-// RecordOf uses s as its room, and keeps no reference to it.
+// The restOfRecord is shared by the shards of one accept, and is nil for a plain vacancy.
+type restOfRecord struct {
+	holder, address string
+	incarnation     Incarnation
+	terms
+	whole *wire.Shard // In place of all else, if the record has any other field.
+}
+
+// RecordOf keeps no reference to s.
 func RecordOf(s *wire.Shard) ShardRecord {
-	r := ShardRecord{s.Name, s.Holder, s.Address, s.Token, s.Incarnation | s.LastToken, s.RequestId, s.MovedAt, s.TtlNs, nil}
-	if new(ShardRecord).Expand(s).SizeVT() > 0 {
-		r.whole = proto.CloneOf(r.Expand(s))
-	}
-	return r
+	return ShardRecord{Name: s.Name, rest: &restOfRecord{whole: proto.CloneOf(s)}}
 }
 
-// Expand returns the record, which is usually made in the room given.
+// Expand returns the record, which is usually made in the room given. It leaves the room's other fields as they are.
 func (r *ShardRecord) Expand(room *wire.Shard) *wire.Shard {
-	if r.whole != nil {
-		return r.whole
+	rest := r.rest
+	switch {
+	case rest == nil:
+		room.Token, room.LastToken, rest = 0, r.token, &restOfRecord{}
+	case rest.whole != nil:
+		return rest.whole
+	default:
+		room.Token, room.LastToken = r.token, 0
 	}
-	room.Name, room.Holder, room.Address = r.Name, r.holder, r.address
-	room.Token, room.Incarnation, room.RequestId, room.MovedAt, room.TtlNs = r.token, r.incarnation, r.request, r.movedAt, r.ttl
-	if room.LastToken = 0; r.token == 0 {
-		room.Incarnation, room.LastToken = 0, r.incarnation
-	}
+	room.Name, room.MovedAt, room.Holder, room.Address = r.Name, r.movedAt, rest.holder, rest.address
+	room.Incarnation, room.RequestId, room.TtlNs = uint64(rest.incarnation), rest.request, int64(rest.ttl)
 	return room
 }
 
@@ -93,9 +98,7 @@ func (c HolderChange) Lease() *pb.Lease {
 // TakeChanges returns what has changed since the last call, as values that the caller may keep.
 func (t *Table) TakeChanges() Changes {
 	c := t.changes
-	c.Shards = make([]ShardRecord, 0, len(t.touched))
-	var holder NodeID // Those of one accept come together.
-	var holderName string
+	var last *restOfRecord // Those of one accept come together.
 	c.Nodes = t.takeNodes()
 	for i, touch := range t.touched {
 		if i%Batch == 0 {
@@ -111,11 +114,8 @@ func (t *Table) TakeChanges() Changes {
 			t.replaceRecord(touch.Shard, nil)
 			t.removeShard(touch.Shard)
 		case s.dirty && s.plain():
-			if s.Holder != holder {
-				holder, holderName = s.Holder, t.name(s.Holder)
-			}
-			c.Shards = c.Shards[:len(c.Shards)+1]
-			c.Shards[len(c.Shards)-1].set(s, holderName)
+			record := t.plainRecord(touch.Shard, last)
+			c.Shards, last = append(slices.Grow(c.Shards, len(t.touched)-i), record), record.rest
 		case s.dirty, s.unused():
 			t.record(touch.Shard, &t.scratch)
 			c.Shards = append(c.Shards, RecordOf(&t.scratch))
@@ -126,8 +126,8 @@ func (t *Table) TakeChanges() Changes {
 	c.Pages = append(c.Pages, t.takePages()...)
 	c.Records = t.changes.Records
 	c.Touched = slices.Clone(t.touched)
-	t.changes = Changes{Holders: c.Holders[len(c.Holders):]} // The next update has the rest of the block.
-	c.Holders = slices.Clip(c.Holders)
+	t.changes = Changes{Holders: c.Holders[len(c.Holders):], Records: c.Records[len(c.Records):]} // The next update has the rest of each block.
+	c.Holders, c.Records = slices.Clip(c.Holders), slices.Clip(c.Records)
 	t.touched = t.touched[:0]
 	return c
 }
@@ -143,8 +143,7 @@ func (t *Table) record(id ShardID, r *wire.Shard) {
 			Succession: t.successions[id], Late: s.late && !t.successions[id].GetLate() && t.rules >= wire.RulesOf10,
 		}
 	}
-	var common ShardRecord
-	common.set(s, t.name(s.Holder))
+	common := t.plainRecord(id, nil)
 	common.Expand(r)
 }
 
@@ -153,21 +152,35 @@ func (s *Shard) plain() bool {
 	return s.Successor == 0 && !s.revoked && !s.deserted && s.LeftBy == 0 && !s.unused() && !s.pinned && !s.Retired && !s.format9
 }
 
-func (r *ShardRecord) set(s *Shard, holder string) {
-	r.Name, r.holder, r.address = s.Name, holder, s.address
-	r.token, r.incarnation, r.request, r.movedAt, r.ttl = uint64(s.Token), uint64(s.incarnation), s.request, s.movedAt, int64(s.ttl)
+// plainRecord shares the rest of an earlier record, if that is the same.
+func (t *Table) plainRecord(id ShardID, earlier *restOfRecord) ShardRecord {
+	s := t.Shard(id)
+	r := ShardRecord{Name: s.Name, token: uint64(s.LastToken()), movedAt: s.movedAt}
+	if s.Token != 0 {
+		n := t.nodes[s.Holder]
+		rest := restOfRecord{holder: n.Name, address: t.address(id, n), incarnation: s.incarnation, terms: terms{s.ttl, s.request}}
+		if r.rest = earlier; earlier == nil || *earlier != rest {
+			r.rest = new(rest)
+		}
+	}
+	return r
 }
 
-// announce notes a change of holder. It grows the list by blocks that several updates share, so that few changes are ever copied.
-func (t *Table) announce(s *Shard) {
-	all := t.changes.Holders
-	if len(all) == cap(all) {
-		all = slices.Grow(all, len(all)+min(int(t.lastID), 16*Batch))
-	}
-	t.changes.Holders = all[:len(all)+1]
-	c := &t.changes.Holders[len(all)]
+// announce notes a change of holder, to a node or to none.
+func (t *Table) announce(s *Shard, to *Node) {
+	c := appendInBlocks(&t.changes.Holders, t.lastID)
 	c.Revision, c.Shard = t.Revision(), s.Name
-	if s.Token != 0 {
-		c.Token, c.TTL, c.Holder, c.Address = uint64(s.Token), s.ttl, t.name(s.Holder), s.address
+	if to != nil {
+		c.Token, c.TTL, c.Holder, c.Address = uint64(s.Token), s.ttl, to.Name, to.Address
 	}
+}
+
+// appendInBlocks grows a list of changes, in a table of so many shards, by blocks that several updates share. So few are ever copied.
+func appendInBlocks[T any](list *[]T, shards ShardID) *T {
+	all := *list
+	if len(all) == cap(all) {
+		all = slices.Grow(all, len(all)+min(int(shards), 16*Batch))
+	}
+	*list = all[:len(all)+1]
+	return &(*list)[len(all)]
 }

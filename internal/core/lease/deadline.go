@@ -94,7 +94,7 @@ func (t *Table) clear(now mono.Instant, m *wire.Clear) {
 func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 	n, refusal := t.Current(m.Node, m.Incarnation)
 	if refusal == nil {
-		t.prefetch(n.Held)
+		t.prefetchGrants(n.Held)
 	}
 	// A grant that was on its way when the suspicion was decided is not covered by its remaining time.
 	uncovered := func(id ShardID) bool { return t.Shard(id).Token > Token(m.AsOf) }
@@ -108,12 +108,15 @@ func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 }
 
 func (t *Table) expire(now mono.Instant, m *wire.Expire) {
-	t.prefetchLeases(m.Tokens)
+	ids := t.tokens.shards(m.Tokens)
 	for i, token := range m.Tokens {
+		if i%Batch == 0 {
+			t.prefetch(ids[i:min(i+Batch, len(ids))])
+		}
 		if i > 0 {
 			t.revision++ // A watcher may resume between any two changes.
 		}
-		if id := t.tokens.shard(Token(token)); id != 0 {
+		if id := ids[i]; id != 0 && t.Shard(id).Token == Token(token) {
 			t.vacate(now, id, Lost)
 		}
 	}

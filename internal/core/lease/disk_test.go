@@ -43,7 +43,7 @@ func (d disk) store(c Changes) {
 		delete(d.shards, name)
 	}
 	for _, r := range c.Records {
-		if d.records[r.Shard] = r.Stored(); r.record == nil {
+		if d.records[r.Shard] = r.Stored(new(RecordRoom)); d.records[r.Shard] == nil {
 			delete(d.records, r.Shard)
 		}
 	}

@@ -99,7 +99,7 @@ func (o *Office) MakeRoom(now mono.Instant, c *pb.Call, refusal *pb.Refusal) boo
 		return o.roomForShards(1) == nil || o.EvictOldest(now, false)
 	default:
 		n := o.NodeNamed(r.Node)
-		return n == nil || !crowdedOut(o.roomForCandidacies(n, r.Candidacies)) || o.evictForStand(now, n, r)
+		return n == nil || !crowdedOut(o.roomForCandidacies(n, o.ShardsNamed(shardsOf(r.Candidacies)))) || o.evictForStand(now, n, r)
 	}
 }
 

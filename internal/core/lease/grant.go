@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
@@ -16,25 +18,38 @@ func granted(token Token) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: uint64(token)}}}
 }
 
+// terms are what an acquire or an accept asks for.
+type terms struct {
+	ttl     time.Duration
+	request uint64
+}
+
+func termsOf(r interface {
+	GetTtl() *durationpb.Duration
+	GetRequestId() uint64
+}) terms {
+	return terms{r.GetTtl().AsDuration(), r.GetRequestId()}
+}
+
 // refuseAcquire gives the reasons for which a node can neither be granted a shard nor renew it.
-func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refusal {
+func (t *Table) refuseAcquire(n *Node, s *Shard, shard string, r terms) *pb.Refusal {
 	switch {
-	case s.heldBy(n) && s.ttl != r.Ttl.AsDuration():
+	case s.heldBy(n) && s.ttl != r.ttl:
 		return pb.Refuse(pb.Reason_INVALID, "the lease was granted with a ttl of %v; release it to change that", s.ttl)
 	case s.heldBy(n):
 		return nil
 	case s.revoked:
-		return pb.Refuse(pb.Reason_RESERVED, "the lease of shard %s has been revoked, and is being waited out", r.Shard)
+		return pb.Refuse(pb.Reason_RESERVED, "the lease of shard %s has been revoked, and is being waited out", shard)
 	case s.Token != 0:
-		return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s", r.Shard, t.name(s.Holder))
-	case r.RequestId != 0 && r.RequestId <= n.SpentAcquire:
-		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
+		return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s", shard, t.name(s.Holder))
+	case r.request != 0 && r.request <= n.SpentAcquire:
+		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.request)
 	case t.Embargoed():
 		return pb.Refuse(pb.Reason_RESERVED, embargoed).After(time.Second)
 	case n.Drained && (!s.FallsBackOn(n.ID) || t.former() && t.hasUndrained(s)): // Whether it is the last resort, only the leader can tell.
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 	}
-	return cmp.Or(t.refuseRetired(s, r.Shard), t.refusePaused(n, s), t.roomForLease(n, s))
+	return cmp.Or(t.refuseRetired(s, shard), t.refusePaused(n, s), t.roomForLease(n, s))
 }
 
 // Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
@@ -62,17 +77,17 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest, chosen choices) 
 		t.editShard(t.ShardNamed(r.Shard)).request = r.RequestId
 		n.request = max(n.request, r.RequestId)
 	}
-	if refusal := t.refuseAcquire(n, s, r); refusal != nil {
+	if refusal := t.refuseAcquire(n, s, r.Shard, termsOf(r)); refusal != nil {
 		return refusal.Answer()
 	}
 	if s.heldBy(n) || n.suspected() {
 		return nil // The Office renews the lease, or clears the node and proposes this again.
 	}
-	return granted(t.grant(now, t.useShard(r.Shard), n, r, chosen.take(r.Shard)))
+	return granted(t.grant(now, t.useShard(r.Shard), n, termsOf(r), chosen.take(r.Shard)))
 }
 
 // grant gives a vacant shard to a node, under the present revision.
-func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest, choice *wire.Choice) Token {
+func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r terms, choice *wire.Choice) Token {
 	t.recordGrant(id, n, t.Shard(id).Successor == n.ID && !t.Shard(id).handedOver, choice)
 	t.unmarkLeft(id)
 	if !t.Paused(t.Shard(id)) || t.rules < wire.RulesOf9 { // Otherwise the pin is needed again if the promotion fails.
@@ -81,16 +96,15 @@ func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireReques
 	t.hold(id, n, Token(t.revision))
 	s := t.editShard(id)
 	s.incarnation = n.newest()
-	s.ttl = r.Ttl.AsDuration()
-	s.address = n.Address
-	s.request = r.RequestId
+	s.ttl = r.ttl
+	s.request = r.request
 	s.Successor = 0
 	s.extend(now)
 	n.GrantedAt = now
 	t.enrol(n, s)
 	t.noteGrant(s)
 	t.reschedule(n)
-	t.announce(s)
+	t.announce(s, n)
 	return s.Token
 }
 
@@ -103,14 +117,17 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest, chosen choices) *p
 	}
 	t.endUnconfirmed(n)
 	tokens := make([]uint64, len(r.Shards))
-	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
+	terms := termsOf(r)
 	ids := t.ShardsNamed(r.Shards)
 	t.prefetchFailovers(ids)
+	if len(chosen) > 0 {
+		t.PrefetchHistories(ids)
+	}
 	for i, id := range ids {
 		switch s, choice := t.Shard(id), chosen.take(r.Shards[i]); {
 		case s.wonBy(n, r):
 			tokens[i] = uint64(s.Token)
-		case s.Token == 0 && len(s.Candidates) > 0 && !n.suspected() && t.refuseAcquire(n, s, terms) == nil:
+		case s.Token == 0 && len(s.Candidates) > 0 && !n.suspected() && t.refuseAcquire(n, s, "", terms) == nil:
 			t.revision++
 			tokens[i] = uint64(t.grant(now, id, n, terms, choice))
 		}
@@ -153,7 +170,7 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	}
 	t.touched[s.touched-1].Ended = s.Token
 	continuous := s.grantedTo(n) && s.Candidate(n.ID) != nil // Otherwise no end of a candidacy would clear it.
-	if stored := t.records.at(id); stored != nil && !stored.Intact(n.Name, uint64(s.Token)) {
+	if s.form == whole && !t.Record(id).Intact(n.Name, uint64(s.Token)) {
 		continuous = false
 	}
 	if s.grantedTo(n) && s.request > n.SpentAcquire {
@@ -166,14 +183,11 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	if s.entry(n.ID) < 0 {
 		t.remember(id, n)
 	}
-	s.failover = failover
 	t.pinVacated(id, n, how)
-	s.LastHolder = n.ID
-	s.Ending = how
-	s.Continuous = continuous
+	s.vacancy = vacancy{n.ID, failover, how, continuous}
 	s.ownDeadline = now
 	t.outdateMoves(s)
-	t.announce(s)
+	t.announce(s, nil)
 }
 
 // hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
@@ -209,8 +223,10 @@ func (t *Table) drop(id ShardID) {
 	t.glances[n.ID].Held--
 	t.tokens.remove(s.Token)
 	lastToken := s.Token
-	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, room: s.room, kept: s.kept, known: s.known,
-		handedOver: s.handedOver, format9: s.format9, pinned: s.pinned, Retired: s.Retired, dirty: s.dirty, touched: s.touched}
+	s.grant, s.ownDeadline, s.deserted = grant{}, 0, false
+	if len(t.addresses) > 0 {
+		delete(t.addresses, id)
+	}
 	if t.rules >= wire.RulesOf10 {
 		s.incarnation = Incarnation(lastToken)
 	}

@@ -80,6 +80,9 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	if n.Incarnation != 0 {
 		t.noteRestart(now, n)
 	}
+	for i := 0; i < len(n.Held) && r.Address != n.Address; i++ {
+		t.addresses[n.Held[i]] = t.address(n.Held[i], n)
+	}
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	unconfirmed := t.leaveUnconfirmed(n)
 

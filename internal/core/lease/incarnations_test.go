@@ -2,6 +2,10 @@ package lease
 
 import (
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
@@ -57,6 +61,25 @@ func TestACopyOfARegistrationOutlastsACrashLoopAndSupersedesNobody(t *testing.T)
 		}
 		if kept := len(table.NodeNamed("n").RetiredRequestIds); c.dated && kept > 0 {
 			t.Errorf("%s: %d ids are kept for nothing", name, kept)
+		}
+	}
+}
+
+func TestALeaseKeepsTheAddressAtWhichItWasGranted(t *testing.T) {
+	table, d := NewTable(&wire.Head{}), newDisk()
+	apply := func(request proto.Message) *pb.Answer {
+		return table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(request)}})
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		registered := apply(&pb.RegisterRequest{Node: "n1", Address: name + ":1", IfNoneSince: new(table.Revision())}).GetRegister()
+		apply(&pb.AcquireRequest{Node: "n1", Incarnation: registered.Incarnation, Shard: name, Ttl: durationpb.New(time.Second)})
+	}
+	d.store(table.TakeChanges())
+	for _, table := range []*Table{table, d.load(t, table)} {
+		for _, name := range []string{"a", "b", "c"} {
+			if got := table.Lease(name).Address; got != name+":1" {
+				t.Errorf("shard %s is at %q", name, got)
+			}
 		}
 	}
 }

@@ -19,6 +19,7 @@ type nodeIndex struct {
 	spelt      spellings
 	dirtyNodes []NodeID
 	glances    []Glance // By id. Only an Office reads them.
+	company    []uint8  // By id: the most candidates that any of the node's shards has had.
 
 	freeNodes []NodeID // The ids of those that were forgotten, oldest first.
 	resting   int      // So many of them are not used again yet.
@@ -36,6 +37,7 @@ func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
 	} else {
 		x.nodes = append(x.nodes, n)
 		x.glances = append(x.glances, Glance{})
+		x.company = append(x.company, 0)
 	}
 	n.reach = reach{within: record.Prefixes}
 	x.nodeIDs[n.Name] = n.ID
@@ -51,7 +53,7 @@ func (x *nodeIndex) removeNode(n *Node) {
 	delete(x.nodeIDs, n.Name)
 	x.spelt.count(n.Name, n.Zone, -1)
 	x.freeNodes = append(x.freeNodes, n.ID)
-	x.glances[n.ID] = Glance{}
+	x.glances[n.ID], x.company[n.ID] = Glance{}, 0
 	*n = Node{Node: &wire.Node{Deregistered: true}, ID: n.ID, horizon: noHorizon, visit: n.visit}
 }
 

@@ -67,9 +67,9 @@ func (t *Table) roomForShards(added int) *pb.Refusal {
 }
 
 // roomForCandidacies always has room for those that the node has already.
-func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Refusal {
+func (t *Table) roomForCandidacies(n *Node, ids []ShardID) *pb.Refusal {
 	var added, kept, shards int
-	for _, id := range t.ShardsNamed(shardsOf(candidacies)) {
+	for _, id := range ids {
 		switch s := t.Shard(id); {
 		case s.Candidate(n.ID) != nil:
 			continue

@@ -101,9 +101,7 @@ func (o *Office) chooseInFormat9(call *pb.Call, choices []*wire.Choice) {
 		id := o.ShardNamed(choice.Shard)
 		s, before := o.Shard(id), o.Record(id)
 		g := succession.Grant{Winner: winner, Chosen: true, Choice: decodeChoice(choice)}
-		for _, c := range s.entries() {
-			g.Replicas = append(g.Replicas, o.name(c.Node))
-		}
+		g.Replicas = o.replicasOf(s)
 		if last := o.name(o.LastHolder(s)); last != "" {
 			g.Replicas = append(g.Replicas, last)
 		}

@@ -104,7 +104,7 @@ func (x *shardIndex) ShardsNamed(all []string) []ShardID {
 	x.prefetch(ids)
 	x.prefetchNames(ids)
 	for i, name := range all {
-		if x.Shard(ids[i]).Name != name {
+		if ids[i] != 0 && x.Shard(ids[i]).Name != name {
 			ids[i] = x.ShardNamed(name)
 		}
 	}

@@ -362,7 +362,7 @@ func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
 	if n != nil {
 		n.noteAsking()
 	}
-	return n != nil && s.Token == 0 && o.refuseAcquire(n, s, r) == nil && o.Halted(r.Shard) == ""
+	return n != nil && s.Token == 0 && o.refuseAcquire(n, s, r.Shard, termsOf(r)) == nil && o.Halted(r.Shard) == ""
 }
 
 // Acquire answers an acquire that is not Grantable: a renewal if the node holds the shard, and
@@ -373,7 +373,7 @@ func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if n == nil || o.ends(s.Token) {
 		return refused(refusal)
 	}
-	if refusal := o.refuseAcquire(n, s, r); refusal != nil {
+	if refusal := o.refuseAcquire(n, s, r.Shard, termsOf(r)); refusal != nil {
 		return refusal.Answer()
 	}
 	if why := o.Halted(r.Shard); why != "" && s.Token == 0 {

@@ -31,6 +31,26 @@ func (x *shardIndex) prefetch(ids []ShardID) {
 	x.prefetched = sum
 }
 
+// prefetchGrants fetches only what says when the leases end.
+func (x *shardIndex) prefetchGrants(ids []ShardID) {
+	sum := 0
+	for _, id := range ids {
+		sum += int(x.Shard(id).Token)
+	}
+	x.prefetched = sum
+}
+
+// PrefetchHistories fetches what Record will need.
+func (t *Table) PrefetchHistories(ids []ShardID) {
+	sum := 0
+	for _, id := range ids {
+		if f := t.records.flats.find(id); f != nil {
+			sum += int(f.payer)
+		}
+	}
+	t.prefetched = sum
+}
+
 func (x *shardIndex) prefetchNames(ids []ShardID) {
 	sum := 0
 	for _, id := range ids {
@@ -39,14 +59,6 @@ func (x *shardIndex) prefetchNames(ids []ShardID) {
 		}
 	}
 	x.prefetched = sum
-}
-
-func (t *Table) prefetchLeases(tokens []uint64) {
-	ids := make([]ShardID, len(tokens))
-	for i, token := range tokens {
-		ids[i] = t.tokens.shard(Token(token))
-	}
-	t.prefetch(ids)
 }
 
 func (t *Table) prefetchFailovers(ids []ShardID) {

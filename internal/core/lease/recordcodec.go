@@ -10,11 +10,16 @@ import (
 
 // This file turns the types of package succession into their stored and logged forms, and back.
 
-func (r *stored) encode(shard string) *wire.History {
-	h := &wire.History{
+func (r *stored) encode(shard string, room *RecordRoom) *wire.History {
+	h := &room.history
+	*h = wire.History{
 		Shard: shard, Kind: wire.PositionKind(r.Kind), KnownEpoch: r.Known.Epoch, KnownOffset: r.Known.Offset, Final: r.Final,
 		LeavingEpoch: r.Leaving.Epoch, LeavingOffset: r.Leaving.Offset, Unmeasured: r.Unmeasured,
-		Quorum: DescribeQuorum(r.Quorum), QuorumSetAt: r.QuorumSetAt, ReadAt: r.ReadAt, MarkedAt: r.MarkedAt, Restored: r.Restored, Payer: r.payer,
+		QuorumSetAt: r.QuorumSetAt, ReadAt: r.ReadAt, MarkedAt: r.MarkedAt, Restored: r.Restored, Payer: r.payer,
+	}
+	if r.Quorum.Set() {
+		room.quorum.Members, room.quorum.Copies = r.Quorum.Members, uint32(r.Quorum.Copies)
+		h.Quorum = &room.quorum
 	}
 	if r.Bounded {
 		h.MaxLag = &r.MaxLag
@@ -32,19 +37,18 @@ func (r *stored) encode(shard string) *wire.History {
 	return h
 }
 
-// decodeRecord passes each name through own, which returns a string that may be kept.
-func decodeRecord(h *wire.History, own func(string) string) *stored {
-	r := &stored{payer: own(h.Payer), Record: succession.Record{
+func decodeRecord(h *wire.History) *stored {
+	r := &stored{payer: h.Payer, Record: succession.Record{
 		Kind: succession.Kind(h.Kind), Known: succession.Position{Epoch: h.KnownEpoch, Offset: h.KnownOffset}, Final: h.Final,
-		Leaving: succession.Position{Epoch: h.LeavingEpoch, Offset: h.LeavingOffset}, Unmeasured: own(h.Unmeasured),
+		Leaving: succession.Position{Epoch: h.LeavingEpoch, Offset: h.LeavingOffset}, Unmeasured: h.Unmeasured,
 		Bounded: h.MaxLag != nil, MaxLag: h.GetMaxLag(),
-		Quorum: QuorumOf(h.Quorum, own), QuorumSetAt: h.QuorumSetAt, ReadAt: h.ReadAt, MarkedAt: h.MarkedAt, Restored: h.Restored,
+		Quorum: quorumIn(h.Quorum), QuorumSetAt: h.QuorumSetAt, ReadAt: h.ReadAt, MarkedAt: h.MarkedAt, Restored: h.Restored,
 	}}
 	for _, e := range h.Restarts {
-		r.Restarts = append(r.Restarts, succession.Restart{Node: own(e.Node), Revision: e.Revision})
+		r.Restarts = append(r.Restarts, succession.Restart{Node: e.Node, Revision: e.Revision})
 	}
 	for _, m := range h.Marks {
-		mark := succession.Mark{Node: own(m.Node), ProvenTo: succession.Whole}
+		mark := succession.Mark{Node: m.Node, ProvenTo: succession.Whole}
 		if m.ProvenTo != nil {
 			mark.ProvenTo = *m.ProvenTo
 		}
@@ -64,6 +68,14 @@ func QuorumOf(q *pb.Quorum, own func(string) string) succession.Quorum {
 	}
 	slices.Sort(members)
 	return succession.Quorum{Members: members, Copies: int(q.Copies)}
+}
+
+// quorumIn is QuorumOf for a caller that keeps none of the names.
+func quorumIn(q *pb.Quorum) succession.Quorum {
+	if !slices.IsSorted(q.GetMembers()) {
+		return QuorumOf(q, func(name string) string { return name })
+	}
+	return succession.Quorum{Members: q.GetMembers(), Copies: int(q.GetCopies())}
 }
 
 // DescribeQuorum returns nil for no quorum.
@@ -98,7 +110,7 @@ func Outliving(s *wire.Shard, h *wire.History, holderIsPositioned bool) *wire.Hi
 	var r *stored
 	switch {
 	case h.Shard != "":
-		r = decodeRecord(h, func(name string) string { return name })
+		r = decodeRecord(h)
 	case s.Known != nil || s.Succession != nil:
 		r = migrate(s.Known, s.Succession, Token(s.Token), max(s.MovedAt, s.Token))
 	case holderIsPositioned:
@@ -111,5 +123,5 @@ func Outliving(s *wire.Shard, h *wire.History, holderIsPositioned bool) *wire.Hi
 	}
 	r.Restore()
 	r.payer = ""
-	return r.encode(s.Name)
+	return r.encode(s.Name, new(RecordRoom))
 }

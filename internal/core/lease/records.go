@@ -16,99 +16,107 @@ import (
 // A record goes when the table has no more use for its shard, unless it is Lasting. So that one node cannot fill the table with
 // those, each counts towards the share of the last holder that reported on it.
 
-// A stored record is never changed in place, since it may be on its way to the store.
-type stored struct {
-	succession.Record
-	payer string
-}
-
-type records struct {
-	blocks [][]*stored    // By ShardID. A block in which no shard has had a record is nil.
-	paid   map[string]int // How many lasting records count towards each node's share.
-}
-
 // A RecordChange is a record to store, or with none, to delete.
 type RecordChange struct {
-	Shard  string
-	record *stored
+	Shard string
+
+	form    form
+	flat    flat
+	members members
+	payer   string
+	whole   *stored
 }
 
-// Stored returns what to store, or nil.
-func (c RecordChange) Stored() *wire.History {
-	if c.record == nil {
+// A RecordRoom spares the storing of each record its allocations.
+type RecordRoom struct {
+	record  stored
+	history wire.History
+	quorum  pb.Quorum
+}
+
+// Stored returns what to store, or nil. That is good until the room is used again.
+func (c *RecordChange) Stored(room *RecordRoom) *wire.History {
+	switch c.form {
+	case noRecord:
 		return nil
+	case whole:
+		return c.whole.encode(c.Shard, room)
 	}
-	return c.record.encode(c.Shard)
+	room.record = stored{c.flat.expand(&c.members), c.payer}
+	return room.record.encode(c.Shard, room)
 }
 
-var noRecord = new(stored)
-
-// Record returns what the log keeps of a shard's history. The caller must not change it.
-func (t *Table) Record(id ShardID) *succession.Record { return &t.stored(id).Record }
-
-func (t *Table) stored(id ShardID) *stored {
-	if r := t.records.at(id); r != nil {
-		return r
-	}
-	if s := t.Shard(id); s.format9 {
-		return migrate(t.knownRecord(id), t.successions[id], s.Token, max(s.movedAt, uint64(s.Token)))
-	}
-	return noRecord
+// Record returns a copy of what the log keeps of a shard's history. It is small enough to be inlined, and so allocates nothing
+// unless the caller keeps the result.
+func (t *Table) Record(id ShardID) *succession.Record {
+	r := t.readRecord(id, new(members))
+	return &r
 }
 
-func (rs *records) at(id ShardID) *stored {
-	if block := int(uint32(id) / shardsInBlock); block < len(rs.blocks) && rs.blocks[block] != nil {
-		return rs.blocks[block][uint32(id)%shardsInBlock]
+func (t *Table) readRecord(id ShardID, room *members) succession.Record {
+	s := t.Shard(id)
+	if s.form == noRecord && s.format9 {
+		return t.migrated(id).Record
 	}
-	return nil
+	return t.records.read(id, s.form, room)
 }
+
+func (t *Table) migrated(id ShardID) *stored {
+	s := t.Shard(id)
+	return migrate(t.knownRecord(id), t.successions[id], s.Token, max(s.movedAt, uint64(s.Token)))
+}
+
+// simple reports whether the shard's record is sure to have no marks, restarts or last words, so that it need not be read for those.
+func (s *Shard) simple() bool { return s.form != whole && !s.format9 }
 
 // editRecord is the way to a record that a command changes. It also moves one of format 9 to the present format.
 func (t *Table) editRecord(id ShardID, change func(*stored)) {
-	if t.Shard(id).absent() { // Another server may have removed it already.
+	s, next := t.Shard(id), &t.edited.record
+	switch {
+	case s.absent(): // Another server may have removed it already.
 		return
+	case s.form == noRecord && s.format9:
+		*next = *t.migrated(id)
+	default:
+		*next = stored{t.records.read(id, s.form, &t.edited.members), t.records.payer(id, s.form)}
 	}
-	next := *t.stored(id)
-	change(&next)
+	change(next)
 	t.dropFormat9(id)
-	t.replaceRecord(id, &next)
+	t.replaceRecord(id, next)
 	t.touch(id)
 }
 
 // replaceRecord takes nil for a record that is to go.
 func (t *Table) replaceRecord(id ShardID, next *stored) {
-	if next != nil || t.records.at(id) != nil {
-		t.place(id, next)
-		t.changes.Records = append(t.changes.Records, RecordChange{t.Shard(id).Name, next})
+	s := t.Shard(id)
+	if next == nil && s.form == noRecord {
+		return
+	}
+	t.place(id, next)
+	c := appendInBlocks(&t.changes.Records, t.lastID)
+	switch c.Shard, c.form = s.Name, s.form; s.form {
+	case whole:
+		c.whole = *t.records.wholes.at(id)
+	case flatSettled, flatUnsettled:
+		c.flat, c.payer = *t.records.flats.at(id), t.records.payer(id, s.form)
+		t.records.name(&c.flat, &c.members)
 	}
 }
 
 func (t *Table) place(id ShardID, next *stored) {
-	rs, block := &t.records, int(id/shardsInBlock)
-	if was := rs.at(id); was != nil && was.payer != "" {
-		add(rs.paid, was.payer, -1)
-	}
-	lasting := next != nil && next.Lasting()
-	if lasting && next.payer != "" {
-		add(rs.paid, next.payer, +1)
-	} else if next != nil {
+	s := t.Shard(id)
+	s.known = next != nil && next.Lasting()
+	if next != nil && !s.known {
 		next.payer = ""
 	}
-	for len(rs.blocks) <= block {
-		rs.blocks = append(rs.blocks, nil)
-	}
-	if rs.blocks[block] == nil {
-		rs.blocks[block] = make([]*stored, shardsInBlock)
-	}
-	rs.blocks[block][id%shardsInBlock] = next
-	t.Shard(id).known = lasting
+	s.form = t.records.write(id, s.form, next)
 }
 
 // LoadRecord reports false if the table lacks the record's shard.
 func (t *Table) LoadRecord(h *wire.History) bool {
 	id := t.ShardNamed(h.Shard)
 	if id != 0 {
-		t.place(id, decodeRecord(h, t.ownName))
+		t.place(id, decodeRecord(h))
 	}
 	return id != 0
 }
@@ -124,10 +132,17 @@ func (t *Table) ownName(node string) string {
 // reported applies the command.
 func (t *Table) reported(m *wire.Reported) {
 	node := t.ownName(m.Node)
-	for _, news := range m.Shards {
-		id := t.ShardNamed(news.Name)
-		if s := t.Shard(id); s.LastToken() == Token(news.Token) && news.Token != 0 {
-			t.editRecord(id, func(r *stored) { t.takeReport(r, node, news, s.Token == 0) })
+	for batch := range slices.Chunk(m.Shards, Batch) {
+		var names [Batch]string
+		for i, news := range batch {
+			names[i] = news.Name
+		}
+		ids := t.ShardsNamed(names[:len(batch)])
+		t.PrefetchHistories(ids)
+		for i, news := range batch {
+			if s := t.Shard(ids[i]); s.LastToken() == Token(news.Token) && news.Token != 0 {
+				t.editRecord(ids[i], func(r *stored) { t.takeReport(r, node, news, s.Token == 0) })
+			}
 		}
 	}
 	for _, shard := range m.Proven {
@@ -156,7 +171,7 @@ func (t *Table) takeReport(r *stored, holder string, news *wire.Reported_Shard, 
 		}
 		m := succession.Measurement{Reading: reading, ReadAt: news.ReadAt, MaxLag: news.MaxLag, IfNoneSince: news.GetIfNoneSince()}
 		if news.IfNoneSince != nil {
-			m.Quorum = new(QuorumOf(news.Quorum, t.ownName))
+			m.Quorum = new(quorumIn(news.Quorum))
 		}
 		r.Measured(holder, news.Token, m, t.Revision())
 		if hasRoom && holder != "" {
@@ -250,7 +265,7 @@ func (t *Table) recordEnd(id ShardID, how Ending) {
 	switch s := t.Shard(id); {
 	case t.rules < wire.RulesOf10:
 		t.bequeathFloor(id, s.Token, how)
-	case s.format9 || !t.Record(id).Leaving.IsZero():
+	case s.format9 || !s.simple() && !t.Record(id).Leaving.IsZero():
 		t.editRecord(id, func(r *stored) { r.Ended(how == HandedOver) })
 	}
 }
@@ -263,21 +278,29 @@ func (t *Table) recordGrant(id ShardID, n *Node, accepted bool, choice *wire.Cho
 		t.overrule(id, accepted)
 		t.succeed(id, n, accepted)
 		return
-	case choice == nil && !s.format9 && t.Record(id).Settled() && (!accepted || t.records.at(id) == nil):
+	case choice == nil && !s.format9 && (s.form == noRecord || !accepted && (s.form == flatSettled || t.Record(id).Settled())):
 		return
 	}
 	g := succession.Grant{Winner: n.Name, Token: t.Revision(), Accepted: accepted, Chosen: choice != nil, Choice: decodeChoice(choice)}
-	for _, c := range s.entries() {
-		g.Replicas = append(g.Replicas, t.name(c.Node))
-	}
-	slices.Sort(g.Replicas) // The entries are in another order on a server that has restarted.
 	t.editRecord(id, func(r *stored) {
+		if g.Kind == succession.Bare || r.Kind == succession.Bare {
+			g.Replicas = t.replicasOf(s)
+		}
 		r.Granted(g)
 		if g.MaxLag != nil && r.payer == "" {
 			r.payer = n.Name
 			r.Bounded = r.Bounded && (s.known || t.records.paid[n.Name] < t.limits.share)
 		}
 	})
+}
+
+// replicasOf is in order of name, since the entries are in another order on a server that has restarted.
+func (t *Table) replicasOf(s *Shard) (names []string) {
+	for _, c := range s.entries() {
+		names = append(names, t.name(c.Node))
+	}
+	slices.Sort(names)
+	return names
 }
 
 // choices are those of the command that is being applied, in the order of its shards.

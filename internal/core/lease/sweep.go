@@ -124,7 +124,7 @@ func (n *Node) longGone(heard mono.Instant) bool {
 // longer than applying the largest accept.
 func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 	var tokens []uint64
-	o.prefetch(n.Held)
+	o.prefetchGrants(n.Held)
 	for i, id := range n.Held {
 		switch s := o.Shard(id); {
 		case now <= o.deadline(s), o.ending[s.Token] > 0:
@@ -171,7 +171,7 @@ func Weight(cmd *wire.Command) int {
 
 func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 	var remaining time.Duration
-	o.prefetch(n.Held)
+	o.prefetchGrants(n.Held)
 	for _, id := range n.Held {
 		if s := o.Shard(id); s.heldBy(n) {
 			remaining = max(remaining, o.deadline(s).Sub(now))

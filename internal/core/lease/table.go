@@ -88,48 +88,61 @@ type Node struct {
 	missedSince mono.Instant // When it was last heard, if the log has given it up.
 	Restart     Restart      // Its last.
 	GrantedAt   mono.Instant // When it was last granted a lease.
-	company     int          // The most candidates that any of its shards has had.
 }
 
 // A Shard is in the Table while it has a holder or a candidate, has been left (left.go), has a lasting record (records.go) or is pinned (pause.go).
 // Kept candidacies leave it there too, unused (kept.go).
-// Other packages only read it. Its fields are in an order that makes it just three cache lines.
+// Other packages only read it. It is just three cache lines, and the first has all that says when its lease ends.
 type Shard struct {
+	grant
+	bookkeeping
+
 	Name       string
-	Token      Token // Zero while vacant.
-	Holder     NodeID
+	Candidates []Candidate
+	movedAt    uint64
 	Successor  NodeID
 	LeftBy     NodeID
-	LastHolder NodeID // While vacant. Like Ending and Continuous, it is not replicated.
-	Candidates []Candidate
-
-	incarnation Incarnation // While the shard is vacant, this is its LastToken.
-	ttl         time.Duration
-	address     string
-	request     uint64
-	movedAt     uint64
-	slot        int32         // Its place in the holder's Held.
-	failover    failovers.Ref // While vacant. Not replicated.
-	touched     int32         // Its place among the shards that have changed in any way, from one.
-	dirty       bool          // Its record has changed.
-	revoked     bool
-	deserted    bool  // A candidate has withdrawn while the holder was drained.
-	known       bool  // It has a record that keeps it in the table.
-	pinned      bool  // To its last holder.
-	handedOver  bool  // The move to its Successor accepts no loss. It means nothing without one.
-	format9     bool  // It has a record of that format.
-	late        bool  // It was revoked for its holder's lateness. Before version 9 that is not stored.
-	kept        uint8 // Candidacies. See kept.go.
-
-	Ending     Ending
-	Continuous bool // The last holder has stood for it ever since, as one process.
+	kept       uint8 // Candidacies. See kept.go.
+	form       form  // Of its record.
+	deserted   bool  // A candidate has withdrawn while the holder was drained.
+	known      bool  // It has a record that keeps it in the table.
+	pinned     bool  // To its last holder.
+	handedOver bool  // The move to its Successor accepts no loss. It means nothing without one.
+	format9    bool  // It has a record of that format.
 	Retired    bool
 
-	// Not replicated. It is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
+	room [3]Candidate // For the usual number of Candidates, which are then no cache miss away, and no object for the collector.
+	vacancy
+	_ [4]byte
+}
+
+// A grant is a shard's lease, as the log has it.
+type grant struct {
+	Token       Token       // Zero while vacant.
+	incarnation Incarnation // While the shard is vacant, this is its LastToken.
+	ttl         time.Duration
+	request     uint64
+	Holder      NodeID
+	revoked     bool
+	late        bool // It was revoked for its holder's lateness. Before version 9 that is not stored.
+}
+
+// bookkeeping differs between servers.
+type bookkeeping struct {
+	// This is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
 	// While the shard is vacant, it is when the last lease ended.
 	ownDeadline mono.Instant
+	slot        int32 // Its place in the holder's Held.
+	touched     int32 // Its place among the shards that have changed in any way, from one.
+	dirty       bool  // Its record has changed.
+}
 
-	room [3]Candidate // For the usual number of Candidates, which are then no cache miss away, and no object for the collector.
+// A vacancy is what this server remembers of a vacant shard's last lease. It is not replicated.
+type vacancy struct {
+	LastHolder NodeID
+	failover   failovers.Ref
+	Ending     Ending
+	Continuous bool // The last holder has stood for it ever since, as one process.
 }
 
 type Candidate struct {
@@ -162,8 +175,10 @@ type Table struct {
 	shardIndex
 	tokens  liveTokens
 	records records
-	maxLags map[candidacy]uint64
-	returns returns // Not replicated.
+	// The addresses of the leases that were granted to an earlier incarnation of their node, at another address.
+	addresses map[ShardID]string
+	maxLags   map[candidacy]uint64
+	returns   returns // Not replicated.
 
 	policies    *wire.Policies // Never changed in place.
 	known       map[ShardID]lastKnown
@@ -180,7 +195,11 @@ type Table struct {
 	dirtyPages []page
 	changes    Changes
 	scratch    wire.Shard // Spares each record an allocation...
-	fenced     []string   // ...and each entry.
+	fenced     []string   // ...and each entry...
+	edited     struct {   // ...and each change to a history.
+		record  stored
+		members members
+	}
 }
 
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, and LoadForgotten fill it.
@@ -194,10 +213,11 @@ func NewTable(head *wire.Head) *Table {
 		retired:    retirements{erased: map[string]bool{}, begun: map[string]begun{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
 		departed:   departed{floor: head.GetRevision()},
 		history:    history{History: failovers.New()},
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, spelt: spellings{}, resting: restingIDs},
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), company: make([]uint8, 1), nodeIDs: map[string]NodeID{}, spelt: spellings{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},
 		tokens:     newLiveTokens(),
-		records:    records{paid: map[string]int{}},
+		records:    newRecords(),
+		addresses:  map[ShardID]string{},
 		maxLags:    map[candidacy]uint64{},
 		known:      map[ShardID]lastKnown{},
 		returns:    returns{restarting: map[NodeID]bool{}},
@@ -251,8 +271,8 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	t.hold(id, n, Token(record.Token))
 	s.incarnation = Incarnation(record.Incarnation)
 	s.ttl = time.Duration(record.TtlNs)
-	if s.address = n.Address; record.Address != n.Address {
-		s.address = strings.Clone(record.Address)
+	if record.Address != n.Address {
+		t.addresses[id] = strings.Clone(record.Address)
 	}
 	s.request = record.RequestId
 	s.deserted = record.Deserted
@@ -276,6 +296,19 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision, RestoredAt: t.restored.restoredAt,
 		Rebalancing: t.rebalancing, Shut: t.restored.shut,
 	}
+}
+
+// address is where the holder was when it was granted the lease. It is empty for a vacant shard.
+func (t *Table) address(id ShardID, holder *Node) string {
+	if len(t.addresses) > 0 {
+		if address, moved := t.addresses[id]; moved {
+			return address
+		}
+	}
+	if holder == nil {
+		return ""
+	}
+	return holder.Address
 }
 
 // Lease describes a shard to a caller.

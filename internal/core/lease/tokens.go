@@ -36,6 +36,20 @@ func (l *liveTokens) shard(token Token) ShardID {
 	return l.runs[token/tokensInRun][token%tokensInRun]
 }
 
+// shards is shard for each of some tokens, of which neighbours tend to share a run.
+func (l *liveTokens) shards(tokens []uint64) []ShardID {
+	ids, current, at := make([]ShardID, len(tokens)), l.open, l.openAt
+	for i, token := range tokens {
+		if next := Token(token) / tokensInRun; next != at {
+			if current, at = l.runs[next], next; at == l.openAt {
+				current = l.open
+			}
+		}
+		ids[i] = current[token%tokensInRun]
+	}
+	return ids
+}
+
 func (l *liveTokens) add(token Token, id ShardID) {
 	l.count++
 	l.set(token, id)

@@ -22,6 +22,7 @@ type Storer struct {
 	large    largeValues
 	key      []byte
 	value    []byte
+	record   lease.RecordRoom
 
 	prefetched int // Never read.
 }
@@ -117,9 +118,13 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 	if c.Policies != nil {
 		w.Set(policiesKey, wire.Encode(c.Policies))
 	}
-	for _, change := range c.Records {
+	for i := range c.Records {
+		if i%lease.Batch == 0 {
+			s.prefetchNames(min(lease.Batch, len(c.Records)-i), func(j int) string { return c.Records[i+j].Shard })
+		}
+		change := &c.Records[i]
 		s.key = append(append(s.key[:0], recordPrefix...), change.Shard...)
-		if record := change.Stored(); record == nil {
+		if record := change.Stored(&s.record); record == nil {
 			w.Delete(s.key)
 		} else {
 			s.value = wire.Append(s.value[:0], record)
@@ -139,7 +144,7 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 	var room wire.Shard
 	for i, shard := range c.Shards {
 		if i%lease.Batch == 0 {
-			s.prefetchNames(c.Shards[i:min(i+lease.Batch, len(c.Shards))])
+			s.prefetchNames(min(lease.Batch, len(c.Shards)-i), func(j int) string { return c.Shards[i+j].Name })
 		}
 		s.key = append(append(s.key[:0], shardPrefix...), shard.Name...)
 		s.value = wire.Append(s.value[:0], shard.Expand(&room))
@@ -159,10 +164,10 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 }
 
 // prefetchNames lets the misses of the cache overlap, as lease/prefetch.go explains. The names are the table's own, and far apart.
-func (s *Storer) prefetchNames(shards []lease.ShardRecord) {
+func (s *Storer) prefetchNames(count int, nameOf func(int) string) {
 	sum := 0
-	for i := range shards {
-		if name := shards[i].Name; name != "" {
+	for i := range count {
+		if name := nameOf(i); name != "" {
 			sum += int(name[0]) + int(name[len(name)-1])
 		}
 	}

@@ -1,6 +1,9 @@
 package wire
 
-import "tenure/internal/core/codec"
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
+)
 
 // DecodeEnvelope and DecodeBatch keep the bytes that they are given, which must never change. See codec.Call.
 
@@ -103,16 +106,77 @@ func DecodeBatch(encoded []byte) (*Batch, error) {
 		}
 		cmd := codec.Element(&f, &b.Commands)
 		for inner := f.Inner(); inner.Next(); {
-			if inner.Tag != 1<<3|codec.Sized {
+			switch inner.Tag {
+			case 1<<3 | codec.Sized:
+				if len(calls) == 0 {
+					calls = make([]Command_Call, 1+cap(b.Commands)-len(b.Commands))
+				}
+				calls[0].Call = codec.Call(inner.Inner())
+				cmd.Kind, calls = &calls[0], calls[1:]
+			case 43<<3 | codec.Sized:
+				codec.Element(&inner, &cmd.Choices).parse(inner.Inner())
+			case 42<<3 | codec.Sized:
+				cmd.Kind = &Command_Reported{parseReported(inner.Inner())}
+			default:
 				inner.Merge(cmd)
-				continue
 			}
-			if len(calls) == 0 {
-				calls = make([]Command_Call, 1+cap(b.Commands)-len(b.Commands))
-			}
-			calls[0].Call = codec.Call(inner.Inner())
-			cmd.Kind, calls = &calls[0], calls[1:]
 		}
 	}
 	return b, f.Err()
+}
+
+func (c *Choice) parse(f codec.Fields) {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | codec.Sized:
+			c.Shard = f.Text()
+		case 2<<3 | codec.Varint:
+			c.Kind = PositionKind(f.Number)
+		default:
+			f.Merge(c)
+		}
+	}
+}
+
+// A reportRoom has what the report of a new quorum points to.
+type reportRoom struct {
+	ifNoneSince uint64
+	quorum      pb.Quorum
+	members     [3]string
+}
+
+func parseReported(f codec.Fields) *Reported {
+	m := new(Reported)
+	for f.Next() {
+		if f.Tag == 2<<3|codec.Sized {
+			codec.Element(&f, &m.Shards).parse(f.Inner())
+		} else {
+			f.Merge(m)
+		}
+	}
+	return m
+}
+
+func (s *Reported_Shard) parse(f codec.Fields) {
+	var room *reportRoom
+	for f.Next() {
+		switch {
+		case f.Tag == 1<<3|codec.Sized:
+			s.Name = f.Text()
+		case f.Tag == 9<<3|codec.Varint:
+			room = &reportRoom{ifNoneSince: f.Number}
+			s.IfNoneSince = &room.ifNoneSince
+		case f.Tag == 10<<3|codec.Sized && room != nil && s.Quorum == nil:
+			s.Quorum, room.quorum.Members = &room.quorum, room.members[:0]
+			for inner := f.Inner(); inner.Next(); {
+				if inner.Tag == 1<<3|codec.Sized {
+					s.Quorum.Members = append(s.Quorum.Members, inner.Text())
+				} else {
+					inner.Merge(s.Quorum)
+				}
+			}
+		default:
+			f.Merge(s)
+		}
+	}
 }

@@ -1,0 +1,209 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+
+	"tenure/internal/core/succession"
+)
+
+// Nearly every record says no more than a kind, a known position, and a quorum of three or a bound. That is kept flat, in one cache line
+// with no pointer, so that two million cost the garbage collector nothing. Any other record is kept whole, and is never changed in place.
+
+// A stored record has the node to whose share of the table it counts, if any.
+type stored struct {
+	succession.Record
+	payer string
+}
+
+// members is room for the names of a flat record's quorum.
+type members [3]string
+
+type flat struct {
+	known                       succession.Position
+	maxLag, quorumSetAt, readAt uint64
+	members                     [len(members{})]nameID
+	payer                       nameID
+	size, copies                uint8
+	kind                        succession.Kind
+	final, bounded, restored    bool
+}
+
+func fitsFlat(r *succession.Record) bool {
+	return len(r.Quorum.Members) <= len(members{}) && r.Quorum.Copies <= len(members{}) &&
+		r.Leaving.IsZero() && r.Unmeasured == "" && len(r.Restarts) == 0 && len(r.Marks) == 0 && r.MarkedAt == 0
+}
+
+func (f *flat) expand(names *members) succession.Record {
+	r := succession.Record{
+		Kind: f.kind, Known: f.known, Final: f.final, Bounded: f.bounded, MaxLag: f.maxLag,
+		QuorumSetAt: f.quorumSetAt, ReadAt: f.readAt, Restored: f.restored,
+	}
+	if r.Quorum.Copies = int(f.copies); f.size > 0 {
+		r.Quorum.Members = names[:f.size]
+	}
+	return r
+}
+
+// A form says where a shard's record is, so that most commands need not look at it.
+type form uint8
+
+const (
+	noRecord form = iota
+	flatSettled
+	flatUnsettled // See succession.Record.Settled.
+	whole
+)
+
+type records struct {
+	flats  column[flat]
+	wholes column[*stored]
+	roster roster
+	paid   map[string]int // How many lasting records count towards each node's share.
+}
+
+// read takes the shard's form, and room for the result.
+func (rs *records) read(id ShardID, in form, room *members) succession.Record {
+	switch in {
+	case noRecord:
+		return succession.Record{}
+	case whole:
+		return (*rs.wholes.at(id)).Record
+	}
+	f := rs.flats.at(id)
+	rs.name(f, room)
+	return f.expand(room)
+}
+
+func (rs *records) name(f *flat, into *members) {
+	for i, member := range f.members {
+		into[i] = rs.roster.entries[member].name
+	}
+}
+
+func (rs *records) payer(id ShardID, in form) string {
+	switch in {
+	case noRecord:
+		return ""
+	case whole:
+		return (*rs.wholes.at(id)).payer
+	}
+	return rs.roster.entries[rs.flats.at(id).payer].name
+}
+
+// write takes the shard's form and its next record, or nil, and returns the next form. The quorum's names may point into a message.
+func (rs *records) write(id ShardID, was form, next *stored) form {
+	if payer := rs.payer(id, was); payer != "" {
+		add(rs.paid, payer, -1)
+	}
+	if was == whole {
+		*rs.wholes.at(id) = nil
+	}
+	in := noRecord
+	switch {
+	case next == nil:
+		rs.writeFlat(id, &stored{})
+	case fitsFlat(&next.Record):
+		rs.writeFlat(id, next)
+		if in = flatUnsettled; next.Settled() {
+			in = flatSettled
+		}
+	default:
+		own := *next
+		own.Quorum.Members = slices.Clone(own.Quorum.Members)
+		for i, name := range own.Quorum.Members {
+			own.Quorum.Members[i] = strings.Clone(name)
+		}
+		rs.writeFlat(id, &stored{})
+		*rs.wholes.at(id), in = &own, whole
+	}
+	if payer := rs.payer(id, in); payer != "" {
+		add(rs.paid, payer, +1)
+	}
+	return in
+}
+
+func (rs *records) writeFlat(id ShardID, r *stored) {
+	f := rs.flats.at(id)
+	var names members
+	f.size, f.copies = uint8(copy(names[:], r.Quorum.Members)), uint8(r.Quorum.Copies)
+	for i, name := range names {
+		rs.roster.replace(&f.members[i], name)
+	}
+	rs.roster.replace(&f.payer, r.payer)
+	f.kind, f.known, f.final, f.restored = r.Kind, r.Known, r.Final, r.Restored
+	f.bounded, f.maxLag = r.Bounded, r.MaxLag
+	f.quorumSetAt, f.readAt = r.QuorumSetAt, r.ReadAt
+}
+
+// A roster numbers the names that flat records use. A NodeID would not do: a member may never have registered, or have been forgotten.
+type roster struct {
+	ids     map[string]nameID
+	entries []rosterEntry
+	free    []nameID
+}
+
+// The nameID of the empty name is zero.
+type nameID int32
+
+type rosterEntry struct {
+	name string
+	uses int
+}
+
+func newRecords() records {
+	return records{paid: map[string]int{}, roster: roster{ids: map[string]nameID{}, entries: make([]rosterEntry, 1)}}
+}
+
+// replace has one use of a number stand for another name.
+func (r *roster) replace(id *nameID, name string) {
+	old := &r.entries[*id]
+	if old.name == name {
+		return
+	}
+	if *id != 0 {
+		if old.uses--; old.uses == 0 {
+			delete(r.ids, old.name)
+			old.name = ""
+			r.free = append(r.free, *id)
+		}
+	}
+	if *id = r.ids[name]; *id == 0 && name != "" {
+		*id = r.add(strings.Clone(name))
+	}
+	r.entries[*id].uses++
+}
+
+func (r *roster) add(name string) nameID {
+	if len(r.free) == 0 {
+		r.free = append(r.free, nameID(len(r.entries)))
+		r.entries = append(r.entries, rosterEntry{})
+	}
+	id := r.free[len(r.free)-1]
+	r.free = r.free[:len(r.free)-1]
+	r.entries[id].name, r.ids[name] = name, id
+	return id
+}
+
+// A column has a value for each ShardID. Its blocks are made as they are needed.
+type column[T any] [][]T
+
+func (c *column[T]) at(id ShardID) *T {
+	if value := c.find(id); value != nil {
+		return value
+	}
+	block := int(id / shardsInBlock)
+	for len(*c) <= block {
+		*c = append(*c, nil)
+	}
+	(*c)[block] = make([]T, shardsInBlock)
+	return c.find(id)
+}
+
+// find returns nil if the value's block has yet to be made.
+func (c column[T]) find(id ShardID) *T {
+	if block := uint32(id) / shardsInBlock; int(block) < len(c) && c[block] != nil {
+		return &c[block][uint32(id)%shardsInBlock]
+	}
+	return nil
+}

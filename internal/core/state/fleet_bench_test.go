@@ -1,0 +1,282 @@
+package state
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"runtime/metrics"
+	"runtime/pprof"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
+	"tenure/internal/core/wire"
+	"tenure/internal/hugepages"
+)
+
+const (
+	fleetShards, zoneNodes, zones = 2_000_000, 6667, 3
+	fleetTTL                      = 3 * time.Second
+	commandsInEntry               = 8
+)
+
+// BenchmarkLargeFleet starts 2 million shards, each with a quorum of three, and then loses a zone. A leader does that, and a follower
+// decodes and applies its log. Each figure is the loop's nanoseconds for a shard, but for those of the Storer, which runs beside the loop.
+// Use -benchtime 1x. A profile has a label for each phase.
+func BenchmarkLargeFleet(b *testing.B) {
+	hugepages.Use(3 << 30) // As a server does.
+	f := newLargeFleet()
+	var phases []*phase
+	b.Run("leader", func(b *testing.B) {
+		s := newTimedServer(b, "leader")
+		f.play(s)
+		phases = s.phases
+		s.report()
+	})
+	b.Run("follower", func(b *testing.B) {
+		s := newTimedServer(b, "follower")
+		for _, p := range phases {
+			s.begin(p.name, p.shards)
+			for _, e := range p.log {
+				s.apply(e, nil)
+			}
+		}
+		s.report()
+	})
+}
+
+// A largeFleet has each shard on a node of each zone, drawn at random. Its names are in the order in which the table first meets them.
+type largeFleet struct {
+	shards, nodes []string
+	replicas      [][zones]int
+}
+
+func newLargeFleet() *largeFleet {
+	f, rng := &largeFleet{}, rand.New(rand.NewPCG(1, 2))
+	for node := range zones * zoneNodes {
+		f.nodes = append(f.nodes, fmt.Sprintf("node-%05d", node))
+	}
+	for shard := range fleetShards {
+		f.shards = append(f.shards, fmt.Sprintf("db%02d/shard-%d", shard%100, shard/100))
+		f.replicas = append(f.replicas, [zones]int{zones * rng.IntN(zoneNodes), zones*rng.IntN(zoneNodes) + 1, zones*rng.IntN(zoneNodes) + 2})
+	}
+	return f
+}
+
+// each visits the nodes, with those shards for which one of the zones that pick returns has its replica there.
+func (f *largeFleet) each(pick func(shard int) []int, visit func(node string, shards []int)) {
+	byNode := make([][]int, len(f.nodes))
+	for shard := range f.shards {
+		for _, zone := range pick(shard) {
+			byNode[f.replicas[shard][zone]] = append(byNode[f.replicas[shard][zone]], shard)
+		}
+	}
+	for _, node := range rand.New(rand.NewPCG(3, 4)).Perm(len(f.nodes)) {
+		if len(byNode[node]) > 0 {
+			visit(f.nodes[node], byNode[node])
+		}
+	}
+}
+
+func (f *largeFleet) play(s *timedServer) {
+	const lost = (fleetShards + zones - 1) / zones
+	all := []int{0, 1, 2}
+	firstHolder := func(shard int) []int { return all[shard%zones:][:1] }
+	office := s.Leases.TakeOffice(0)
+	incarnation := func(node string) uint64 { return office.NodeNamed(node).Incarnation }
+	accept := func(node string, shards []int, request uint64) *wire.Command {
+		r := &pb.AcceptRequest{Node: node, Incarnation: incarnation(node), Ttl: durationpb.New(fleetTTL), RequestId: request}
+		for _, shard := range shards {
+			r.Shards = append(r.Shards, f.shards[shard])
+		}
+		return command(pb.CallOf(r))
+	}
+
+	s.begin("register", fleetShards)
+	for i, node := range f.nodes {
+		s.propose(office, command(pb.CallOf(&pb.RegisterRequest{Node: node, Zone: fmt.Sprint(i % zones), Address: fmt.Sprintf("10.0.%d.%d:5432", i/256, i%256)})))
+	}
+	s.commit(office)
+
+	s.begin("stand", fleetShards)
+	f.each(func(int) []int { return all }, func(node string, shards []int) {
+		r := &pb.StandRequest{Node: node, Incarnation: incarnation(node), RequestId: 1}
+		for _, shard := range shards {
+			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: f.shards[shard]})
+		}
+		s.propose(office, command(pb.CallOf(r)))
+	})
+	s.commit(office)
+
+	s.begin("first", fleetShards)
+	f.each(firstHolder, func(node string, shards []int) {
+		cmd := accept(node, shards, 2)
+		for _, shard := range shards {
+			cmd.Choices = append(cmd.Choices, lease.EncodeChoice(f.shards[shard], succession.Choice{Reading: succession.Reading{Kind: succession.Paired}, First: true}))
+		}
+		s.propose(office, cmd)
+	})
+	s.commit(office)
+
+	s.begin("quorum", fleetShards)
+	f.each(firstHolder, func(node string, shards []int) {
+		m := &wire.Reported{Node: node}
+		for _, shard := range shards {
+			token, replicas := uint64(office.Shard(office.ShardNamed(f.shards[shard])).Token), f.replicas[shard]
+			m.Shards = append(m.Shards, &wire.Reported_Shard{
+				Name: f.shards[shard], Token: token, Occasion: wire.Reported_Shard_MEASURED, Kind: wire.PositionKind(succession.Paired), Epoch: token, Offset: 1000,
+				ReadAt: token, IfNoneSince: &token, Quorum: &pb.Quorum{Copies: 2, Members: []string{f.nodes[replicas[0]], f.nodes[replicas[1]], f.nodes[replicas[2]]}},
+			})
+		}
+		s.propose(office, &wire.Command{Kind: &wire.Command_Reported{Reported: m}})
+	})
+	s.commit(office)
+
+	sweepUntil := func(at time.Duration, done func() bool) {
+		s.now = mono.Instant(at)
+		for i, node := range f.nodes {
+			if i%zones != 0 {
+				office.Renew(s.now, pb.CallOf(&pb.HeartbeatRequest{Node: node, Incarnation: incarnation(node), KeepAll: true}))
+			}
+		}
+		for !done() {
+			s.now++
+			s.timed(&s.phase().loop, func() { office.Sweep(s.now, false) })
+			s.commit(office)
+		}
+	}
+	s.begin("suspect", lost)
+	next := 0
+	sweepUntil(fleetTTL/2, func() bool {
+		for next < len(f.nodes) && office.NodeNamed(f.nodes[next]).SuspectRemainingNs != 0 {
+			next += zones
+		}
+		return next >= len(f.nodes)
+	})
+
+	s.begin("expire", lost)
+	sweepUntil(fleetTTL+fleetTTL/10, func() bool { return office.Leases() == fleetShards-lost })
+
+	s.begin("accept", lost)
+	f.each(func(shard int) []int {
+		if shard%zones != 0 {
+			return nil
+		}
+		return all[1+shard%2:][:1]
+	}, func(node string, shards []int) { s.propose(office, accept(node, shards, 3)) })
+	s.commit(office)
+}
+
+func command(c *pb.Call) *wire.Command { return &wire.Command{Kind: &wire.Command_Call{Call: c}} }
+
+type phase struct {
+	name         string
+	shards       int
+	log          []*raftpb.Entry
+	loop, storer time.Duration
+}
+
+type timedServer struct {
+	*Memory
+	b          *testing.B
+	role       string
+	now        mono.Instant
+	storer     *Storer
+	phases     []*phase
+	liveBefore [2]float64
+}
+
+func newTimedServer(b *testing.B, role string) *timedServer {
+	s := &timedServer{b: b, role: role, storer: NewStorer(), liveBefore: heapBytes()}
+	var err error
+	s.Memory, err = Load(founded(b))
+	must(b, err)
+	return s
+}
+
+func (s *timedServer) begin(name string, shards int) {
+	runtime.GC()
+	s.phases = append(s.phases, &phase{name: name, shards: shards})
+}
+
+func (s *timedServer) phase() *phase { return s.phases[len(s.phases)-1] }
+
+func (s *timedServer) timed(total *time.Duration, work func()) {
+	pprof.Do(context.Background(), pprof.Labels("role", s.role, "phase", s.phase().name), func(context.Context) {
+		began := time.Now()
+		work()
+		*total += time.Since(began)
+	})
+}
+
+func (s *timedServer) propose(office *lease.Office, cmd *wire.Command) {
+	if office.Propose(cmd); len(office.Queued()) == commandsInEntry {
+		s.commit(office)
+	}
+}
+
+func (s *timedServer) commit(office *lease.Office) {
+	for commands := range slices.Chunk(office.TakeProposals(), commandsInEntry) {
+		batch := &wire.Batch{Rules: wire.Rules, Commands: commands}
+		e := &raftpb.Entry{Index: new(s.Applied.Index + 1), Term: new(uint64(2)), Data: wire.Encode(batch)}
+		s.phase().log = append(s.phase().log, e)
+		s.apply(e, batch)
+	}
+}
+
+// apply takes the batch if this server has proposed it.
+func (s *timedServer) apply(e *raftpb.Entry, batch *wire.Batch) {
+	var u *Update
+	var err error
+	s.timed(&s.phase().loop, func() {
+		if batch != nil {
+			_, err = s.ApplyBatch(s.now, e, batch, true)
+		} else {
+			_, err = s.Apply(s.now, e, false)
+		}
+		u = s.TakeUpdate()
+	})
+	must(s.b, err)
+	s.timed(&s.phase().storer, func() { _, err = s.storer.Store(nowhere{}, u) })
+	must(s.b, err)
+}
+
+func (s *timedServer) report() {
+	if last := s.Leases.Record(fleetShards); s.Leases.Leases() != fleetShards || !last.Quorum.Set() || last.Kind != succession.Paired {
+		s.b.Fatalf("there are %d leases, and the last shard's record is %+v", s.Leases.Leases(), last)
+	}
+	s.b.ReportMetric(0, "ns/op")
+	for _, p := range s.phases[1:] {
+		s.b.ReportMetric(float64(p.loop)/float64(p.shards), p.name)
+		if s.role == "follower" {
+			s.b.ReportMetric(float64(p.storer)/float64(p.shards), "storer-"+p.name)
+		}
+	}
+	if after := heapBytes(); s.role == "follower" { // The leader's heap has the log too.
+		s.b.ReportMetric((after[0]-s.liveBefore[0])/fleetShards, "live-B")
+		s.b.ReportMetric((after[1]-s.liveBefore[1])/fleetShards, "scanned-B")
+	}
+	runtime.KeepAlive(s)
+}
+
+// heapBytes returns what is live, and how much of that the collector scans.
+func heapBytes() [2]float64 {
+	runtime.GC()
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	return [2]float64{float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64())}
+}
+
+// nowhere is a store that keeps nothing. Package store has the benchmark of a real one.
+type nowhere struct{ records }
+
+func (nowhere) Set(_, _ []byte) {}
+func (nowhere) Delete([]byte)   {}

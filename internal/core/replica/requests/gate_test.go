@@ -21,6 +21,13 @@ func TestNoUnknownEnumValueReachesTheLog(t *testing.T) {
 			t.Errorf("%s has an enum, and passes the gate unseen", requests.Get(i).Name())
 		}
 	}
+	// Stands are too large to encode for a look, so their one enum is checked with their names.
+	stand := &pb.StandRequest{Node: "n", Candidacies: []*pb.Candidacy{{Shard: "a"}}}
+	for stand.Candidacies[0].Condition = -1; stand.Candidacies[0].Condition < 300; stand.Candidacies[0].Condition++ {
+		if _, known := pb.Replica_Condition_name[int32(stand.Candidacies[0].Condition)]; known != (pb.CallOf(stand).Validate() == nil) {
+			t.Errorf("{%v} is answered with %v", stand, pb.CallOf(stand).Validate())
+		}
+	}
 	env := &effects.Env{Build: wire.Build()}
 	table := &Table{env: env, peers: peers.New(env, &pb.Configuration{Version: wire.Version}, nil, 0)}
 	call := pb.CallOf(&pb.ReleaseRequest{Why: 99})
@@ -35,5 +42,5 @@ func hasEnum(field protoreflect.FieldDescriptor) bool {
 			return true
 		}
 	}
-	return field.Enum() != nil
+	return field.Enum() != nil && field.FullName() != "tenure.v1.Candidacy.condition"
 }

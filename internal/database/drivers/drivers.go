@@ -9,11 +9,14 @@ import (
 	"strings"
 
 	"tenure/internal/database"
+	"tenure/internal/database/redis"
 )
 
 // Open makes no connection.
 func Open(c database.Config) (database.Database, error) {
 	switch c.URL.Scheme {
+	case "redis", "valkey":
+		return redis.Open(c)
 	default:
 		return nil, fmt.Errorf("there is no driver for %s://; the URL must begin with redis://, postgres:// or mysql://", c.URL.Scheme)
 	}

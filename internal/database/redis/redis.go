@@ -1,0 +1,266 @@
+// Package redis is the driver for Redis and Valkey, from version 7. journal/redis.md has the options that were not chosen.
+//
+// Three rules keep every write that WAIT has confirmed:
+//
+//   - The primary keeps a mark in the replicated data, which has its token and orders the replicas even after a restart. See mark.go.
+//   - A standby logs in to its primary as a user that is named after the token, and that only the promotion creates. A primary that
+//     restarts has no such user, so it cannot hand an empty or stale data set to its standbys, even if it starts as a master.
+//   - Commands that no application's write may come between are sent in one packet, which Redis runs without a break.
+//     MULTI will not do: a replica refuses to queue a write, and a primary that becomes a replica in it does not pass its writes on.
+package redis
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/gomodule/redigo/redis"
+
+	"tenure/client"
+	"tenure/internal/database"
+)
+
+// nowhere has a replica receive from nobody, and keep what it needs to go on later without a full copy. Nothing can listen on that port.
+var nowhere = command{"REPLICAOF", "127.0.0.1", 0}
+
+// userPrefix begins the name of the user that standbys log in as.
+const userPrefix = "tenure-standby-"
+
+type driver struct {
+	*server
+	node string
+	log  *slog.Logger
+	// markedAt is the primary's offset just after its last mark. It is used only within a visit.
+	markedAt uint64
+}
+
+// Open makes no connection.
+func Open(c database.Config) (database.Database, error) {
+	s, err := newServer(c.URL)
+	if err != nil {
+		return nil, err
+	}
+	return &driver{server: s, node: c.Node, log: c.Log}, nil
+}
+
+func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
+	return d.visit(ctx, func(v *visit) error { return v.verify(quorum) })
+}
+
+func (v *visit) verify(quorum client.Quorum) error {
+	var change string
+	switch load := v.config["repl-diskless-load"]; {
+	case v.info["cluster_enabled"] == "1":
+		change = "set `cluster-enabled no`, since Redis Cluster chooses its own primaries"
+	case v.config["replica-read-only"] != "yes":
+		change = "set `replica-read-only yes`, or every standby takes writes"
+	case v.config["replica-serve-stale-data"] != "yes":
+		change = "set `replica-serve-stale-data yes`, or a standby cannot be read once its primary has gone"
+	case load != "disabled" && load != "on-empty-db" && load != "swapdb":
+		change = "set `repl-diskless-load disabled`, or a copy that is cut off leaves the standby empty"
+	case quorum.Copies > 0 && !v.durable():
+		change = "set `appendonly yes`, `appendfsync always` and `no-appendfsync-on-rewrite no`, or a primary that has crashed " +
+			"cannot tell whether it has the confirmed writes; or else give the shard no quorum"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: %s", database.ErrUnsuitable, change)
+}
+
+// durable reports whether each write is on the disk before any standby is sent it.
+func (v *visit) durable() bool {
+	return v.config["appendonly"] == "yes" && v.config["appendfsync"] == "always" && v.config["no-appendfsync-on-rewrite"] == "no"
+}
+
+// leads reports whether this run of the server has been promoted, and not demoted since.
+func (v *visit) leads() bool { return v.isMaster() && v.mark.Run == v.info["run_id"] && !v.mark.Last }
+
+func (v *visit) isMaster() bool { return v.info["role"] == "master" }
+
+func (d *driver) Position(ctx context.Context, vacant bool) (position client.Position, err error) {
+	err = d.visitLoaded(ctx, func(v *visit) (err error) {
+		switch {
+		case v.leads(): // A standby that restarts can be sure of a mark, and of no place between two.
+			next := v.nextMark(d.node, v.mark.Epoch)
+			position = next.position()
+			return d.tick(v, next)
+		case vacant && !v.isMaster():
+			if _, err = v.do(nowhere); err == nil {
+				err = v.look()
+			}
+		}
+		position = v.position(d.node)
+		return cmp.Or(err, v.unread)
+	})
+	return position, err
+}
+
+func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
+	return d.visitLoaded(ctx, func(v *visit) error {
+		if err := cmp.Or(v.verify(p.Quorum), p.Admit(v.position(d.node))); err != nil {
+			return err
+		}
+		if err := v.forgetStandbys(); err != nil {
+			return err
+		}
+		if p.Quorum.Copies > 0 {
+			v.config["min-replicas-to-write"] = strconv.Itoa(p.Quorum.Copies - 1)
+		}
+		if err := v.doUnhindered(command{"REPLICAOF", "NO", "ONE"}, v.nextMark(d.node, p.Token).store()); err != nil {
+			return err
+		}
+		// No write can be confirmed until a standby can log in, and so not before the token is stored.
+		_, err := v.do(command{"ACL", "SETUSER", fmt.Sprint(userPrefix, p.Token), "reset", "on",
+			fmt.Sprintf("#%x", sha256.Sum256([]byte(d.standbyPassword()))), "+psync", "+replconf", "+ping"})
+		return err
+	})
+}
+
+// standbyPassword is our own. If there is none, the server lets anybody in, but a standby names its user only together with a password.
+func (d *driver) standbyPassword() string { return cmp.Or(d.password, "none") }
+
+// forgetStandbys disconnects those of earlier reigns.
+func (v *visit) forgetStandbys() error {
+	users, err := redis.Strings(v.do(command{"ACL", "USERS"}))
+	for _, user := range users {
+		if err == nil && strings.HasPrefix(user, userPrefix) {
+			_, err = v.do(command{"ACL", "DELUSER", user})
+		}
+	}
+	return err
+}
+
+func (d *driver) Check(ctx context.Context) error {
+	return d.visitLoaded(ctx, func(v *visit) error {
+		switch {
+		case !v.isMaster():
+			return errors.New("it has become a replica")
+		case !v.leads():
+			return errors.New("it has restarted, or its function library `tenure` has been deleted")
+		case v.offset() == d.markedAt:
+			return nil
+		}
+		return d.tick(v, v.nextMark(d.node, v.mark.Epoch))
+	})
+}
+
+// tick stores a mark on the primary. It leaves the settings alone unless they are in the way.
+func (d *driver) tick(v *visit, m mark) error {
+	info, err := redis.String(v.do(m.store(), command{"INFO", "replication"}))
+	if isRefusal(err, "OOM") || isRefusal(err, "NOREPLICAS") {
+		err = v.doUnhindered(m.store())
+	} else if err == nil {
+		d.markedAt, _ = strconv.ParseUint(parseInfo(info)["master_repl_offset"], 10, 64) // Zero only costs another mark.
+	}
+	return err
+}
+
+// doUnhindered lets a mark be stored in a server that is full or has no standby. Applications are held to the limits throughout.
+func (v *visit) doUnhindered(commands ...command) error {
+	limits := func(memory, replicas string) command {
+		return command{"CONFIG", "SET", "maxmemory", memory, "min-replicas-to-write", replicas}
+	}
+	commands = append([]command{limits("0", "0")}, commands...)
+	_, err := v.do(append(commands, limits(v.config["maxmemory"], v.config["min-replicas-to-write"]))...)
+	return err
+}
+
+// SetQuorum has the primary refuse writes that too few standbys could confirm. It is still for the application to send WAIT.
+func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
+	return d.visit(ctx, func(v *visit) error {
+		if err := v.verify(quorum); err != nil {
+			return err
+		}
+		_, err := v.do(command{"CONFIG", "SET", "min-replicas-to-write", max(quorum.Copies-1, 0)})
+		return err
+	})
+}
+
+func (d *driver) Demote(ctx context.Context) error {
+	for {
+		err := d.visit(ctx, d.demote)
+		if (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)) && !d.process.Load().runs() {
+			return nil
+		}
+		// A server that is ending or loading will soon be able to answer, or need not.
+		if err == nil || errors.Is(err, database.ErrUnsuitable) || pause(ctx, retryEvery) != nil {
+			return err
+		}
+	}
+}
+
+func (d *driver) demote(v *visit) error {
+	if !v.isMaster() {
+		return nil
+	}
+	// A client that stayed could send WAIT in a later reign, and be told that a write which was lost is confirmed.
+	commands := []command{nowhere, {"CLIENT", "KILL", "TYPE", "normal"}, {"CLIENT", "KILL", "TYPE", "pubsub"}}
+	switch {
+	case v.leads(), v.unread == nil && v.mark.Tick == 0 && v.hasKeys(): // The second is a primary from before Tenure.
+		last := v.nextMark(d.node, v.mark.Epoch)
+		last.Last = true
+		commands = append([]command{last.store()}, commands...)
+	case v.mark.Epoch > 0:
+		d.log.Warn("the database was a master without a promotion, and may have taken writes that will be lost; " +
+			"keep `replicaof 127.0.0.1 0` in its configuration file")
+	}
+	return v.doUnhindered(commands...)
+}
+
+// followTime is how long a standby may fail to connect before that is reported.
+const followTime = 3 * time.Second
+
+// Follow connects again as soon as a try has failed, which it does until the holder has been promoted. Redis itself would wait a second.
+func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
+	for began, first := time.Now(), true; ; first = false {
+		var link string
+		err := d.visitLoaded(ctx, func(v *visit) (err error) {
+			link, err = d.follow(v, holder, first)
+			return err
+		})
+		switch {
+		case err != nil || link == "connected":
+			return err
+		case time.Since(began) > followTime && (link == "connect" || link == "connecting"):
+			return fmt.Errorf("it cannot connect to %s; its log says why, and all replicas must have the same password", holder.Address)
+		}
+		if err := pause(ctx, min(retryEvery+time.Since(began)/5, time.Second)); err != nil {
+			return err
+		}
+	}
+}
+
+// follow returns the state of the link to the holder, in ROLE's words, as it was before any new try.
+func (d *driver) follow(v *visit, holder database.Holder, impatient bool) (link string, err error) {
+	switch {
+	case v.mark.Epoch > holder.Token:
+		return "", fmt.Errorf("its epoch is %d, which is above the holder's token", v.mark.Epoch)
+	case v.mark.Epoch == 0 && v.hasKeys() && (v.mark.Tick == 0 || v.mark.Node == d.node):
+		return "", fmt.Errorf("%w: it has keys from before Tenure, which following would replace with the holder's; "+
+			"stop it and delete its files if they are not needed", database.ErrNeedsRebuild)
+	}
+	host, port := holder.HostPort(v.info["tcp_port"])
+	user := fmt.Sprint(userPrefix, holder.Token)
+	if link = "connect"; v.info["master_host"] == host && v.info["master_port"] == port && v.config["masteruser"] == user {
+		role, err := redis.Values(v.do(command{"ROLE"}))
+		if err == nil {
+			_, err = redis.Scan(role, nil, nil, nil, &link)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	if link == "connect" || link == "connecting" && impatient {
+		if err = v.forgetStandbys(); err == nil {
+			_, err = v.do(nowhere, command{"CONFIG", "SET", "masteruser", user, "masterauth", d.standbyPassword()}, command{"REPLICAOF", host, port})
+		}
+	}
+	return link, err
+}

@@ -76,6 +76,7 @@ func (t *Table) change(n *Node, r *pb.StandRequest) *pb.Refusal {
 			t.withdraw(n, id)
 		}
 	}
+	n.Stands = slices.Grow(n.slots(), len(ids))[:len(n.Stands)]
 	for i, c := range r.Candidacies {
 		id := ids[i]
 		if id == 0 {
@@ -252,31 +253,42 @@ func (t *Table) editPage(n *Node, slot int32) {
 	}
 }
 
-func (t *Table) takePages() (records []*wire.CandidacyPage) {
+// A Page is a wire.CandidacyPage to store, or with no record, to delete. It is encoded at once, while its shards are in the processor's cache.
+type Page struct {
+	Node   string
+	Number uint32
+	Record []byte
+}
+
+func (t *Table) takePages() (pages []Page) {
 	slices.SortFunc(t.dirtyPages, func(a, b page) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.number, b.number)) })
 	for _, p := range slices.Compact(t.dirtyPages) {
 		n := t.nodes[p.node]
 		first := min(int(p.number)*pageSize, len(n.slots()))
-		shards := n.slots()[first:min(first+pageSize, len(n.slots()))]
-		record := &wire.CandidacyPage{Node: n.Name, Page: uint32(p.number), Candidacies: make([]*pb.Candidacy, len(shards))}
-		candidacies := make([]pb.Candidacy, len(shards))
-		for i, id := range shards {
-			t.describeCandidacy(n, id, &candidacies[i])
-			record.Candidacies[i] = &candidacies[i]
-		}
-		records = append(records, record)
+		pages = append(pages, Page{n.Name, uint32(p.number), t.encodePage(n, p.number, n.slots()[first:min(first+pageSize, len(n.slots()))])})
 	}
 	t.dirtyPages = t.dirtyPages[:0]
-	return records
+	return pages
 }
 
-// PageBytes is about how much the pages of candidacies take to store. That can be pageSize times the
+func (t *Table) encodePage(n *Node, number int32, shards []ShardID) []byte {
+	if len(shards) == 0 {
+		return nil
+	}
+	for len(t.pageRoom) < len(shards) {
+		t.pageRoom = append(t.pageRoom, new(pb.Candidacy))
+	}
+	for i, id := range shards {
+		t.describeCandidacy(n, id, t.pageRoom[i])
+	}
+	return wire.Encode(&wire.CandidacyPage{Node: n.Name, Page: uint32(number), Candidacies: t.pageRoom[:len(shards)]})
+}
+
+// PageBytes is how much the pages of candidacies take to store. That can be pageSize times the
 // size of the commands that changed them.
 func (c Changes) PageBytes() (bytes int) {
-	for _, s := range c.Pages {
-		for _, candidacy := range s.Candidacies {
-			bytes += len(candidacy.Shard) + 8
-		}
+	for _, p := range c.Pages {
+		bytes += len(p.Record)
 	}
 	return bytes
 }

@@ -15,7 +15,7 @@ type Changes struct {
 	// The records to store, and the shards whose records to delete. An empty page is deleted too.
 	Nodes   []*wire.Node
 	Shards  []ShardRecord
-	Pages   []*wire.CandidacyPage
+	Pages   []Page
 	Removed []string
 	// The nodes whose records to delete, in order, and before any is stored.
 	Forgotten []Forgetting

@@ -48,7 +48,11 @@ func (d disk) store(c Changes) {
 		}
 	}
 	for _, s := range c.Pages {
-		d.pages[fmt.Sprintf("%s %9d", s.Node, s.Page)] = s
+		page := &wire.CandidacyPage{}
+		if err := page.UnmarshalVT(s.Record); err != nil {
+			panic(err)
+		}
+		d.pages[fmt.Sprintf("%s %9d", s.Node, s.Number)] = page
 	}
 	maps.DeleteFunc(d.pages, func(_ string, s *wire.CandidacyPage) bool { return len(s.Candidacies) == 0 })
 }

@@ -138,7 +138,7 @@ func (rs *records) writeFlat(id ShardID, r *stored) {
 
 // A roster numbers the names that flat records use. A NodeID would not do: a member may never have registered, or have been forgotten.
 type roster struct {
-	ids     map[string]nameID
+	ids     *names
 	entries []rosterEntry
 	free    []nameID
 }
@@ -152,7 +152,7 @@ type rosterEntry struct {
 }
 
 func newRecords() records {
-	return records{paid: map[string]int{}, roster: roster{ids: map[string]nameID{}, entries: make([]rosterEntry, 1)}}
+	return records{paid: map[string]int{}, roster: roster{ids: newNames(), entries: make([]rosterEntry, 1)}}
 }
 
 // replace has one use of a number stand for another name.
@@ -163,15 +163,32 @@ func (r *roster) replace(id *nameID, name string) {
 	}
 	if *id != 0 {
 		if old.uses--; old.uses == 0 {
-			delete(r.ids, old.name)
+			r.ids.remove(old.name, ShardID(*id))
 			old.name = ""
 			r.free = append(r.free, *id)
 		}
 	}
-	if *id = r.ids[name]; *id == 0 && name != "" {
+	if *id = 0; name == "" {
+		return
+	}
+	if *id = nameID(r.ids.find(r.ids.hash(name), func(id ShardID) bool { return r.entries[id].name == name })); *id == 0 {
 		*id = r.add(strings.Clone(name))
 	}
 	r.entries[*id].uses++
+}
+
+// prefetch reads what replace will need, and returns a number that means nothing.
+func (r *roster) prefetch(all []string) (sum int) {
+	ids := r.ids.likely(all)
+	for _, id := range ids {
+		sum += r.entries[id].uses
+	}
+	for _, id := range ids {
+		if id != 0 {
+			sum += int(r.entries[id].name[0])
+		}
+	}
+	return sum
 }
 
 func (r *roster) add(name string) nameID {
@@ -181,7 +198,8 @@ func (r *roster) add(name string) nameID {
 	}
 	id := r.free[len(r.free)-1]
 	r.free = r.free[:len(r.free)-1]
-	r.entries[id].name, r.ids[name] = name, id
+	r.entries[id].name = name
+	r.ids.add(name, ShardID(id))
 	return id
 }
 

@@ -57,7 +57,7 @@ func TestANameIsKeptOnlyWhileARecordHasIt(t *testing.T) {
 	write(1, "b", "e")
 	write(2, "a", "b", "c", "d", "e")
 	write(2, "f")
-	if len(rs.roster.ids) != 3 || !reflect.DeepEqual(rs.paid, map[string]int{"b": 1, "f": 1}) {
-		t.Errorf("the roster has %v, and the payers are %v", rs.roster.ids, rs.paid)
+	if rs.roster.ids.count != 3 || !reflect.DeepEqual(rs.paid, map[string]int{"b": 1, "f": 1}) {
+		t.Errorf("the roster has %v, and the payers are %v", rs.roster.entries, rs.paid)
 	}
 }

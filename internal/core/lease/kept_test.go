@@ -228,9 +228,7 @@ func BenchmarkReturn(b *testing.B) {
 		if err := cmd.UnmarshalVT(logged); err != nil || table.Apply(0, cmd).GetRefusal() != nil {
 			b.Fatalf("{%v} has failed", cmd)
 		}
-		for _, page := range table.TakeChanges().Pages {
-			wire.Encode(page)
-		}
+		table.TakeChanges()
 	}
 	holder := table.LoadNode(&wire.Node{Name: "holder", Incarnation: 1})
 	stands, rng := make([]pb.StandRequest, nodes), rand.New(rand.NewPCG(1, 2))

@@ -8,6 +8,8 @@ type names struct {
 	seed  maphash.Seed // Where a name lies is never seen, so every server may draw its own.
 	parts [256]part
 	count int
+
+	prefetched int // Never read.
 }
 
 // A part is at most half full, and its size is a power of two.
@@ -112,19 +114,26 @@ func (x *shardIndex) ShardsNamed(all []string) []ShardID {
 }
 
 // LikelyShards looks only at the hashes of names, so about one answer in two thousand is another shard.
-func (x *shardIndex) LikelyShards(all []string) []ShardID {
+func (x *shardIndex) LikelyShards(all []string) []ShardID { return x.names.likely(all) }
+
+func (ns *names) likely(all []string) []ShardID {
 	ids := make([]ShardID, len(all))
-	for i, name := range all {
-		ids[i] = ShardID(x.names.hash(name))
-	}
 	sum := 0
+	for _, name := range all {
+		if name != "" {
+			sum += int(name[0])
+		}
+	}
+	for i, name := range all {
+		ids[i] = ShardID(ns.hash(name))
+	}
 	for _, hash := range ids {
-		p := x.names.partOf(uint32(hash))
+		p := ns.partOf(uint32(hash))
 		sum += int(p.slots[p.home(uint32(hash))].id)
 	}
-	x.prefetched = sum
+	ns.prefetched = sum
 	for i, hash := range ids {
-		ids[i] = x.names.find(uint32(hash), func(ShardID) bool { return true })
+		ids[i] = ns.find(uint32(hash), func(ShardID) bool { return true })
 	}
 	return ids
 }

@@ -51,6 +51,15 @@ func (t *Table) PrefetchHistories(ids []ShardID) {
 	t.prefetched = sum
 }
 
+func (t *Table) prefetchMembers(batch []*wire.Reported_Shard) {
+	var names [Batch * len(members{})]string
+	all := names[:0]
+	for _, news := range batch {
+		all = append(all, news.Quorum.GetMembers()...)
+	}
+	t.prefetched = t.records.roster.prefetch(all)
+}
+
 func (x *shardIndex) prefetchNames(ids []ShardID) {
 	sum := 0
 	for _, id := range ids {

@@ -139,6 +139,7 @@ func (t *Table) reported(m *wire.Reported) {
 		}
 		ids := t.ShardsNamed(names[:len(batch)])
 		t.PrefetchHistories(ids)
+		t.prefetchMembers(batch)
 		for i, news := range batch {
 			if s := t.Shard(ids[i]); s.LastToken() == Token(news.Token) && news.Token != 0 {
 				t.editRecord(ids[i], func(r *stored) { t.takeReport(r, node, news, s.Token == 0) })

@@ -154,11 +154,11 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 		w.Delete([]byte(shardPrefix + name))
 	}
 	for _, page := range c.Pages {
-		key := binary.BigEndian.AppendUint32([]byte(pagePrefix+page.Node+"\x00"), page.Page)
-		if len(page.Candidacies) == 0 {
+		key := binary.BigEndian.AppendUint32([]byte(pagePrefix+page.Node+"\x00"), page.Number)
+		if page.Record == nil {
 			w.Delete(key)
 		} else {
-			w.Set(key, wire.Encode(page))
+			w.Set(key, page.Record)
 		}
 	}
 }

@@ -20,7 +20,7 @@ var (
 
 // isBystander is true of a process that the pids hook has found by accident. To leave out a database could make two leaders, and a
 // database can have any command line. So the process must also be seen to be none: by its program, or by what it is doing.
-func (db database) isBystander(pid string) bool {
+func (db replica) isBystander(pid string) bool {
 	line, program := readProc(pid, "cmdline"), programOf(pid)
 	holds := slices.Contains(strings.Fields(strings.ReplaceAll(line, "\x00", " ")), "hold")
 	if pid == strconv.Itoa(os.Getpid()) || holds && program == programOf("self") || line == strings.Join(db.shell(db.Pids).Args, "\x00")+"\x00" {
@@ -44,7 +44,7 @@ func (db database) isBystander(pid string) bool {
 	return waits && db.leadsToHold(children[len(children)-1])
 }
 
-func (db database) leadsToHold(child string) bool { return isAncestor(child) || db.isBystander(child) }
+func (db replica) leadsToHold(child string) bool { return isAncestor(child) || db.isBystander(child) }
 
 // awaited returns a process's children, oldest first and without the readers of our log, and whether it is asleep until one of them ends.
 func awaited(pid string) (children []string, waits bool) {

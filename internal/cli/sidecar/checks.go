@@ -22,7 +22,7 @@ func withPatience(ctx context.Context, patience time.Duration) (context.Context,
 }
 
 // check runs the pids and check hooks of a database that leads.
-func (db database) check(ctx context.Context) error {
+func (db replica) check(ctx context.Context) error {
 	if err := db.findPids(ctx); err != nil || db.Check == "" {
 		return err
 	}

@@ -110,7 +110,7 @@ func (d *demotions) abandon(shell int) {
 }
 
 // findStrays looks for what other processes have left to demote the database. It is for a keeper that has no watch of its own.
-func (db database) findStrays() {
+func (db replica) findStrays() {
 	for _, watchdog := range processesMarked(db.mark(Watchdog)) { // An earlier release had one for each lease, and it may outlive an upgrade.
 		db.demotions.addStrays(watchdog.session)
 	}
@@ -133,7 +133,7 @@ func watchPosts(pid int) []Role {
 	return []Role{Role(fmt.Sprintf("watch/%d/a", pid)), Role(fmt.Sprintf("watch/%d/b", pid))}
 }
 
-func (db database) takeWatchPost() (leave func()) {
+func (db replica) takeWatchPost() (leave func()) {
 	for _, post := range watchPosts(os.Getpid()) {
 		if leave, taken := db.takePost(post, nil); taken {
 			return leave
@@ -142,12 +142,12 @@ func (db database) takeWatchPost() (leave func()) {
 	return func() {}
 }
 
-func (db database) isWatchedBy(pid int) bool {
+func (db replica) isWatchedBy(pid int) bool {
 	return slices.ContainsFunc(watchPosts(pid), db.postIsTaken)
 }
 
 // findStrayHooks also kills those that are late. A watchdog ends by itself, but a hook may have nobody left to do that.
-func (db database) findStrayHooks() {
+func (db replica) findStrayHooks() {
 	for _, shell := range processesMarked(db.mark(demoter)) {
 		db.demotions.addStrays(shell.session)
 		time.AfterFunc(max(db.DemoteTime, db.StopTime), func() {

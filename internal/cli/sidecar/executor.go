@@ -14,7 +14,7 @@ const callTime = 3 * time.Second
 
 // An executor makes a watchdog's calls about one lease, in the name of a keeper that is dead or frozen.
 type executor struct {
-	db   database
+	db   replica
 	will client.Will
 }
 

@@ -43,7 +43,7 @@ type intents struct {
 }
 
 // declare returns once no other database can come to lead, and later holders have been warned that this one may.
-func (k *keeper) declare(ctx context.Context, db database, lease *client.Lease) error {
+func (k *keeper) declare(ctx context.Context, db replica, lease *client.Lease) error {
 	if err := k.heedIntent(ctx, db, lease); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (k *keeper) declare(ctx context.Context, db database, lease *client.Lease) 
 }
 
 // heedIntent makes the shard's intent ours, if there is one.
-func (k *keeper) heedIntent(ctx context.Context, db database, lease *client.Lease) error {
+func (k *keeper) heedIntent(ctx context.Context, db replica, lease *client.Lease) error {
 	var item client.Item
 	err := insist(ctx, lease, "look for an earlier promotion", func() (err error) {
 		item, err = k.node.Get(lease.Context(), db.Shard, pb.IntentKey)
@@ -103,12 +103,12 @@ func (k *keeper) heedIntent(ctx context.Context, db database, lease *client.Leas
 }
 
 // undoTime is until the next keepDown has ended, at its slowest.
-func (db database) undoTime() time.Duration {
+func (db replica) undoTime() time.Duration {
 	return checkEvery + checkTries*db.DemoteTime + db.StopTime
 }
 
 // heedRestore waits out an intent that a backup may be too old to have, or that was in a lost history. Its times are lost with it, so they are taken to be ours.
-func (k *keeper) heedRestore(ctx context.Context, db database, lease *client.Lease) error {
+func (k *keeper) heedRestore(ctx context.Context, db replica, lease *client.Lease) error {
 	if now := client.Now(); now >= k.intents.askAgainAt && !db.StopIsFinal {
 		var answer *pb.Answer
 		err := insist(ctx, lease, "ask whether the cluster was restored", func() (err error) {
@@ -128,7 +128,7 @@ func (k *keeper) heedRestore(ctx context.Context, db database, lease *client.Lea
 	return k.waitOut(ctx, lease, k.intents.lostUntil)
 }
 
-func (db database) lostIntentLasts(explained *pb.Lease) time.Duration {
+func (db replica) lostIntentLasts(explained *pb.Lease) time.Duration {
 	if explained.GetRestoredAgo() == nil {
 		return 0
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
-	db := database{Hooks: Hooks{PromoteTime: 90 * time.Second, DemoteTime: time.Second, StopTime: time.Second}}
+	db := replica{Hooks: Hooks{PromoteTime: 90 * time.Second, DemoteTime: time.Second, StopTime: time.Second}}
 	restoredAt := time.Unix(1_800_000_000, 0)
 	wait := func(head *wire.Head, since time.Duration) time.Duration {
 		return db.lostIntentLasts(&pb.Lease{RestoredAgo: lease.NewTable(head).RestoredAgo(restoredAt.Add(since))})
@@ -26,7 +26,7 @@ func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
 
 func TestAPromotionOfALostHistoryIsWaitedOut(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
-	db := database{Hooks: Hooks{PromoteTime: 90 * time.Second}}
+	db := replica{Hooks: Hooks{PromoteTime: 90 * time.Second}}
 	table := lease.NewTable(&wire.Head{})
 	acceptance, _ := table.AcceptanceOfLoss(&pb.AcceptLossRequest{}, now)
 	table.Apply(0, acceptance)

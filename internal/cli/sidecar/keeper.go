@@ -15,7 +15,7 @@ import (
 // A keeper makes the database lead one shard while it has the lease, and at no other time.
 type keeper struct {
 	*sidecar
-	db database
+	db replica
 	// life ends when hold does, or the shard is taken from it. keepWatch has then returned once watched happens, and all else once done does.
 	life          context.Context
 	leave         context.CancelFunc

@@ -23,7 +23,7 @@ var errNamesNone = errors.New("it must name a process, and names 0")
 var errOnlyBystanders = errors.New("it names only tenure hold itself, or what has started that")
 
 // pids runs the pids hook, if there is one. It then returns at least one process, and only those that a fuse can kill.
-func (db database) pids(ctx context.Context) (pids []int, err error) {
+func (db replica) pids(ctx context.Context) (pids []int, err error) {
 	if db.Pids == "" {
 		return nil, nil
 	}
@@ -38,7 +38,7 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 }
 
 // sift finds the database's processes in what the pids hook has printed.
-func (db database) sift(printed string) ([]int, error) {
+func (db replica) sift(printed string) ([]int, error) {
 	named := slices.DeleteFunc(strings.Fields(printed), db.isBystander)
 	if len(named) == 0 && strings.TrimSpace(printed) != "" {
 		_, unkillable := parsePids(printed)
@@ -57,7 +57,7 @@ func (db database) sift(printed string) ([]int, error) {
 
 // running also fails if all that run have the hook in their command lines. Those are tied, in case they are part of the database,
 // but a search finds them whether or not that runs.
-func (db database) running(pids []int) ([]int, error) {
+func (db replica) running(pids []int) ([]int, error) {
 	alive, err := running(pids)
 	lacksHook := func(pid int) bool { return !strings.Contains(readProc(strconv.Itoa(pid), "cmdline"), db.Pids) }
 	if err == nil && !slices.ContainsFunc(alive, lacksHook) {
@@ -73,7 +73,7 @@ func (n *named) set(pids []int) { n.pids.Store(&pids) }
 func (n *named) get() []int     { return *cmp.Or(n.pids.Load(), new([]int)) }
 
 // findPids runs the pids hook, if there is one. If that fails, the database could not be killed, and the last answer stands.
-func (db database) findPids(ctx context.Context) error {
+func (db replica) findPids(ctx context.Context) error {
 	pids, err := db.pids(ctx)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -83,7 +83,7 @@ func (db database) findPids(ctx context.Context) error {
 }
 
 // checkFuse fails if every process that the fuse would kill has ended. A database that has been started again since is not tied to it.
-func (db database) checkFuse() error {
+func (db replica) checkFuse() error {
 	if db.Pids == "" {
 		return nil
 	}
@@ -94,13 +94,13 @@ func (db database) checkFuse() error {
 }
 
 // keepFindingPids is for the time of a promotion, which may restart the database long before it ends.
-func (db database) keepFindingPids(ctx context.Context) (enough func()) {
+func (db replica) keepFindingPids(ctx context.Context) (enough func()) {
 	return repeat(ctx, checkEvery, func(ctx context.Context) { _ = db.findPids(ctx) }) // It may be between two runs.
 }
 
 // isGone reports whether the database has no process left, and so cannot lead. Those that were last named must have ended, and the hook
 // must find no others. It may fail, as when the pid file has gone with its volume. But one that has never worked proves nothing.
-func (db database) isGone() bool {
+func (db replica) isGone() bool {
 	last := db.named.get()
 	if _, err := running(last); len(last) == 0 || !errors.Is(err, errNoProcess) {
 		return false

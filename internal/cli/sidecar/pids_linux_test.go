@@ -19,7 +19,7 @@ func TestNoAncestorIsTiedToTheFuse(t *testing.T) {
 		}
 		defer server.Wait()
 		defer server.Process.Kill()
-		db := database{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: "pgrep db"}}
+		db := replica{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: "pgrep db"}}
 		pids, err := db.sift(fmt.Sprint(os.Getppid(), server.Process.Pid))
 		for began := time.Now(); want == "" && err != nil && time.Since(began) < 30*time.Second; time.Sleep(time.Millisecond) { // The shell may have yet to wait.
 			pids, err = db.sift(fmt.Sprint(os.Getppid(), server.Process.Pid))
@@ -94,7 +94,7 @@ func TestAnotherUsersLauncherIsKnownByItsName(t *testing.T) {
 func TestAShellThatReadsTheLogIsTied(t *testing.T) {
 	if file, again := os.LookupEnv("READER_ID"); again {
 		reader, err := os.ReadFile(file)
-		db := database{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: "pgrep db"}}
+		db := replica{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: "pgrep db"}}
 		if err != nil || !strings.Contains(readProc(string(reader), "cmdline"), db.Pids) || db.isBystander(string(reader)) {
 			t.Fatalf("process %s is not tied: %v", reader, err)
 		}

@@ -32,7 +32,7 @@ func parsePosition(printed string) (position client.Position, err error) {
 	return position, nil
 }
 
-func (db database) askPosition(ctx context.Context, patience time.Duration) (position client.Position, err error) {
+func (db replica) askPosition(ctx context.Context, patience time.Duration) (position client.Position, err error) {
 	if db.Position == "" {
 		return client.Position{Bare: true}, nil
 	}
@@ -48,7 +48,7 @@ func (db database) askPosition(ctx context.Context, patience time.Duration) (pos
 
 // read fails for a database that would not be promoted for want of a process to kill, so that another is chosen at once.
 // A failover waits for both hooks, so they run side by side.
-func (db database) read(ctx context.Context, patience time.Duration) (client.Position, error) {
+func (db replica) read(ctx context.Context, patience time.Duration) (client.Position, error) {
 	unkillable := make(chan error, 1)
 	go func() { unkillable <- db.findPids(ctx) }()
 	position, err := db.askPosition(ctx, patience)

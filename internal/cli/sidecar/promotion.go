@@ -95,7 +95,7 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 // watchdogsDeath is what the kernel sends the promoter if a watchdog that has a fuse dies with its work undone.
 const watchdogsDeath = syscall.SIGUSR1
 
-func begin(ctx context.Context, input io.Reader) (db database, hook int, err error) {
+func begin(ctx context.Context, input io.Reader) (db replica, hook int, err error) {
 	if db, err = awaitOrder(ctx, input); err != nil {
 		return db, 0, err
 	}
@@ -112,15 +112,15 @@ func begin(ctx context.Context, input io.Reader) (db database, hook int, err err
 }
 
 // awaitOrder ends with ctx. A frozen keeper gives no order, and its watchdog renews the lease until we have gone.
-func awaitOrder(ctx context.Context, input io.Reader) (database, error) {
-	var db database
+func awaitOrder(ctx context.Context, input io.Reader) (replica, error) {
+	var db replica
 	decoded := make(chan error, 1)
 	go func() { decoded <- json.NewDecoder(input).Decode(&db) }()
 	select {
 	case err := <-decoded:
 		return db, cmp.Or(err, ctx.Err())
 	case <-ctx.Done():
-		return database{}, ctx.Err()
+		return replica{}, ctx.Err()
 	}
 }
 
@@ -251,7 +251,7 @@ func (p *promotion) hookHasEnded() bool {
 func (p *promotion) hasLeftovers() bool { return p.succeeded() && (!p.over.happened() || p.orphaned) }
 
 // finalStop is for when hookHasEnded. What the hook has left is killed first, since it may be the rest of the promotion.
-func (db database) finalStop(p *promotion) {
+func (db replica) finalStop(p *promotion) {
 	if p.hasLeftovers() && p.brand != nil {
 		<-p.doom()
 	}
@@ -313,14 +313,14 @@ func (e event) await(patience time.Duration) bool {
 // A promoter is a promotion that has been made ready, with the means to begin it.
 type promoter struct {
 	*promotion
-	db         database
+	db         replica
 	brandValue string
 	input      io.WriteCloser
 	// These are for the watchdog.
 	secondReport, lifeline *os.File
 }
 
-func (db database) startPromoter() (*promoter, error) {
+func (db replica) startPromoter() (*promoter, error) {
 	output, err := db.host.scribe(db.Shard + " promote")
 	if err != nil {
 		return nil, err

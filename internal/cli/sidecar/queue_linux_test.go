@@ -12,7 +12,7 @@ import (
 
 func TestAHookIsNotLateForItsWaitInTheQueue(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		db := database{host: quietHost(), named: new(named), queue: make(queue, 1), Hooks: Hooks{Check: "true", CheckTime: time.Second}}
+		db := replica{host: quietHost(), named: new(named), queue: make(queue, 1), Hooks: Hooks{Check: "true", CheckTime: time.Second}}
 		leave := db.queue.enter(t.Context(), nil)
 		ctx, cancel := context.WithCancel(t.Context())
 		checked := make(chan error, 1)
@@ -27,7 +27,7 @@ func TestAHookIsNotLateForItsWaitInTheQueue(t *testing.T) {
 }
 
 func TestAHookThatHangsKeepsNoOtherWaiting(t *testing.T) {
-	db := database{host: quietHost(), queue: make(queue, 1)}
+	db := replica{host: quietHost(), queue: make(queue, 1)}
 	begun := filepath.Join(t.TempDir(), "begun")
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(event)

@@ -16,7 +16,7 @@ import (
 // A reign is one promotion of the database, and its demotion. A lease that lapses and resumes has several. It has the keeper's turn.
 type reign struct {
 	keeper *keeper
-	db     database
+	db     replica
 	lease  *client.Lease
 
 	// These are set once the database leads. over ends, with the reason, when it has to be demoted, and served when the demotion begins.

@@ -69,7 +69,7 @@ func (s *instances) checkUnchanged() error {
 }
 
 // presentInstance is that of the processes that were last named.
-func (db database) presentInstance() instance {
+func (db replica) presentInstance() instance {
 	if db.Position == "" {
 		return instance{}
 	}

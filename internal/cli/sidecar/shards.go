@@ -50,7 +50,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	s := &sidecar{
 		options: o, running: ctx, joined: make(event), queue: newQueue(), rounds: time.Tick(roundEvery), newest: map[string]*keeper{},
-		watchdog: &watchdogProcess{host: o.Host, mark: database{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()},
+		watchdog: &watchdogProcess{host: o.Host, mark: replica{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()},
 	}
 	defer s.watchdog.close()
 	shards := o.Shards()
@@ -86,7 +86,7 @@ func (s *sidecar) newKeeper(shard Shard, hasSiblings bool) *keeper {
 	k := &keeper{
 		sidecar: s, watched: make(event), done: make(event), turn: make(chan struct{}, 1), hurry: make(chan struct{}),
 		restand: mailbox.NewBell(), requorum: mailbox.NewBell(), stirred: mailbox.NewBell(),
-		db: database{
+		db: replica{
 			Hooks: o.Hooks, Node: o.Node.Name, Shard: shard.Shard, HasSiblings: hasSiblings,
 			host: o.Host, demotions: newDemotions(), named: new(named), queue: s.queue,
 		},
@@ -111,7 +111,7 @@ func (k *keeper) start() {
 
 // awaitPromotions waits for one that an earlier `tenure hold` has begun, and could not have killed. Its watchdog is renewing
 // the lease meanwhile, which it could not do once we had registered.
-func (db database) awaitPromotions(ctx context.Context) {
+func (db replica) awaitPromotions(ctx context.Context) {
 	warn := sync.OnceFunc(func() { db.log().Warn("waiting for the promotion that an earlier tenure hold has begun") })
 	for db.postIsTaken(Promoter) && pause(ctx, retryEvery) == nil {
 		warn()

@@ -144,11 +144,11 @@ func processesMarked(mark string) []process {
 }
 
 // post names an abstract socket, which the kernel takes away with the process that listens on it.
-func (db database) post(role Role) string { return "@" + db.mark(role) }
+func (db replica) post(role Role) string { return "@" + db.mark(role) }
 
 // takePost tells other processes that this one has a role for the database. It fails if another still has. Each doubt that
 // is handed over is put to accept, if there is one.
-func (db database) takePost(role Role, accept func(until client.Instant) bool) (leave func(), taken bool) {
+func (db replica) takePost(role Role, accept func(until client.Instant) bool) (leave func(), taken bool) {
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: db.post(role)})
 	if err != nil {
 		return func() {}, !errors.Is(err, syscall.EADDRINUSE) // Where nobody can have a post, nobody waits for one.
@@ -177,7 +177,7 @@ func receiveDoubt(conn *net.UnixConn, accept func(until client.Instant) bool) {
 }
 
 // handOver reports whether a keeper has undertaken to go on demoting the database until then.
-func (db database) handOver(doubtUntil client.Instant) bool {
+func (db replica) handOver(doubtUntil client.Instant) bool {
 	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: db.post(keeping)})
 	if err != nil {
 		return false
@@ -203,7 +203,7 @@ func isOurUser(peer *net.UnixConn) (ours bool) {
 }
 
 // postIsTaken tries to take the post. To call at it would fill the backlog of one that never accepts.
-func (db database) postIsTaken(role Role) bool {
+func (db replica) postIsTaken(role Role) bool {
 	leave, taken := db.takePost(role, nil)
 	leave()
 	return !taken

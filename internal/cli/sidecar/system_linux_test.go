@@ -71,7 +71,7 @@ func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
 		},
 	} {
 		t.Run(want, func(t *testing.T) {
-			db := database{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: fmt.Sprint("echo ", pid(t))}}
+			db := replica{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: fmt.Sprint("echo ", pid(t))}}
 			if _, err := db.read(t.Context(), patience); !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("the error is %v", err)
 			}
@@ -82,7 +82,7 @@ func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
 // The bystander is as sudo, or as a container's first process: it has hold's whole command line, and so the hook's pattern.
 func TestASearchOfCommandLinesNamesOnlyTheDatabase(t *testing.T) {
 	name := fmt.Sprint("database-", os.Getpid())
-	db := database{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: "grep -ls " + name + " /proc/[0-9]*/cmdline | cut -d/ -f3"}}
+	db := replica{host: quietHost(), named: new(named), Hooks: Hooks{CheckTime: patience, Pids: "grep -ls " + name + " /proc/[0-9]*/cmdline | cut -d/ -f3"}}
 	start := func(command ...string) int {
 		cmd := exec.Command(command[0], command[1:]...)
 		_, inErr := cmd.StdinPipe()
@@ -122,7 +122,7 @@ func TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold(t *testing.T) {
 		lines, _ := os.ReadFile(hooks) // None may have run.
 		return strings.Fields(string(lines))
 	}
-	db := database{Shard: "s", Token: 1, Hooks: Hooks{
+	db := replica{Shard: "s", Token: 1, Hooks: Hooks{
 		Demote: "echo demote >>" + hooks, Stop: "echo stop >>" + hooks, StopIsFinal: true,
 		PromoteTime: time.Hour, DemoteTime: time.Minute, StopTime: time.Minute,
 	}}

@@ -31,13 +31,13 @@ func survey(map[int]bool) map[process]uint64 { return nil }
 
 func processesMarked(string) []process { return nil }
 
-func (database) takePost(Role, func(client.Instant) bool) (leave func(), taken bool) {
+func (replica) takePost(Role, func(client.Instant) bool) (leave func(), taken bool) {
 	return func() {}, true
 }
 
-func (database) handOver(client.Instant) bool { return false }
+func (replica) handOver(client.Instant) bool { return false }
 
-func (database) postIsTaken(Role) bool { return false }
+func (replica) postIsTaken(Role) bool { return false }
 
 var machine = sync.OnceValue(rand.Text)
 

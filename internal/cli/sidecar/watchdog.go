@@ -29,7 +29,7 @@ const (
 
 // A charge is the first line of JSON on a watch's input. Orders follow.
 type charge struct {
-	Database database
+	Database replica
 	order
 	// Promoter is the id of the process whose report the watchdog has been given, and Brand is what that passes on.
 	Promoter int
@@ -148,7 +148,7 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 
 // tiePromotion has the end of the watch, or the watchdog's death, end the promotion, if there is a pids hook. To kill the database is not enough: it may be
 // restarted, and a promotion that went on would make it lead. What a success has left is spared once the watchdog's work is done.
-func (db database) tiePromotion(promoter int) (untie func(), err error) {
+func (db replica) tiePromotion(promoter int) (untie func(), err error) {
 	if db.Pids == "" {
 		return func() {}, nil
 	}
@@ -156,7 +156,7 @@ func (db database) tiePromotion(promoter int) (untie func(), err error) {
 }
 
 // armFuse has the kernel stand behind the watchdog, if there is a pids hook. Each order sets the fuse, and the last ends it.
-func (db database) armFuse(first order) (set func(order) error, end func(order), err error) {
+func (db replica) armFuse(first order) (set func(order) error, end func(order), err error) {
 	if db.Pids == "" {
 		return func(order) error { return nil }, func(order) {}, nil
 	}
@@ -234,7 +234,7 @@ func (s orders) follow(latest order, due *alarm, setFuse func(order) error) (_ o
 // the keeper's, if that has thawed, or its successor's, if it has died. That has to take over the doubt, or it might exit
 // at once. But a successor knows nothing of our promotion's processes, and waits for them before it registers. Nor would it
 // run a stop that is to be final: it only demotes.
-func (s orders) relieved(db database, p *promotion, doubtUntil client.Instant) bool {
+func (s orders) relieved(db replica, p *promotion, doubtUntil client.Instant) bool {
 	if s.dismissed.await(checkEvery) {
 		return true
 	}
@@ -243,7 +243,7 @@ func (s orders) relieved(db database, p *promotion, doubtUntil client.Instant) b
 
 // A watchdog is the other end of a watch.
 type watchdog struct {
-	db     database
+	db     replica
 	socket *net.UnixConn
 	next   func() order
 
@@ -252,7 +252,7 @@ type watchdog struct {
 
 // startWatchdog returns once the watchdog is watching, with the database tied to its fuse, and keeps it told of the lease's deadline.
 // It is given the keeper's part of the charge.
-func (db database) startWatchdog(process *watchdogProcess, node *client.Node, lease *client.Lease, p *promoter, c charge) (*watchdog, error) {
+func (db replica) startWatchdog(process *watchdogProcess, node *client.Node, lease *client.Lease, p *promoter, c charge) (*watchdog, error) {
 	socket, err := process.beginWatch(p.secondReport, p.lifeline)
 	p.lifeline.Close()
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 
 // To hold, an output that is still open looks the same as one that it has been too slow to read.
 func TestAHookHasAnsweredOnceItHasEnded(t *testing.T) {
-	db := database{host: Host{Log: slog.New(slog.DiscardHandler)}}
+	db := replica{host: Host{Log: slog.New(slog.DiscardHandler)}}
 	for hook, want := range map[string]string{"exec 2>&-; echo 7; sleep 3 &": "7\n", "true": ""} {
 		if printed, err := db.ask(t.Context(), "position", hook, patience); printed != want || err != nil {
 			t.Errorf("%q has printed %q: %v", hook, printed, err)
@@ -49,7 +49,7 @@ func TestAWatchdogOutwaitsEveryPromotionThatIsOutOfSight(t *testing.T) {
 			began := client.Now()
 			hooks := Hooks{Demote: "true", Stop: "true", PromoteTime: test.promoteTime, DemoteTime: time.Minute, StopTime: time.Minute}
 			input := asLines(charge{
-				Database: database{Hooks: hooks, Shard: name, Token: 1}, order: order{StopAt: mono.Never},
+				Database: replica{Hooks: hooks, Shard: name, Token: 1}, order: order{StopAt: mono.Never},
 				Promoter: promoter.Process.Pid, DoubtUntil: began.Add(test.earlierDoubt),
 			})
 			host := Host{Log: slog.New(slog.DiscardHandler), Command: func(Role) *exec.Cmd { return exec.Command("cat") }}

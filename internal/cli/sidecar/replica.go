@@ -24,8 +24,8 @@ const (
 	retryEvery = 200 * time.Millisecond
 )
 
-// A database is one node's replica of one shard, as its hooks reach it. The token is zero if there is no lease.
-type database struct {
+// A replica is one node's database for one shard, as its hooks or its driver reach it. The token is zero if there is no lease.
+type replica struct {
 	Hooks
 	Node, Shard string
 	Token       uint64
@@ -41,12 +41,12 @@ type database struct {
 	ousted <-chan struct{}
 }
 
-func (db database) under(token uint64) database {
+func (db replica) under(token uint64) replica {
 	db.Token = token
 	return db
 }
 
-func (db database) queueingUntil(hurry <-chan struct{}) database {
+func (db replica) queueingUntil(hurry <-chan struct{}) replica {
 	db.hurry = hurry
 	return db
 }
@@ -59,22 +59,22 @@ const (
 const markPrefix = "tenure/"
 
 // mark is the name by which any process on the machine can find those that have a role for this database.
-func (db database) mark(role Role) string {
+func (db replica) mark(role Role) string {
 	directory, _ := os.Getwd() // If there is none, there is none for our successor.
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{db.Node, db.Shard, db.Stop, directory}))
 	return fmt.Sprintf("%s%s/%x", markPrefix, role, sum[:16])
 }
 
 // watchdogMark is the mark of the process that watches all of the node's databases.
-func (db database) watchdogMark() string {
+func (db replica) watchdogMark() string {
 	db.Shard = ""
 	return db.mark(Watchdog)
 }
 
 // identity is the same for every `tenure hold` of this database until its machine is restarted, and for no other.
-func (db database) identity() string { return db.mark(keeping) + "/" + machine() }
+func (db replica) identity() string { return db.mark(keeping) + "/" + machine() }
 
-func (db database) log() *slog.Logger {
+func (db replica) log() *slog.Logger {
 	if db.Token == 0 {
 		return db.host.Log.With("shard", db.Shard)
 	}
@@ -83,7 +83,7 @@ func (db database) log() *slog.Logger {
 
 // ask returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the end of the
 // pipe, which something that the hook has left may hold. A deadline for that would also pass when it is we who have stood still.
-func (db database) ask(ctx context.Context, name, hook string, patience time.Duration) (string, error) {
+func (db replica) ask(ctx context.Context, name, hook string, patience time.Duration) (string, error) {
 	place := db.queue.enter(ctx, nil)
 	defer place()
 	ctx, cancel := withPatience(ctx, patience)
@@ -116,7 +116,7 @@ func (db database) ask(ctx context.Context, name, hook string, patience time.Dur
 
 // monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a
 // demotion, so a wrong one costs a failover and nothing else.
-func (db database) monitor(ctx context.Context, lease *client.Lease) error {
+func (db replica) monitor(ctx context.Context, lease *client.Lease) error {
 	if db.Monitor == "" {
 		<-ctx.Done()
 		return ctx.Err()
@@ -138,7 +138,7 @@ func (db database) monitor(ctx context.Context, lease *client.Lease) error {
 
 // startMonitor returns a context that ends with the hook or with the lease. kill returns once the hook has been killed,
 // which it would not be if we exited first.
-func (db database) startMonitor(lease *client.Lease) (monitored context.Context, kill func()) {
+func (db replica) startMonitor(lease *client.Lease) (monitored context.Context, kill func()) {
 	monitored, ended := context.WithCancelCause(lease.Context())
 	wanted, enough := context.WithCancel(context.Background())
 	var monitoring sync.WaitGroup
@@ -151,7 +151,7 @@ func (db database) startMonitor(lease *client.Lease) (monitored context.Context,
 
 // tellDeadlines lets the monitor hook have the kernel stop the database, should we and the watchdog both be frozen. Each
 // line is a client.Instant: after the stop hook is due, and before the lease can end. A hook need not read them.
-func (db database) tellDeadlines(hook *os.File, lease *client.Lease) {
+func (db replica) tellDeadlines(hook *os.File, lease *client.Lease) {
 	for ; ; awaitFeeding() {
 		// The clock is read first, so a pause between the two readings makes the time early, never late.
 		if _, err := fmt.Fprintln(hook, int64(client.Now().Add(lease.Remaining()-db.StopTime/2))); err != nil {
@@ -161,7 +161,7 @@ func (db database) tellDeadlines(hook *os.File, lease *client.Lease) {
 }
 
 // tryDemote runs the demote hook once. It asks for the patience only when the hook is about to begin.
-func (db database) tryDemote(patience func() time.Duration) error {
+func (db replica) tryDemote(patience func() time.Duration) error {
 	place := place(noPlace)
 	if db.hurry != nil {
 		place = db.queue.enter(context.Background(), db.hurry)
@@ -169,10 +169,10 @@ func (db database) tryDemote(patience func() time.Duration) error {
 	return db.attempt("demote", db.Demote, place, patience())
 }
 
-func (db database) demoteTime() time.Duration { return db.DemoteTime }
+func (db replica) demoteTime() time.Duration { return db.DemoteTime }
 
 // demote returns once the database does not lead.
-func (db database) demote(patience func() time.Duration) {
+func (db replica) demote(patience func() time.Duration) {
 	if err := db.tryDemote(patience); err != nil {
 		db.log().Warn("stopping the database: it was not demoted", "error", err)
 		db.stop()
@@ -180,7 +180,7 @@ func (db database) demote(patience func() time.Duration) {
 }
 
 // keepDown is demote for a database that is thought not to lead. One slow answer does not get that stopped.
-func (db database) keepDown() {
+func (db replica) keepDown() {
 	var err error
 	demote := func() { err = db.tryDemote(db.demoteTime) }
 	for range checkTries {
@@ -194,11 +194,11 @@ func (db database) keepDown() {
 
 // stop runs the stop hook until it succeeds, or the database's processes are gone. There is nothing harder to fall back on, so an attempt that is
 // only slow gets twice as long the next time.
-func (db database) stop() { db.stopTelling(func() {}, db.isGone) }
+func (db replica) stop() { db.stopTelling(func() {}, db.isGone) }
 
 // stopOrDemote is stop for a database that nobody has tried to demote. The stop hook is seldom run, so a mistake in it
 // may show only now, while the demote hook is known to work.
-func (db database) stopOrDemote(needless func() bool) {
+func (db replica) stopOrDemote(needless func() bool) {
 	var demoting sync.WaitGroup
 	defer demoting.Wait()
 	db.stopTelling(sync.OnceFunc(func() {
@@ -206,7 +206,7 @@ func (db database) stopOrDemote(needless func() bool) {
 	}), needless)
 }
 
-func (db database) stopTelling(failed func(), needless func() bool) {
+func (db replica) stopTelling(failed func(), needless func() bool) {
 	for patience := db.StopTime; ; time.Sleep(retryEvery) {
 		began := time.Now()
 		err := db.attempt("stop", db.Stop, noPlace, patience)
@@ -225,7 +225,7 @@ func (db database) stopTelling(failed func(), needless func() bool) {
 }
 
 // attempt runs the demote or stop hook, which nothing but its own lateness may interrupt.
-func (db database) attempt(name, hook string, place place, patience time.Duration) error {
+func (db replica) attempt(name, hook string, place place, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	cmd := db.shell(`/bin/sh -c "$1"; exit`) // This shell keeps the mark in its command line, even if the hook execs.
@@ -240,7 +240,7 @@ func (db database) attempt(name, hook string, place place, patience time.Duratio
 
 // shell gives the hook a session of its own, where no terminal can signal it, stop it or be asked for a password.
 // The hook ignores SIGHUP, which a service manager may send to every process for a reload.
-func (db database) shell(hook string) *exec.Cmd {
+func (db replica) shell(hook string) *exec.Cmd {
 	cmd := exec.Command("/bin/sh", "-c", "trap '' HUP; "+hook)
 	cmd.Env = append(os.Environ(), "TENURE_SHARD="+db.Shard)
 	if db.Token != 0 {
@@ -254,7 +254,7 @@ func (db database) shell(hook string) *exec.Cmd {
 // or has become another user's, may never do.
 //
 // A watch that is ousted ends here, as if its process had been killed. The keeper then finds the hook, as a stray.
-func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, place place, kill func(pid int)) error {
+func (db replica) run(ctx context.Context, name string, cmd *exec.Cmd, place place, kill func(pid int)) error {
 	defer place()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

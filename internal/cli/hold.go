@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,15 +19,17 @@ import (
 
 	"tenure/client"
 	"tenure/internal/cli/sidecar"
+	"tenure/internal/database"
+	"tenure/internal/database/drivers"
 	"tenure/internal/logqueue"
 	"tenure/internal/reaper"
 )
 
 type holdCommand struct {
 	Shards     []string      `arg:"" optional:"" name:"shard" help:"The shards that this node has a replica of."`
-	ShardsFile string        `placeholder:"FILE" help:"Has those in place of the arguments, one on a line, each with its own priority=N, max-lag=N, copies=K and members=A,B,C if it needs them. It is read again at SIGHUP."`
+	ShardsFile string        `placeholder:"FILE" help:"Has those in place of the arguments, one on a line, each with its own database=URL, priority=N, max-lag=N, copies=K and members=A,B,C if it needs them. It is read again at SIGHUP."`
 	Node       string        `required:"" placeholder:"NAME" help:"The node's name, as in its certificate."`
-	Address    string        `placeholder:"ADDR" help:"Where routers reach the database."`
+	Address    string        `placeholder:"ADDR" help:"Where routers and standbys reach the database. With no port, a driver takes the one that its own database has."`
 	Zone       string        `help:"Where it runs."`
 	Priority   int32         `help:"Among candidates at the same position, the highest wins."`
 	TTL        time.Duration `default:"10s" help:"How long a shard goes unled if this machine dies (default: ${default})."`
@@ -37,6 +40,9 @@ type holdCommand struct {
 	// else the servers, if they agree, give the id. Turn it on after a restore or a recovery. See journal/restores.md.
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
+	Database     string `placeholder:"URL" help:"Steers Redis, PostgreSQL or MariaDB with no hooks: redis://, postgres:// or mysql://. Give its password as ?password-file=FILE."`
+	HealthListen string `placeholder:"ADDR" help:"Answers GET /primary/SHARD and /replica/SHARD there, with 200 or 503."`
+
 	// One of these two is required. Without a position any replica is promoted, however far behind, and only the user can say that this is safe.
 	Position   string `placeholder:"COMMAND" help:"Prints how far the replica has got, as EPOCH OFFSET or as one number. The furthest is promoted, so one that is slow is waited for. This or --no-position is required."`
 	NoPosition bool   `help:"Any replica may be promoted, as when all share their storage."`
@@ -46,18 +52,25 @@ type holdCommand struct {
 	// MaxLag gains a bound on the writes that a failover loses. It is off because the shard may then stay unled, and only whoever knows the
 	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
 	MaxLag  *uint64 `placeholder:"N" help:"Promote no replica whose --position is more than this behind the last one known. --position is then also run each second while leading."`
-	Promote string  `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
+	Promote string  `placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
+	// PromoteRestarts gains a database that has epochs, and can be promoted only by a restart. It is off because hold cannot tell that from a
+	// crash that loses writes. Turn it on if the hook checks the offset before it stores the token. See journal/restart-in-a-promotion.md.
+	PromoteRestarts bool   `help:"--promote restarts the database, and then fails unless that still has $$TENURE_OFFERED_OFFSET."`
+	Follow          string `placeholder:"COMMAND" help:"Points a standby at $$TENURE_HOLDER_ADDRESS. It exits with 65 if the standby needs a rebuild."`
+	// Rebuild gains a standby that comes back with no operator; there is nothing to measure. It is off because it destroys data that may be
+	// the only copy of some writes. Turn it on if those are not wanted. See journal/hold-follows.md.
+	Rebuild string `placeholder:"COMMAND" help:"Replaces the data of a standby that cannot follow with that of $$TENURE_HOLDER_ADDRESS."`
 	// Check gains a failover from a database that runs and cannot lead: PostgreSQL's commits resumed after 11 to 15 s, with a ttl of 2 s.
 	// Turn it on if the database can be asked. See journal/bug-pg-primary-cannot-commit.md.
 	Check string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
 	// Monitor gains a failover that waits for no three checks: commits resumed 0.19 s after a postmaster was killed. Turn it on if a command
 	// can wait for the database's death. See journal/postgres.md.
 	Monitor string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
-	Demote  string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. It is run without the lease too, so it must leave a follower alone."`
+	Demote  string `placeholder:"COMMAND" help:"Succeeds once the database does not lead. It is run without the lease too, so it must leave a follower alone."`
 	// WatchStandbys gains the undoing of a standby's promotion by hand, for up to ten more hooks a second. It is off because a standby at
 	// rest should cost nothing. Turn it on if anything but hold can promote the database. See journal/one-hold-for-a-machine.md.
 	WatchStandbys bool   `help:"Run --demote again and again on every standby, and not only on those that have led. That undoes a promotion by hand."`
-	Stop          string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
+	Stop          string `placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
 	// One of these two is required. No hook runs once hold and its watchdog have both died or frozen, so either the kernel kills the
 	// database, or the database is harmless without a live token. See journal/bug-hold-and-watchdog-gone.md.
@@ -66,10 +79,10 @@ type holdCommand struct {
 	// database can promise it, and a false promise makes two primaries. Turn it on if replicas or storage refuse a stale token.
 	Fenced bool `help:"The database checks $$TENURE_TOKEN itself, so a leader that nothing is left to stop does no harm. This or --pids is required."`
 
-	PromoteTime time.Duration `default:"1m" help:"The longest that --promote takes (default: ${default})."`
-	CheckTime   time.Duration `default:"10s" help:"The longest that --check or --pids takes, or --position on a leader. A leader that passes no check for this long gives the shard up (default: ${default})."`
-	DemoteTime  time.Duration `default:"2s" help:"The longest that --demote takes (default: ${default})."`
-	StopTime    time.Duration `default:"1s" help:"The longest that --stop takes (default: ${default})."`
+	PromoteTime time.Duration  `default:"1m" help:"The longest that --promote takes (default: ${default})."`
+	CheckTime   *time.Duration `placeholder:"DURATION" help:"The longest that --check, --pids or --follow takes, or --position on a leader. A leader that passes no check for this long gives the shard up (default: 10s, or with a driver 3/5 of the ttl)."`
+	DemoteTime  *time.Duration `placeholder:"DURATION" help:"The longest that --demote takes (default: 2s, or with a driver 1/4 of the ttl)."`
+	StopTime    *time.Duration `placeholder:"DURATION" help:"The longest that --stop takes (default: 1s, or with a driver 1/10 of the ttl)."`
 	// StopIsFinal spares the wait for --promote-time after a promotion that was cut short, which left PostgreSQL with no primary for a
 	// minute. It is off because it is a promise that only the hooks' author can make, and a false one makes two primaries. Turn it on if hold
 	// may kill all that --promote starts, and --stop cancels whatever was handed on. See journal/bug-pause-in-promotion.md.
@@ -82,20 +95,55 @@ func (c *holdCommand) Validate(parsed *kong.Context) error {
 			return fmt.Errorf("%q would be a shard with a comma in its name; put only spaces between shards", shard)
 		}
 	}
-	switch {
+	switch h := c.hooks(); {
 	case len(c.Shards) == 0 && c.ShardsFile == "":
 		return errors.New("name the shards that this node has a replica of, or give --shards-file")
 	case len(c.Shards) > 0 && c.ShardsFile != "":
 		return fmt.Errorf("%s is named beside --shards-file; put every shard in the file", c.Shards[0])
+	case c.Database != "" && len(c.Shards) != 1:
+		return errors.New("--database is for one shard; for several, give each its own database=URL in a --shards-file")
+	case drivers.HasPassword(c.Database) && wasTyped(parsed, "database"):
+		return errors.New("anybody can read a password on the command line; end the URL with ?password-file=FILE instead")
+	case min(h.PromoteTime, h.CheckTime, h.DemoteTime, h.StopTime) < sidecar.MinHookTime:
+		return fmt.Errorf("--promote-time, --check-time, --demote-time and --stop-time must each be at least %v", sidecar.MinHookTime)
+	case h.DemoteTime+h.StopTime > c.TTL/2:
+		return fmt.Errorf("--demote-time and --stop-time take more than half of the ttl, and leave too little for renewing; give --ttl=%v",
+			2*(h.DemoteTime+h.StopTime))
+	case !h.Driven:
+		return c.validateHooks(parsed)
+	case c.Position+c.Promote+c.Follow+c.Check+c.Monitor+c.Demote+c.Stop+c.Pids != "":
+		return errors.New("give either a database's URL, and no hook but --rebuild, or else --promote, --demote and --stop")
+	case runtime.GOOS != "linux":
+		return errors.New("a driver needs Linux")
+	}
+	return nil
+}
+
+// hooks fits a driver's times to the ttl, so that a database that hangs is replaced about as soon as one whose machine dies.
+func (c *holdCommand) hooks() sidecar.Hooks {
+	h := sidecar.Hooks{
+		Driven:   c.Database != "" || c.ShardsFile != "" && c.Promote == "",
+		Position: c.Position, Ordered: c.Ordered, Promote: c.Promote, PromoteRestarts: c.PromoteRestarts, Follow: c.Follow, Rebuild: c.Rebuild,
+		Check: c.Check, Monitor: c.Monitor, Pids: c.Pids, Demote: c.Demote, Stop: c.Stop, StopIsFinal: c.StopIsFinal,
+		PromoteTime: c.PromoteTime, CheckTime: 10 * time.Second, DemoteTime: 2 * time.Second, StopTime: time.Second,
+	}
+	if h.Driven {
+		h.CheckTime, h.DemoteTime, h.StopTime = c.TTL*3/5, c.TTL/4, max(c.TTL/10, sidecar.MinHookTime)
+	}
+	h.CheckTime = *cmp.Or(c.CheckTime, &h.CheckTime)
+	h.DemoteTime = *cmp.Or(c.DemoteTime, &h.DemoteTime)
+	h.StopTime = *cmp.Or(c.StopTime, &h.StopTime)
+	return h
+}
+
+func (c *holdCommand) validateHooks(parsed *kong.Context) error {
+	switch {
+	case c.Promote == "" || c.Demote == "" || c.Stop == "":
+		return errors.New("give --database, or else --promote, --demote and --stop, which cannot be empty")
 	case c.Ordered && c.Position == "":
 		return errors.New("--ordered needs --position, whose number it describes")
-	case min(c.PromoteTime, c.CheckTime, c.DemoteTime, c.StopTime) < sidecar.MinHookTime:
-		return fmt.Errorf("--promote-time, --check-time, --demote-time and --stop-time must each be at least %v", sidecar.MinHookTime)
-	case c.DemoteTime+c.StopTime > c.TTL/2:
-		return fmt.Errorf("--demote-time and --stop-time take more than half of the ttl, and leave too little for renewing; give --ttl=%v",
-			2*(c.DemoteTime+c.StopTime))
-	case c.Promote == "" || c.Demote == "" || c.Stop == "":
-		return errors.New("--promote, --demote and --stop cannot be empty")
+	case c.Rebuild != "" && c.Follow == "":
+		return errors.New("--rebuild needs --follow, which says when to run it")
 	case strings.TrimSpace(c.Pids) == "" && !c.Fenced:
 		return errors.New("nothing would stop the database if tenure hold and its watchdog both died. " +
 			"Give --pids COMMAND, which prints the ids of its processes for the kernel to kill, " +
@@ -131,9 +179,10 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	p.reloadAtSIGHUP(ctx, host.Log, shards.reload)
 	o := sidecar.Options{
 		Host: host, Shards: shards.get, Changed: shards.changed, WatchStandbys: c.WatchStandbys,
-		Hooks: sidecar.Hooks{
-			Position: c.Position, Ordered: c.Ordered, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Pids: c.Pids, Demote: c.Demote, Stop: c.Stop,
-			PromoteTime: c.PromoteTime, CheckTime: c.CheckTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime, StopIsFinal: c.StopIsFinal,
+		Hooks: c.hooks(), HealthAddress: c.HealthListen,
+		Open: func(shard sidecar.Shard) database.Database {
+			db, _ := c.open(shard, host.Log) // It was tried when the shard was read.
+			return db
 		},
 		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
 		Cluster: func() (client.Cluster, error) {

@@ -17,6 +17,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/sidecar"
+	"tenure/internal/database"
+	"tenure/internal/database/drivers"
 	"tenure/internal/mailbox"
 )
 
@@ -42,6 +44,11 @@ func (l *shardList) load() error {
 			l.log.Warn("this is one shard, with a comma in its name; put spaces between several", "shard", name)
 		}
 		shards = append(shards, c.shard(name))
+	}
+	if c.Database != "" {
+		if err := c.setDatabase(&shards[0], c.Database); err != nil {
+			return fmt.Errorf("--database: %w", err)
+		}
 	}
 	l.shards.Store(&shards)
 	return nil
@@ -78,6 +85,22 @@ func (c *holdCommand) shard(name string) sidecar.Shard {
 	return sidecar.Shard{Candidacy: client.Candidacy{Shard: name, Priority: c.Priority, MaxLag: c.MaxLag}}
 }
 
+func (c *holdCommand) setDatabase(shard *sidecar.Shard, text string) (err error) {
+	if shard.Database, err = drivers.ParseURL(text); err != nil {
+		return err
+	}
+	db, err := c.open(*shard, slog.New(slog.DiscardHandler))
+	if err == nil {
+		db.Close()
+	}
+	return err
+}
+
+func (c *holdCommand) open(shard sidecar.Shard, log *slog.Logger) (database.Database, error) {
+	own := *shard.Database // The driver may change it.
+	return drivers.Open(database.Config{URL: &own, Node: c.Node, Shard: shard.Shard, Log: log.With("shard", shard.Shard)})
+}
+
 // parseShards refuses a file with no shard, since that is what a reader finds while many editors are saving one.
 func (c *holdCommand) parseShards(file io.Reader) (shards []sidecar.Shard, _ error) {
 	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
@@ -97,6 +120,12 @@ func (c *holdCommand) parseShards(file io.Reader) (shards []sidecar.Shard, _ err
 		if first := lineOf[words[0]]; first != 0 {
 			err = fmt.Errorf("%s is on line %d too", words[0], first)
 		}
+		if db := shard.Database; db != nil && err == nil {
+			if first := lineOf[db.Redacted()]; first != 0 { // Each shard would promote and demote it without regard to the other.
+				err = fmt.Errorf("its database is on line %d too; each shard needs one of its own", first)
+			}
+			lineOf[db.Redacted()] = i + 1
+		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
@@ -111,6 +140,9 @@ func (c *holdCommand) parseShards(file io.Reader) (shards []sidecar.Shard, _ err
 
 func (c *holdCommand) parseShard(name string, settings []string) (sidecar.Shard, error) {
 	shard := c.shard(name)
+	if strings.Contains(name, "://") {
+		return shard, errors.New("begin the line with the shard's name, and then give database=URL")
+	}
 	if refusal := pb.ValidName("shard", name); refusal != nil {
 		return shard, errors.New(refusal.Message)
 	}
@@ -126,12 +158,17 @@ func (c *holdCommand) parseShard(name string, settings []string) (sidecar.Shard,
 			return shard, fmt.Errorf("%s is given twice", key)
 		}
 		seen[key] = true
-		if err := setOn(&shard, key, value); err != nil {
+		if err := c.setOn(&shard, key, value); err != nil {
+			if seen["database"] || strings.ContainsAny(setting, "@/") { // It may be a password, or a part of one.
+				return shard, fmt.Errorf("setting %d: %w", len(seen), err)
+			}
 			return shard, fmt.Errorf("%q: %w", setting, err)
 		}
 	}
-	switch q := shard.Quorum; {
-	case c.Position == "" && (shard.MaxLag != nil || seen["copies"]):
+	switch q, driven := shard.Quorum, c.hooks().Driven; {
+	case driven != seen["database"]:
+		return shard, errors.New("give either database=URL on every line, or else --promote, --demote and --stop")
+	case c.Position == "" && !driven && (shard.MaxLag != nil || seen["copies"]):
 		return shard, errors.New("max-lag and copies need --position")
 	case seen["copies"] != seen["members"]:
 		return shard, errors.New("a quorum needs both copies=K and members=A,B,C")
@@ -144,9 +181,11 @@ func (c *holdCommand) parseShard(name string, settings []string) (sidecar.Shard,
 	return shard, nil
 }
 
-func setOn(shard *sidecar.Shard, key, value string) (err error) {
+func (c *holdCommand) setOn(shard *sidecar.Shard, key, value string) (err error) {
 	var number int64
 	switch key {
+	case "database":
+		return c.setDatabase(shard, value)
 	case "priority":
 		number, err = strconv.ParseInt(value, 10, 32)
 		shard.Priority = int32(number)
@@ -159,9 +198,9 @@ func setOn(shard *sidecar.Shard, key, value string) (err error) {
 	case "members":
 		shard.Quorum.Members = strings.Split(value, ",")
 	case "address":
-		return errors.New("a node has one address for all of its shards; give it as --address")
+		return errors.New("a node has one address for all of its shards; give it as --address, with no port, and have all of a shard's replicas listen on the same one")
 	default:
-		return errors.New("a line has one shard, and then any of priority=N, max-lag=N, copies=K and members=A,B,C, with no spaces inside them")
+		return errors.New("a line has one shard, and then any of database=URL, priority=N, max-lag=N, copies=K and members=A,B,C, with no spaces inside them")
 	}
 	if err != nil {
 		return fmt.Errorf("%s must be a whole number in its range, as in %[1]s=2", key)

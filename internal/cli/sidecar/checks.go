@@ -3,8 +3,9 @@ package sidecar
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
+
+	"tenure/internal/database"
 )
 
 var errLate = errors.New("it has not ended within --check-time")
@@ -12,27 +13,24 @@ var errLate = errors.New("it has not ended within --check-time")
 // withPatience is context.WithTimeout, except that it hardly counts the time for which this process has stood still.
 func withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for left := patience; left > 0 && pause(ctx, min(left, checkEvery)) == nil; {
-			left -= checkEvery
+	var count func(left time.Duration)
+	count = func(left time.Duration) {
+		if left <= 0 {
+			cancel(errLate)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(min(left, checkEvery), func() { count(left - checkEvery) })
 		}
-		cancel(errLate)
-	}()
+	}
+	count(patience)
 	return ctx, func() { cancel(nil) }
 }
 
 // check runs the pids and check hooks of a database that leads.
 func (db replica) check(ctx context.Context) error {
-	if err := db.findPids(ctx); err != nil || db.Check == "" {
+	if err := db.refreshPids(ctx); err != nil || db.Check == "" && !db.Driven {
 		return err
 	}
-	place := db.queue.enter(ctx, nil)
-	ctx, cancel := withPatience(ctx, db.CheckTime)
-	defer cancel()
-	if err := db.run(ctx, "check", db.shell(db.Check), place, killHook); err != nil {
-		return fmt.Errorf("the check hook: %w", err)
-	}
-	return nil
+	return db.blame("check", db.ask(ctx, db.CheckTime, func(ctx context.Context, d database.Database) error { return d.Check(ctx) }))
 }
 
 // keepChecking returns when ctx ends, when checkTries checks have failed in a row, or when one is late and no other has passed since it began.

@@ -1,5 +1,5 @@
 // Package sidecar keeps leases for a database that knows nothing of Tenure, and steers it by running
-// shell commands.
+// shell commands (hooks.go) or through a driver. What it does between leases is decided in standby.go.
 //
 // A lease that is not renewed in time is given up like this:
 //
@@ -23,16 +23,20 @@
 // If we are killed, the watchdog renews the lease until the second rule lets it release. If we and the
 // watchdog are both frozen or killed, nothing is left to run a hook. The kernel then kills the processes that the Pids hook
 // has named (fuse_linux.go), so nothing is promoted until it has named some (pids.go). A database without that hook must check tokens itself.
+//
+// A driver needs less of this. It starts no process that could outlast it, and its Stop is to kill the database, which is final.
 package sidecar
 
 import (
 	"log/slog"
+	"net/url"
 	"os"
 	"os/exec"
 	"syscall"
 	"time"
 
 	"tenure/client"
+	"tenure/internal/database"
 )
 
 // Hooks are shell commands. Each has TENURE_SHARD in its environment, and TENURE_TOKEN if it is run
@@ -41,6 +45,8 @@ import (
 // The optional ones and StopIsFinal are off by default. Their flags, in internal/cli/hold.go, say what each gains, why it is off and when
 // to turn it on, and name its journal entry.
 type Hooks struct {
+	// Driven says that each shard has a driver, in place of every hook but Rebuild.
+	Driven bool
 	// Position prints how far the replica has got, as an epoch and an offset or as one number. Optional.
 	Position string
 	// Ordered says that a single number never forks.
@@ -48,6 +54,12 @@ type Hooks struct {
 	// Promote makes the database lead. It may be run again with the same token, after a Demote. What it
 	// leaves running is killed unless it succeeds.
 	Promote string
+	// PromoteRestarts says that Promote restarts the database, and checks for itself that this has lost no write.
+	PromoteRestarts bool
+	// Follow points a standby at the holder. Optional.
+	Follow string
+	// Rebuild replaces the data of a standby that cannot follow. Optional.
+	Rebuild string
 	// Check succeeds while the database leads, and is fit to go on. Optional.
 	Check string
 	// Monitor runs for as long as the database does. Its end gives the shard up at once. Optional.
@@ -68,6 +80,10 @@ type Hooks struct {
 	// began once it had ended.
 	StopIsFinal bool
 }
+
+func (h Hooks) hasPosition() bool { return h.Driven || h.Position != "" }
+func (h Hooks) hasPids() bool     { return h.Driven || h.Pids != "" }
+func (h Hooks) follows() bool     { return h.Driven || h.Follow != "" }
 
 // A Role is a job that is given a process of its own, so that it gets done whatever becomes of ours.
 type Role string
@@ -100,6 +116,8 @@ type Shard struct {
 	client.Candidacy
 	// Quorum, unless it is zero, is told to the cluster whenever this node leads the shard.
 	Quorum client.Quorum
+	// Database is what its driver is opened with, if the hooks are Driven.
+	Database *url.URL
 }
 
 // Options say what to hold, and how.
@@ -113,6 +131,10 @@ type Options struct {
 	// Shards is called at the start, and whenever Changed is ready. That is nil if they never change.
 	Shards  func() []Shard
 	Changed <-chan struct{}
+	// Open returns a shard's driver.
+	Open func(Shard) database.Database
+	// HealthAddress, if it is set, is where proxies ask which databases lead.
+	HealthAddress string
 	// WatchStandbys has even a database that has not led demoted from time to time.
 	WatchStandbys bool
 }

@@ -24,14 +24,17 @@ type keeper struct {
 	wished            atomic.Pointer[Shard]
 	restand, requorum mailbox.Bell
 
-	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
-	busy    atomic.Bool
+	// serving is set while the database leads. Under a lease it has a position to give only then.
 	serving atomic.Pointer[reign]
 	// ledUnder is the last token under which the database has led. It is used with the turn.
 	ledUnder uint64
 	// offered is the last position that it gave as a standby.
 	offered  atomic.Pointer[client.Position]
 	instance instances
+	// shortfall is that of the last promotion which had one.
+	shortfall   atomic.Pointer[shortfall]
+	closeDriver func()
+	tending
 
 	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.
 	alone atomic.Bool
@@ -59,6 +62,28 @@ func (k *keeper) wish() Shard   { return *k.wished.Load() }
 func (k *keeper) takeTurn()     { k.turn <- struct{}{} }
 func (k *keeper) endTurn()      { <-k.turn }
 func (k *keeper) inDoubt() bool { return k.doubtUntil.Load() != 0 }
+
+func (k *keeper) tryTurn() bool {
+	select {
+	case k.turn <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// takeTurnUnless takes whoever has the turn out of the queue.
+func (k *keeper) takeTurnUnless(ended <-chan struct{}) bool {
+	for {
+		select {
+		case k.turn <- struct{}{}:
+			return true
+		case k.hurry <- struct{}{}:
+		case <-ended:
+			return false
+		}
+	}
+}
 
 func (k *keeper) doubt(until client.Instant) {
 	k.doubtUntil.Store(max(k.doubtUntil.Load(), int64(until)))
@@ -103,8 +128,13 @@ func (k *keeper) demoteFirst(tried func()) {
 	deadline := sync.OnceValue(func() client.Instant { return client.Now().Add(max(db.DemoteTime, db.CheckTime)) })
 	left := func() time.Duration { return deadline().Sub(client.Now()) }
 	err := db.tryDemote(left)
-	_ = db.findPids(k.life) // If it fails, followInstances says so.
-	tried()                 // If it has failed, this shard is declined, and the others need not wait.
+	k.examineFirst()
+	tried() // If it has failed, this shard is declined, and the others need not wait.
+	// A driver's database is killed with the hold that has promoted it. So this one has not led, and the fault may only be a wrong password.
+	if err != nil && db.Driven {
+		db.log().Warn("the shard is declined until the database can be demoted", "error", err)
+		return
+	}
 	for err != nil && pause(k.life, checkEvery) == nil && left() > 0 {
 		err = db.tryDemote(left)
 	}
@@ -172,6 +202,9 @@ func (k *keeper) resolveDoubt(canWait func() bool) {
 
 // notePromotion has the database demoted from time to time from now on, in case something that we cannot see promotes it.
 func (k *keeper) notePromotion() {
+	if k.db.Driven { // Its promotions are never out of sight.
+		return
+	}
 	k.promotedAt.Store(int64(client.Now()))
 	k.stirred.Ring()
 }
@@ -235,6 +268,8 @@ var (
 	errWatchdog  = errors.New("the watchdog has ended, or is stopping the database")
 	errStray     = errors.New("an abandoned demotion has stirred, and may have taken effect")
 	errBusy      = errors.New("the demote or stop hook is late")
+	errDied      = errors.New("the database's process has ended")
+	errRestarted = errors.New("the database has restarted since it gave its position")
 	errMonitor   = errors.New("the monitor hook has ended")
 	errUnbounded = errors.New("--max-lag cannot be kept, since the position hook keeps failing while the database leads")
 )
@@ -247,7 +282,7 @@ func (f failedPromotion) Unwrap() error { return f.error }
 // lead sees one lease through. It does not return, or release, while a promotion of ours may be in effect.
 func (k *keeper) lead(lease *client.Lease) {
 	r := &reign{keeper: k, db: k.db.under(lease.Token()), lease: lease}
-	k.busy.Store(true)
+	k.note((*standby).granted)
 	why, led := errBusy, false
 	if k.awaitTurn() {
 		k.tryDemoteAfter(k.db.CheckTime) // An operator's move may have come with no reading.
@@ -267,7 +302,7 @@ func (k *keeper) lead(lease *client.Lease) {
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
 	release := !lapsed && !k.inDoubt() // A lease that has only lapsed may resume, and be promoted again.
 	r.db.log().Info("not leading", "because", why)
-	k.busy.Store(false)
+	k.note((*standby).released)
 	if release {
 		reason := releaseReason(why)
 		if r.died {
@@ -285,7 +320,7 @@ func releaseReason(why error) (reason client.ReleaseReason) {
 	switch {
 	case errors.Is(why, errYield), errors.Is(why, errLeaving):
 		return client.Planned
-	case errors.Is(why, errMonitor):
+	case errors.Is(why, errMonitor), errors.Is(why, errDied):
 		return client.ReplicaDown
 	case errors.As(why, new(failedPromotion)):
 		return client.NeverLed

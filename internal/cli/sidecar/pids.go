@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
+
+	"tenure/internal/database"
 )
 
 // Each process takes two of the watchdog's descriptors.
@@ -22,19 +25,16 @@ var errNamesNone = errors.New("it must name a process, and names 0")
 
 var errOnlyBystanders = errors.New("it names only tenure hold itself, or what has started that")
 
-// pids runs the pids hook, if there is one. It then returns at least one process, and only those that a fuse can kill.
+// pids runs the pids hook, if there is one. That gives at least one process, and only those that a fuse can kill. A driver's have yet to be checked.
 func (db replica) pids(ctx context.Context) (pids []int, err error) {
-	if db.Pids == "" {
+	if !db.hasPids() {
 		return nil, nil
 	}
-	printed, err := db.ask(ctx, "pids", db.Pids, db.CheckTime)
-	if err == nil {
-		pids, err = db.sift(printed)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the pids hook: %w", err)
-	}
-	return pids, nil
+	err = db.ask(ctx, db.CheckTime, func(ctx context.Context, d database.Database) (err error) {
+		pids, err = d.Processes(ctx)
+		return err
+	})
+	return pids, db.blame("pids", err)
 }
 
 // sift finds the database's processes in what the pids hook has printed.
@@ -60,21 +60,69 @@ func (db replica) sift(printed string) ([]int, error) {
 func (db replica) running(pids []int) ([]int, error) {
 	alive, err := running(pids)
 	lacksHook := func(pid int) bool { return !strings.Contains(readProc(strconv.Itoa(pid), "cmdline"), db.Pids) }
-	if err == nil && !slices.ContainsFunc(alive, lacksHook) {
+	if err == nil && !db.Driven && !slices.ContainsFunc(alive, lacksHook) {
 		return nil, errOnlyBystanders
 	}
 	return alive, err
 }
 
-// named has the processes that the pids hook last named.
-type named struct{ pids atomic.Pointer[[]int] }
+// named has the processes that the pids hook last named, oldest first.
+type named struct{ all atomic.Pointer[[]instance] }
 
-func (n *named) set(pids []int) { n.pids.Store(&pids) }
-func (n *named) get() []int     { return *cmp.Or(n.pids.Load(), new([]int)) }
+func (n *named) set(pids []int) {
+	var all []instance
+	for _, pid := range pids {
+		all = append(all, cmp.Or(instanceOf(pid), instance{pid: pid, began: math.MaxUint64})) // One that has ended comes last, and never runs.
+	}
+	slices.SortFunc(all, func(a, b instance) int { return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.pid, b.pid)) })
+	n.all.Store(&all)
+}
+
+func (n *named) instances() []instance { return *cmp.Or(n.all.Load(), new([]instance)) }
+
+// get returns their ids, in order.
+func (n *named) get() (pids []int) {
+	for _, i := range n.instances() {
+		pids = append(pids, i.pid)
+	}
+	slices.Sort(pids)
+	return pids
+}
+
+// oldest may have ended since it was named.
+func (n *named) oldest() instance { return cmp.Or(n.instances()...) }
+
+// kill returns nil once they have all ended.
+func (n *named) kill(ctx context.Context) error {
+	all := n.instances()
+	if len(all) == 0 {
+		return errNamesNone
+	}
+	for _, i := range all {
+		if i.runs() {
+			_ = syscall.Kill(i.pid, syscall.SIGKILL) // It may have just ended.
+		}
+	}
+	for _, i := range all {
+		i.awaitEnd(ctx)
+	}
+	return ctx.Err()
+}
 
 // findPids runs the pids hook, if there is one. If that fails, the database could not be killed, and the last answer stands.
-func (db replica) findPids(ctx context.Context) error {
+func (db replica) findPids(ctx context.Context) error { return db.updatePids(ctx, nil) }
+
+// refreshPids is findPids for a database that leads. A driver's is monitored, so /proc need not be read while it names the same.
+func (db replica) refreshPids(ctx context.Context) error { return db.updatePids(ctx, db.named.get()) }
+
+func (db replica) updatePids(ctx context.Context, trusted []int) error {
 	pids, err := db.pids(ctx)
+	if err == nil && db.Driven {
+		if len(trusted) > 0 && slices.Equal(slices.Sorted(slices.Values(pids)), trusted) {
+			return nil
+		}
+		pids, err = running(pids)
+	}
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -84,13 +132,11 @@ func (db replica) findPids(ctx context.Context) error {
 
 // checkFuse fails if every process that the fuse would kill has ended. A database that has been started again since is not tied to it.
 func (db replica) checkFuse() error {
-	if db.Pids == "" {
+	if !db.hasPids() {
 		return nil
 	}
-	if _, err := db.running(db.named.get()); err != nil {
-		return fmt.Errorf("the pids hook: %w", err)
-	}
-	return nil
+	_, err := db.running(db.named.get())
+	return db.blame("pids", err)
 }
 
 // keepFindingPids is for the time of a promotion, which may restart the database long before it ends.
@@ -102,7 +148,7 @@ func (db replica) keepFindingPids(ctx context.Context) (enough func()) {
 // must find no others. It may fail, as when the pid file has gone with its volume. But one that has never worked proves nothing.
 func (db replica) isGone() bool {
 	last := db.named.get()
-	if _, err := running(last); len(last) == 0 || !errors.Is(err, errNoProcess) {
+	if _, err := running(last); db.Driven || len(last) == 0 || !errors.Is(err, errNoProcess) {
 		return false
 	}
 	db.queue = nil // A lease may be running out.

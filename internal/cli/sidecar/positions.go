@@ -1,49 +1,28 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
-	"strconv"
 	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/database"
 )
 
-// printedPosition matches one number or two, as psql, mysql and redis-cli print them.
-var printedPosition = regexp.MustCompile(`^\x{FEFF}?\s*(?:(\d+)(?:\s*\|\s*|\s+))?(\d+)\s*$`)
-
-func parsePosition(printed string) (position client.Position, err error) {
-	numbers := printedPosition.FindStringSubmatch(printed)
-	if numbers == nil {
-		return position, fmt.Errorf("it must print EPOCH OFFSET, or one number, in decimal and with nothing else, and has printed %.60q", printed)
-	}
-	position.Bare = numbers[1] == ""
-	if position.Offset, err = strconv.ParseUint(numbers[2], 10, 64); err == nil && !position.Bare {
-		position.Epoch, err = strconv.ParseUint(numbers[1], 10, 64)
-	}
-	if err != nil {
-		return client.Position{}, fmt.Errorf("it has printed %.60q, and no number can be above %d", printed, uint64(math.MaxUint64))
-	}
-	return position, nil
-}
-
 func (db replica) askPosition(ctx context.Context, patience time.Duration) (position client.Position, err error) {
-	if db.Position == "" {
+	if !db.hasPosition() {
 		return client.Position{Bare: true}, nil
 	}
-	printed, err := db.ask(ctx, "position", db.Position, patience)
-	if err == nil {
-		position, err = parsePosition(printed)
-	}
-	if err != nil {
-		return position, fmt.Errorf("the position hook failed: %w", err)
-	}
-	return position, nil
+	err = db.ask(ctx, patience, func(ctx context.Context, d database.Database) (err error) {
+		position, err = d.Position(ctx, db.Token == 0 && client.ForVacancy(ctx))
+		return err
+	})
+	return position, db.blame("position", err)
 }
 
 // read fails for a database that would not be promoted for want of a process to kill, so that another is chosen at once.
@@ -66,7 +45,7 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 		return position, client.ErrReplicaDown // It has taken no writes that a shard should wait for, or has died.
 	case r != nil:
 		position, err = r.position(ctx)
-	case k.busy.Load():
+	case k.recall().leased:
 		return position, errors.New("the database is being promoted or demoted")
 	default:
 		if position, err = k.standbysPosition(ctx); err != nil {
@@ -76,7 +55,7 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 			position, err = k.db.askPosition(ctx, math.MaxInt64)
 		}
 	}
-	if err == nil && k.db.Position == "" {
+	if err == nil && !k.db.hasPosition() {
 		return position, client.ErrNoPosition
 	}
 	return position, err
@@ -85,19 +64,38 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 // standbysPosition also tries the demote hook, which nothing else runs on a standby at rest. A database that could not be
 // demoted must not be chosen.
 func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) {
+	vacant := client.ForVacancy(ctx)
+	if vacant {
+		k.note((*standby).forgetHolder)
+	}
+	if k.recall().rebuilding {
+		return client.Position{}, errRebuilding
+	}
 	var trying sync.WaitGroup
 	defer trying.Wait()
-	select {
-	case k.turn <- struct{}{}:
+	switch {
+	case vacant && k.db.follows(): // The turn keeps it from following while it is read.
+		if !k.takeTurnUnless(ctx.Done()) {
+			return client.Position{}, context.Cause(ctx)
+		}
+		defer k.endTurn()
+		k.tryDemoteAfter(checkEvery)
+	case !k.db.Driven && k.tryTurn(): // Otherwise a demotion is under way.
 		trying.Go(func() {
 			defer k.endTurn()
 			k.tryDemoteAfter(checkEvery)
 		})
-	default: // A demotion is under way.
 	}
 	for {
 		known := k.instance.known()
 		position, err := k.db.read(ctx, math.MaxInt64) // The client gives up on a hook that hangs.
+		if err == nil && k.recall().trouble != nil {
+			err = k.verify(ctx)
+		}
+		err = cmp.Or(err, k.checkWhole(position))
+		if !errors.Is(err, context.Canceled) {
+			k.note(func(s *standby) { s.examined(client.Now(), err) })
+		}
 		if err == nil {
 			err = k.noteInstance(ctx)
 		}
@@ -111,6 +109,21 @@ func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) 
 		}
 		return position, err
 	}
+}
+
+// A shortfall is a promotion in which the database restarted, and so may have stored the token in a history that lacks its last writes.
+type shortfall struct {
+	token   uint64
+	offered client.Position
+}
+
+// checkWhole fails for a database that did. Its epoch would outrank the replicas that have those writes.
+func (k *keeper) checkWhole(position client.Position) error {
+	if s := k.shortfall.Load(); s != nil && position.Epoch == s.token && position.Offset < s.offered.Offset {
+		return fmt.Errorf("%w: it restarted in its promotion, and has the offset %d where it offered %d; rebuild it, "+
+			"or restart tenure hold to accept the loss", database.ErrBehind, position.Offset, s.offered.Offset)
+	}
+	return nil
 }
 
 // position is that of a database that leads.
@@ -139,6 +152,10 @@ func (r *reign) measure(ctx context.Context) (client.Position, error) {
 	defer context.AfterFunc(r.served, cancel)() // A hook that has hung would keep the cluster from hearing that the database leads no more.
 	position, err := r.db.askPosition(ctx, r.db.CheckTime)
 	if err != nil {
+		return position, err
+	}
+	if err := r.keeper.checkWhole(position); err != nil {
+		r.end(failedPromotion{err})
 		return position, err
 	}
 	r.firstPosition.CompareAndSwap(nil, &position)
@@ -172,7 +189,10 @@ func (r *reign) breaksBound(ctx context.Context) bool {
 // tellPosition comes before a planned demotion, after which the database may give no position for long. The cluster then
 // knows at least which replicas are behind. The database still takes writes, so this is not its last position.
 func (r *reign) tellPosition(ctx context.Context) {
-	position, err := r.db.askPosition(ctx, settleTime)
+	if r.hasQuorum.Load() { // That keeps every confirmed write, so nothing would be gained by waiting for a hook that may hang.
+		return
+	}
+	position, err := r.db.askPosition(ctx, min(settleTime, r.db.CheckTime))
 	if err != nil || position.Offset == 0 {
 		return
 	}

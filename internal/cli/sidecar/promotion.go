@@ -14,6 +14,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/core/mono"
+	"tenure/internal/database"
 )
 
 // killEvery is how often the promoter looks for processes that were born while it was killing their parents.
@@ -96,13 +97,14 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 const watchdogsDeath = syscall.SIGUSR1
 
 func begin(ctx context.Context, input io.Reader) (db replica, hook int, err error) {
-	if db, err = awaitOrder(ctx, input); err != nil {
+	order, err := awaitOrder(ctx, input)
+	if db = order.replica; err != nil {
 		return db, 0, err
 	}
 	if err := adoptOrphans(); err != nil {
 		return db, 0, fmt.Errorf("become a subreaper: %w", err)
 	}
-	cmd := db.shell(db.Promote)
+	cmd := db.shell(db.Promote, order.Env...)
 	cmd.Stdout = os.Stderr
 	cmd.Stderr = os.Stderr
 	if err := cmd.Start(); err != nil {
@@ -111,16 +113,22 @@ func begin(ctx context.Context, input io.Reader) (db replica, hook int, err erro
 	return db, cmd.Process.Pid, nil
 }
 
+// A promoteOrder is the promoter's input.
+type promoteOrder struct {
+	replica
+	Env []string
+}
+
 // awaitOrder ends with ctx. A frozen keeper gives no order, and its watchdog renews the lease until we have gone.
-func awaitOrder(ctx context.Context, input io.Reader) (replica, error) {
-	var db replica
+func awaitOrder(ctx context.Context, input io.Reader) (promoteOrder, error) {
+	var order promoteOrder
 	decoded := make(chan error, 1)
-	go func() { decoded <- json.NewDecoder(input).Decode(&db) }()
+	go func() { decoded <- json.NewDecoder(input).Decode(&order) }()
 	select {
 	case err := <-decoded:
-		return db, cmp.Or(err, ctx.Err())
+		return order, cmp.Or(err, ctx.Err())
 	case <-ctx.Done():
-		return replica{}, ctx.Err()
+		return promoteOrder{}, ctx.Err()
 	}
 }
 
@@ -227,6 +235,13 @@ func followPromotion(pid int, brandValue string, report io.ReadCloser, promoteTi
 	return p
 }
 
+// driversPromotion has no process, and so nothing that could outlast it. It counts as a success until its outcome is changed.
+func driversPromotion() *promotion {
+	past := make(event)
+	close(past)
+	return &promotion{outcome: outcome{Answered: true}, reported: past, exited: past, over: past}
+}
+
 // close lets go of the brand once the promotion is over.
 func (p *promotion) close() {
 	go func() {
@@ -321,6 +336,9 @@ type promoter struct {
 }
 
 func (db replica) startPromoter() (*promoter, error) {
+	if db.Driven {
+		return &promoter{promotion: driversPromotion(), db: db}, nil
+	}
 	output, err := db.host.scribe(db.Shard + " promote")
 	if err != nil {
 		return nil, err
@@ -359,24 +377,47 @@ func (db replica) startPromoter() (*promoter, error) {
 	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report, db.PromoteTime), db: db, brandValue: brand, input: input, secondReport: secondReport, lifeline: lifeline}, nil
 }
 
-// promote begins the hook and waits for its answer. Nothing but the end of the lease or of PromoteTime cuts
+// promote waits for the answer. Nothing but the end of ctx or of PromoteTime cuts
 // that short, not even an operator: to kill a client such as ssh does not take back what it has asked for.
-func (p *promoter) promote(lease context.Context) error {
-	_ = json.NewEncoder(p.input).Encode(p.db) // If it has died, its report says so.
+func (p *promoter) promote(ctx context.Context, order database.Promotion) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, p.db.PromoteTime, fmt.Errorf("the promotion has taken %v", p.db.PromoteTime))
+	defer cancel()
+	err := p.db.database(hooks{promoter: p}).Promote(ctx, order)
+	if err == nil || ctx.Err() == nil {
+		return p.db.blame("promote", err)
+	}
+	if p.db.Driven {
+		p.outcome.Answered = false // The database may still be at it.
+	}
+	return context.Cause(ctx)
+}
+
+// run has the promoter begin the hook.
+func (p *promoter) run(ctx context.Context, order promoteOrder) error {
+	_ = json.NewEncoder(p.input).Encode(order) // If it has died, its report says so.
 	select {
-	case <-lease.Done():
-		return context.Cause(lease)
-	case <-time.After(p.db.PromoteTime):
-		return fmt.Errorf("the promote hook has taken %v", p.db.PromoteTime)
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	case <-p.reported:
 	}
 	if p.outcome.Error != "" {
-		return fmt.Errorf("the promote hook: %s", p.outcome.Error)
+		return errors.New(p.outcome.Error)
 	}
 	return nil
 }
 
+// files are those that the watchdog needs.
+func (p *promoter) files() []*os.File {
+	if p.db.Driven {
+		return nil
+	}
+	return []*os.File{p.secondReport, p.lifeline}
+}
+
 func (p *promoter) close() {
+	if p.db.Driven {
+		return
+	}
 	p.input.Close()
 	p.secondReport.Close()
 	p.lifeline.Close()

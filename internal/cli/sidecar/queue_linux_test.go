@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tenure/client"
 	"tenure/verify/bubble"
 )
 
@@ -28,12 +29,17 @@ func TestAHookIsNotLateForItsWaitInTheQueue(t *testing.T) {
 
 func TestAHookThatHangsKeepsNoOtherWaiting(t *testing.T) {
 	db := replica{host: quietHost(), queue: make(queue, 1)}
+	positionOf := func(ctx context.Context, hook string) (client.Position, error) {
+		db := db
+		db.Position = hook
+		return db.askPosition(ctx, time.Hour)
+	}
 	begun := filepath.Join(t.TempDir(), "begun")
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(event)
 	go func() {
 		defer close(ended)
-		_, _ = db.ask(ctx, "position", "touch "+begun+"; sleep 600", time.Hour) // It is cancelled.
+		_, _ = positionOf(ctx, "touch "+begun+"; sleep 600") // It is cancelled.
 	}()
 	defer func() { cancel(); <-ended }()
 	for _, err := os.Stat(begun); err != nil; _, err = os.Stat(begun) {
@@ -41,7 +47,7 @@ func TestAHookThatHangsKeepsNoOtherWaiting(t *testing.T) {
 	}
 	waiting, giveUp := context.WithTimeout(ctx, patience)
 	defer giveUp()
-	if printed, err := db.ask(waiting, "position", "echo 7", time.Hour); printed != "7\n" {
-		t.Errorf("the next hook has printed %q: %v", printed, err)
+	if position, err := positionOf(waiting, "echo 7"); position.Offset != 7 {
+		t.Errorf("the next hook has given %+v: %v", position, err)
 	}
 }

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/database"
 )
 
 // A reign is one promotion of the database, and its demotion. A lease that lapses and resumes has several. It has the keeper's turn.
@@ -25,6 +26,10 @@ type reign struct {
 	// unmeasured counts the failures in a row to give a position. A hook that is late counts as checkTries.
 	unmeasured    atomic.Int32
 	firstPosition atomic.Pointer[client.Position]
+	// hasQuorum means that the cluster has been told of one, which is in force.
+	hasQuorum atomic.Bool
+	// quorum is the one that the cluster had for a driver's shard when the reign began.
+	quorum client.Quorum
 	// sound has the database's processes at the last check that it passed. It has died if they had all ended before its demotion.
 	sound named
 	died  bool
@@ -36,9 +41,10 @@ func (r *reign) run() error {
 	if err := k.declare(k.life, db, lease); err != nil {
 		return err
 	}
-	if err := db.findPids(lease.Context()); err != nil {
+	if err := cmp.Or(r.findQuorum(), db.findPids(lease.Context())); err != nil {
 		return err
 	}
+	tied := db.presentInstance()
 	place := db.queue.enter(lease.Context(), nil)
 	defer place()
 	promoter, err := db.startPromoter()
@@ -73,12 +79,7 @@ func (r *reign) run() error {
 	k.notePromotion()
 	defer k.notePromotion()
 	_, stirred := db.demotions.look()
-	enoughPids := db.keepFindingPids(lease.Context())
-	why := promoter.promote(lease.Context())
-	enoughPids()
-	if why == nil {
-		why = db.findPids(lease.Context())
-	}
+	why := r.promote(promoter, tied)
 	if why == nil {
 		db.log().Info("leading")
 		k.instance.wasRead(db.presentInstance())
@@ -91,16 +92,60 @@ func (r *reign) run() error {
 	}
 	db.log().Info("stepping down", "because", why)
 	k.notePromotion()
-	r.stepDown(promoter)
+	r.stepDown(promoter, why)
 	k.demotedAt = client.Now()
 	return why
+}
+
+// promote returns nil if the database leads, and has every write that it was chosen for. It is given the instance that the watchdog would kill.
+func (r *reign) promote(p *promoter, tied instance) error {
+	k, db, lease := r.keeper, r.db, r.lease
+	offered := *cmp.Or(k.offered.Load(), &client.Position{Bare: true})
+	order := database.Promotion{Token: db.Token, Offered: offered, Quorum: r.quorum, Held: func() error {
+		if !tied.runs() {
+			return errRestarted
+		}
+		return lease.Err()
+	}}
+	if order.Quorum.Copies == 0 {
+		order.Quorum = k.wish().Quorum
+	}
+	ctx, cutShort := context.WithCancelCause(lease.Context())
+	defer cutShort(nil)
+	// A hook that went on in the restarted database would store the token in a history that may have lost its end. It has a moment
+	// to fail by itself, which spares the wait for a promotion that was cut short.
+	if tied.pid != 0 && !offered.Bare && !db.PromoteRestarts && !db.Driven {
+		go func() {
+			tied.awaitEnd(ctx)
+			_ = pause(ctx, abortTime)
+			cutShort(fmt.Errorf("%w; if the promote hook does that on purpose, see --promote-restarts", errRestarted))
+		}()
+	}
+	enoughPids := db.keepFindingPids(lease.Context())
+	err := p.promote(ctx, order)
+	enoughPids()
+	restarted := tied.pid != 0 && !tied.runs()
+	if restarted && !offered.Bare {
+		k.shortfall.Store(&shortfall{db.Token, offered})
+	}
+	if err == nil {
+		err = db.findPids(lease.Context())
+	}
+	if err != nil || !restarted {
+		return err
+	}
+	present, err := db.askPosition(lease.Context(), db.CheckTime)
+	if err == nil && present.Offset < offered.Offset {
+		return cmp.Or(k.checkWhole(present), database.ErrBehind)
+	}
+	return err
 }
 
 // noteRestart follows run. The hooks may have restarted the database in good order, and the cluster should hear of that before
 // the last position. A lease that resumes is then given up, since the database may lack writes that a standby has.
 func (r *reign) noteRestart() {
 	k := r.keeper
-	if len(r.sound.get()) == 0 || r.died || k.inDoubt() || r.db.Position == "" || r.db.findPids(context.Background()) != nil {
+	if len(r.sound.get()) == 0 || r.died || k.inDoubt() || !r.db.hasPosition() || r.db.findPids(context.Background()) != nil {
 		return
 	}
 	_ = k.noteInstance(r.lease.Context()) // If this fails, the next reading tries again.
@@ -115,7 +160,7 @@ func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, sti
 	served, enough := context.WithCancel(r.lease.Context())
 	defer enough()
 	r.served = served
-	r.sound.set(db.named.get())
+	r.sound.all.Store(db.named.all.Load())
 	k.serving.Store(r)
 	defer k.serving.Store(nil)
 	chores.Go(func() { k.withdrawWhenSettled(served, r.lease, p) })
@@ -145,15 +190,18 @@ func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, sti
 func (r *reign) check(ctx context.Context) error {
 	err := r.db.check(ctx)
 	if err == nil {
-		r.sound.set(r.db.named.get())
+		r.sound.all.Store(r.db.named.all.Load())
 	}
 	return err
 }
 
 // noteDeath keeps a database that has crashed, and may have come back with less, from giving the reign's last position.
 func (r *reign) noteDeath() {
-	pids := r.sound.get()
-	r.died = len(pids) > 0 && oldest(pids) == instance{}
+	all := r.sound.instances()
+	if r.db.Driven {
+		all = all[:min(1, len(all))] // The others are its workers.
+	}
+	r.died = len(all) > 0 && !slices.ContainsFunc(all, instance.runs)
 }
 
 func (r *reign) awaitOrderToGo(dog *watchdog) error {
@@ -169,41 +217,26 @@ func (r *reign) awaitOrderToGo(dog *watchdog) error {
 	return errWatchdog
 }
 
-// keepQuorum tells the cluster the quorum that the shard is to have, and again whenever that changes.
-func (r *reign) keepQuorum() {
-	k := r.keeper
-	var told client.Quorum
-	var warning sync.Once
-	for r.over.Err() == nil {
-		wanted := k.wish().Quorum
-		if reflect.DeepEqual(wanted, told) {
-			select {
-			case <-k.requorum:
-			case <-r.over.Done():
-			}
-		} else if err := r.lease.SetQuorum(r.over, wanted); err == nil {
-			told = wanted
-			r.db.log().Info("the quorum is set", "copies", wanted.Copies, "members", wanted.Members)
-		} else if pause(r.over, time.Second) == nil {
-			warning.Do(func() { r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err) })
-		}
-	}
-}
-
 // stepDown returns once the database does not lead, and either no promotion can change that or the lease has ended.
-func (r *reign) stepDown(p *promoter) {
+func (r *reign) stepDown(p *promoter, why error) {
 	k, db, lease := r.keeper, r.db, r.lease
 	// The shard would otherwise count as led for as long as this takes. It is said again and again, since a new leader has not heard.
 	defer repeat(lease.Context(), db.DemoteTime, func(ctx context.Context) {
 		k.bid(ctx, lease, &pb.BidRequest_Bid{Following: true, Decline: true})
 	})()
-	timeToSpare := func() time.Duration { return min(db.DemoteTime, lease.Remaining()-db.StopTime) }
+	patience := db.DemoteTime
+	if db.Driven && releaseReason(why) == client.Planned { // Nothing is wrong with it, and to kill it would lose its last position.
+		patience = max(patience, db.CheckTime)
+	}
+	timeToSpare := func() time.Duration { return min(patience, lease.Remaining()-db.StopTime) }
 	p.abort(timeToSpare())
 	over := p.over.happened() // Only a demotion that begins after this is the last word.
-	if p.answered() {
-		db.queueingUntil(lease.Context().Done()).demote(timeToSpare)
-	} else {
-		db.stop() // Demote would find nothing to do, and leave the database to finish what it was asked.
+	if !p.answered() || db.Driven && r.died {
+		db.stop() // Demote would find nothing to do, and leave the database to finish what it was asked, or its workers to go on.
+	} else if err := db.queueingUntil(lease.Context().Done()).tryDemote(timeToSpare); err != nil {
+		db.log().Warn("stopping the database: it was not demoted", "error", err)
+		db.stop()
+		r.died = r.died || db.Driven
 	}
 	if !over {
 		db.log().Info("waiting for the processes that the promote hook has left")

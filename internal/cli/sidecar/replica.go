@@ -1,18 +1,17 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
-	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"tenure/client"
+	"tenure/internal/database"
 )
 
 const (
@@ -31,10 +30,12 @@ type replica struct {
 	Token       uint64
 	// HasSiblings means that the node stands for other shards too, each of which may have a watchdog.
 	HasSiblings bool
-	host        Host
-	demotions   *demotions
-	named       *named
-	queue       queue
+	// driver is nil unless the hooks are Driven, and in the watchdog.
+	driver    database.Database
+	host      Host
+	demotions *demotions
+	named     *named
+	queue     queue
 	// hurry, if set, has the demote hook queue until it is ready. Otherwise that hook has a deadline to keep, and begins at once.
 	hurry <-chan struct{}
 	// ousted is closed when a watch has been dismissed, and must run no more hooks.
@@ -81,42 +82,46 @@ func (db replica) log() *slog.Logger {
 	return db.host.Log.With("shard", db.Shard, "token", db.Token)
 }
 
-// ask returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the end of the
-// pipe, which something that the hook has left may hold. A deadline for that would also pass when it is we who have stood still.
-func (db replica) ask(ctx context.Context, name, hook string, patience time.Duration) (string, error) {
+// ask gives the database a time for something, which counts from when there is room for a hook.
+func (db replica) ask(ctx context.Context, patience time.Duration, question func(context.Context, database.Database) error) error {
 	place := db.queue.enter(ctx, nil)
 	defer place()
 	ctx, cancel := withPatience(ctx, patience)
 	defer cancel()
-	ours, theirs, err := os.Pipe()
-	if err != nil {
-		return "", err
+	err := question(ctx, db.database(hooks{place: place}))
+	if err != nil && db.Driven {
+		return cmp.Or(context.Cause(ctx), err) // A driver need not say that it was late.
 	}
-	defer ours.Close()
-	defer theirs.Close()
-	cmd := db.shell(hook)
-	cmd.Stdout = theirs
-	if client.ForVacancy(ctx) {
-		cmd.Env = append(cmd.Env, "TENURE_VACANT=1")
+	return err
+}
+
+// blame says where an error has come from.
+func (db replica) blame(hook string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case db.Driven:
+		return fmt.Errorf("the database (%s): %w", hook, err)
 	}
-	if err := db.run(ctx, name, cmd, place, killHook); err != nil {
-		return "", err
+	return fmt.Errorf("the %s hook: %w", hook, err)
+}
+
+// database returns the driver, or else the hooks.
+func (db replica) database(h hooks) database.Database {
+	if db.Driven {
+		return db.driver
 	}
-	pipe, err := ours.SyscallConn()
-	if err != nil {
-		return "", err
-	}
-	printed, n := make([]byte, maxRecord), 0
-	err = pipe.Control(func(fd uintptr) { n, _ = syscall.Read(int(fd), printed) }) // It does not block, and fails if there is nothing.
-	if n == len(printed) {
-		return "", fmt.Errorf("it has printed %d bytes or more", n)
-	}
-	return string(printed[:max(n, 0)]), err
+	h.db = db
+	return h
 }
 
 // monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a
 // demotion, so a wrong one costs a failover and nothing else.
 func (db replica) monitor(ctx context.Context, lease *client.Lease) error {
+	if db.Driven {
+		db.named.oldest().awaitEnd(ctx)
+		return cmp.Or(ctx.Err(), errDied)
+	}
 	if db.Monitor == "" {
 		<-ctx.Done()
 		return ctx.Err()
@@ -166,20 +171,12 @@ func (db replica) tryDemote(patience func() time.Duration) error {
 	if db.hurry != nil {
 		place = db.queue.enter(context.Background(), db.hurry)
 	}
-	return db.attempt("demote", db.Demote, place, patience())
+	return db.attempt("demote", patience(), db.database(hooks{place: place}).Demote)
 }
 
 func (db replica) demoteTime() time.Duration { return db.DemoteTime }
 
-// demote returns once the database does not lead.
-func (db replica) demote(patience func() time.Duration) {
-	if err := db.tryDemote(patience); err != nil {
-		db.log().Warn("stopping the database: it was not demoted", "error", err)
-		db.stop()
-	}
-}
-
-// keepDown is demote for a database that is thought not to lead. One slow answer does not get that stopped.
+// keepDown returns once a database that is thought not to lead certainly does not. One slow answer does not get it stopped.
 func (db replica) keepDown() {
 	var err error
 	demote := func() { err = db.tryDemote(db.demoteTime) }
@@ -202,14 +199,16 @@ func (db replica) stopOrDemote(needless func() bool) {
 	var demoting sync.WaitGroup
 	defer demoting.Wait()
 	db.stopTelling(sync.OnceFunc(func() {
-		demoting.Go(func() { _ = db.tryDemote(db.demoteTime) }) // Only a stop is believed.
+		if !db.Driven {
+			demoting.Go(func() { _ = db.tryDemote(db.demoteTime) }) // Only a stop is believed.
+		}
 	}), needless)
 }
 
 func (db replica) stopTelling(failed func(), needless func() bool) {
 	for patience := db.StopTime; ; time.Sleep(retryEvery) {
 		began := time.Now()
-		err := db.attempt("stop", db.Stop, noPlace, patience)
+		err := db.attempt("stop", patience, db.force)
 		if err == nil {
 			return
 		}
@@ -224,70 +223,24 @@ func (db replica) stopTelling(failed func(), needless func() bool) {
 	}
 }
 
-// attempt runs the demote or stop hook, which nothing but its own lateness may interrupt.
-func (db replica) attempt(name, hook string, place place, patience time.Duration) error {
+// force runs the stop hook, or kills a driver's database.
+func (db replica) force(ctx context.Context) error {
+	if db.Driven {
+		return db.named.kill(ctx)
+	}
+	return hooks{db: db, place: noPlace}.runMarked(ctx, "stop", db.Stop)
+}
+
+// attempt makes a demotion or a stop, which nothing but its own lateness may interrupt.
+func (db replica) attempt(name string, patience time.Duration, do func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	cmd := db.shell(`/bin/sh -c "$1"; exit`) // This shell keeps the mark in its command line, even if the hook execs.
-	cmd.Args = append(cmd.Args, db.mark(demoter), hook)
-	err := db.run(ctx, name, cmd, place, db.demotions.abandon)
+	err := do(ctx)
 	// At the end of a reign there may be no time to demote, which says nothing against the hook. It is soon run with no lease.
 	if name == "stop" || db.Token == 0 {
 		db.demotions.record(name, err)
 	}
 	return err
-}
-
-// shell gives the hook a session of its own, where no terminal can signal it, stop it or be asked for a password.
-// The hook ignores SIGHUP, which a service manager may send to every process for a reload.
-func (db replica) shell(hook string) *exec.Cmd {
-	cmd := exec.Command("/bin/sh", "-c", "trap '' HUP; "+hook)
-	cmd.Env = append(os.Environ(), "TENURE_SHARD="+db.Shard)
-	if db.Token != 0 {
-		cmd.Env = append(cmd.Env, fmt.Sprint("TENURE_TOKEN=", db.Token))
-	}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	return cmd
-}
-
-// run returns as soon as ctx ends. It does not wait for the hook to die, which one that is stuck on a disk,
-// or has become another user's, may never do.
-//
-// A watch that is ousted ends here, as if its process had been killed. The keeper then finds the hook, as a stray.
-func (db replica) run(ctx context.Context, name string, cmd *exec.Cmd, place place, kill func(pid int)) error {
-	defer place()
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	select {
-	case <-db.ousted:
-		runtime.Goexit()
-	default:
-	}
-	exited, err := db.host.start(cmd, db.Shard+" "+name)
-	if err != nil {
-		return err
-	}
-	running, ended := context.WithCancel(ctx)
-	defer ended()
-	go place.keepWhileBusy(running, cmd.Process.Pid)
-	select {
-	case err := <-exited:
-		return err
-	case <-db.ousted:
-		runtime.Goexit()
-	case <-ctx.Done():
-		kill(cmd.Process.Pid)
-	}
-	return context.Cause(ctx)
-}
-
-// killHook kills a hook's process group, and those of its descendants that have left it. The group is only
-// stopped at first, because orphans could not be told from other processes.
-func killHook(pid int) {
-	_ = syscall.Kill(-pid, syscall.SIGSTOP) // It may have ended.
-	killDescendants(pid)
-	_ = syscall.Kill(-pid, syscall.SIGKILL)
 }
 
 func pause(ctx context.Context, d time.Duration) error {

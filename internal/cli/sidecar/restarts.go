@@ -4,13 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/client"
 )
 
 // An instance is one run of a database. It is known by the oldest process that the pids hook names, since workers come and go.
@@ -18,15 +16,6 @@ import (
 type instance struct {
 	pid   int
 	began uint64 // In the kernel's ticks since the boot.
-}
-
-func oldest(pids []int) (first instance) {
-	for _, pid := range slices.Sorted(slices.Values(pids)) {
-		if i := instanceOf(pid); i.pid != 0 && (first.pid == 0 || i.began < first.began) {
-			first = i
-		}
-	}
-	return first
 }
 
 func (i instance) runs() bool { return i.pid != 0 && instanceOf(i.pid) == i }
@@ -63,29 +52,31 @@ func (s *instances) checkUnchanged() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.read.pid != 0 && !s.read.runs() {
-		return errors.New("the database has restarted since it gave its position")
+		return errRestarted
 	}
 	return nil
 }
 
 // presentInstance is that of the processes that were last named.
 func (db replica) presentInstance() instance {
-	if db.Position == "" {
-		return instance{}
+	for _, i := range db.named.instances() {
+		if db.hasPosition() && i.runs() {
+			return i
+		}
 	}
-	return oldest(db.named.get())
+	return instance{}
 }
 
 // noteInstance returns once the cluster has heard of the instance that the pids hook has last named.
 func (k *keeper) noteInstance(ctx context.Context) error {
-	if k.db.Pids == "" || k.db.Position == "" {
+	if !k.db.hasPids() || !k.db.hasPosition() {
 		return nil
 	}
 	k.instance.telling.Lock()
 	defer k.instance.telling.Unlock()
 	switch present := k.db.presentInstance(); present {
 	case instance{}:
-		return fmt.Errorf("the pids hook: %w", errNoProcess)
+		return k.db.blame("pids", errNoProcess)
 	case k.instance.known():
 	default:
 		if err := k.tellRestart(ctx); err != nil {
@@ -107,26 +98,6 @@ func (k *keeper) tellRestart(ctx context.Context) error {
 }
 
 func isUnsupported(err error) bool { return pb.RefusalOf(err).GetReason() == pb.Reason_UNSUPPORTED }
-
-// followInstances tells of each restart as soon as it can. One that was noticed only in a failover would make a quorum wait.
-// It also warns of a pids hook that has never worked, since a mistake in that would otherwise show only then.
-func (k *keeper) followInstances() {
-	warnAt := client.Now().Add(settleTime) // The database may have been started together with us.
-	var warning sync.Once
-	for k.db.Pids != "" && (k.db.Position != "" || len(k.db.named.get()) == 0) {
-		if known := k.instance.known(); known.runs() {
-			known.awaitEnd(k.life)
-		}
-		if !k.awaitRound(nil) {
-			return
-		}
-		if err := k.db.findPids(k.life); err == nil {
-			_ = k.noteInstance(k.life) // It is tried again, and a reading says why it fails.
-		} else if len(k.db.named.get()) == 0 && client.Now() > warnAt {
-			warning.Do(func() { k.db.log().Warn("the database will not be promoted until it can be killed", "because", err) })
-		}
-	}
-}
 
 // generation changes whenever the machine or any of the databases has restarted. It is zero if that could not be seen.
 // It is for the registration, which tells the cluster of the instances that run now.

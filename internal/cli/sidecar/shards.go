@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/certs"
+	"tenure/internal/database"
 	"tenure/internal/mailbox"
 )
 
@@ -27,6 +29,7 @@ type sidecar struct {
 	rounds   <-chan time.Time
 	node     *client.Node // Set before any keeper stands,
 	certs    *certs.Store // as is this, unless calls are in plain text.
+	cluster  client.Cluster
 	joined   event
 
 	// keepers has, by shard, the keeper that answers the cluster. One that has left stays until another takes its place.
@@ -42,7 +45,9 @@ type sidecar struct {
 func Run(ctx context.Context, o Options) error {
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
-	if o.StopIsFinal {
+	if o.Driven {
+		o.StopIsFinal = true
+	} else if o.StopIsFinal {
 		if err := checkIndelible(); err != nil {
 			o.Log.Warn("doing without --stop-is-final: a promotion could not be killed if its promoter died", "because", err)
 			o.StopIsFinal = false
@@ -53,6 +58,11 @@ func Run(ctx context.Context, o Options) error {
 		watchdog: &watchdogProcess{host: o.Host, mark: replica{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()},
 	}
 	defer s.watchdog.close()
+	defer func() {
+		for _, k := range s.newest {
+			k.closeDriver()
+		}
+	}()
 	shards := o.Shards()
 	var starting sync.WaitGroup
 	for _, shard := range shards {
@@ -60,7 +70,11 @@ func Run(ctx context.Context, o Options) error {
 		starting.Go(k.start)
 	}
 	starting.Wait()
-	err := s.join()
+	closeHealth, err := s.serveHealth() // Only now, since a port that is in use must not keep a database from being demoted.
+	defer closeHealth()
+	if err = cmp.Or(err, s.checkSuitable()); err == nil {
+		err = s.join()
+	}
 	if err == nil {
 		close(s.joined)
 		err = s.stand()
@@ -91,6 +105,11 @@ func (s *sidecar) newKeeper(shard Shard, hasSiblings bool) *keeper {
 			host: o.Host, demotions: newDemotions(), named: new(named), queue: s.queue,
 		},
 	}
+	if o.Driven {
+		k.db.driver, k.db.queue = o.Open(shard), nil
+	}
+	k.closeDriver = sync.OnceFunc(k.db.database(hooks{}).Close)
+	k.tending.init(o.Hooks)
 	k.life, k.leave = context.WithCancel(s.running)
 	k.wished.Store(&shard)
 	s.newest[shard.Shard] = k
@@ -107,6 +126,16 @@ func (k *keeper) start() {
 	<-started
 	k.db.awaitPromotions(k.life)
 	k.keepers.Store(k.db.Shard, k)
+}
+
+// checkSuitable refuses databases that are set up wrongly, if that shows at the start. Later it only makes the node unfit.
+func (s *sidecar) checkSuitable() (err error) {
+	for _, shard := range slices.Sorted(maps.Keys(s.newest)) {
+		if trouble := s.newest[shard].recall().trouble; errors.Is(trouble, database.ErrUnsuitable) {
+			err = errors.Join(err, fmt.Errorf("shard %s: %w", shard, trouble))
+		}
+	}
+	return err
 }
 
 // awaitPromotions waits for one that an earlier `tenure hold` has begun, and could not have killed. Its watchdog is renewing
@@ -153,6 +182,7 @@ func (s *sidecar) join() (err error) {
 	if c.Cluster, err = o.Cluster(); err != nil {
 		return err
 	}
+	defer func() { s.cluster = c.Cluster }()
 	if dir := c.Cluster.Certs; dir != "" {
 		if s.certs, err = certs.Load(dir); err != nil {
 			return err
@@ -183,6 +213,7 @@ func (s *sidecar) stand() error {
 		s.watching.Go(func() { k.keepStanding(candidacy) })
 	}
 	for {
+		enough := s.watchHolders(slices.Sorted(maps.Keys(s.newest)))
 		select {
 		case <-s.running.Done():
 			return nil
@@ -191,6 +222,7 @@ func (s *sidecar) stand() error {
 		case <-s.options.Changed:
 			s.takeUp(s.options.Shards())
 		}
+		enough()
 	}
 }
 
@@ -200,8 +232,13 @@ func (s *sidecar) takeUp(shards []Shard) {
 	for _, shard := range shards {
 		delete(unwanted, shard.Shard)
 		former := s.newest[shard.Shard]
+		if former != nil && !reflect.DeepEqual(former.wish().Database, shard.Database) {
+			former.leave()
+		}
 		if former != nil && former.life.Err() == nil {
-			former.wished.Store(&shard)
+			if was := former.wished.Swap(&shard); !reflect.DeepEqual(was.Quorum, shard.Quorum) {
+				former.note((*standby).forgetHolder) // A driver's Follow is given the quorum.
+			}
 			former.restand.Ring()
 			former.requorum.Ring()
 			continue
@@ -225,7 +262,7 @@ func (s *sidecar) takeUp(shards []Shard) {
 func (k *keeper) keepStanding(stood client.Candidacy) {
 	defer close(k.done)
 	var following sync.WaitGroup
-	following.Go(k.followInstances)
+	following.Go(k.tend)
 	for k.life.Err() == nil {
 		select {
 		case <-k.restand:
@@ -241,26 +278,35 @@ func (k *keeper) keepStanding(stood client.Candidacy) {
 	}
 	following.Wait()
 	<-k.watched
+	if k.running.Err() == nil { // Otherwise Close has yet to read its last position.
+		k.closeDriver()
+	}
 }
 
 // standAsWished returns how the node stands afterwards.
 func (k *keeper) standAsWished(stood client.Candidacy) client.Candidacy {
 	wished := k.wish().Candidacy
+	wished.Unfit = k.recall().unfit
 	if reflect.DeepEqual(wished, stood) {
 		return stood
 	}
 	var err error
-	if stood.Shard == "" && k.db.Position != "" && k.db.Pids == "" { // With no instance to go by, a database that has come may have lost anything.
+	if stood.Shard == "" && k.db.hasPosition() && !k.db.hasPids() { // With no instance to go by, a database that has come may have lost anything.
 		err = k.change(func() error { return k.tellRestart(k.running) })
 	}
 	if err == nil {
 		err = k.change(func() error { return k.node.Stand(k.running, wished) })
 	}
 	if err != nil {
-		k.db.log().Error("the change to the shard is not made, and the next SIGHUP tries again", "error", err)
+		k.db.log().Error("the change to the shard is not made, and will be tried again", "error", err)
+		time.AfterFunc(settleTime, k.restand.Ring)
 		return stood
 	}
-	k.db.log().Info("standing")
+	if wished.Unfit {
+		k.db.log().Warn("standing as unfit", "because", k.recall().why())
+	} else {
+		k.db.log().Info("standing")
+	}
 	return wished
 }
 

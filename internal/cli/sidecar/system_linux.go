@@ -239,17 +239,23 @@ func wantsCPU(pid int) bool {
 
 // instanceOf returns the zero instance if the process has ended.
 func instanceOf(pid int) instance {
-	stat, _, err := inspect(pid)
+	var stat procfs.ProcStat
+	p, err := procfs.NewProc(pid)
+	if err == nil {
+		stat, err = p.Stat()
+	}
 	if isDead(stat, err) {
 		return instance{}
 	}
 	return instance{pid, stat.Starttime}
 }
 
-// awaitEnd returns when the process or ctx has ended, and costs nothing meanwhile. Before Linux 5.3 it returns at once.
+// awaitEnd returns when the process or ctx has ended, and costs nothing meanwhile.
 func (i instance) awaitEnd(ctx context.Context) {
 	fd, err := unix.PidfdOpen(i.pid, 0)
-	if err != nil {
+	if err != nil { // It has ended, or Linux is older than 5.3.
+		for i.runs() && pause(ctx, feedEvery) == nil {
+		}
 		return
 	}
 	_ = unix.SetNonblock(fd, true) // It is open, and ours.

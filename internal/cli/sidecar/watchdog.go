@@ -69,7 +69,10 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 	db := c.Database
 	db.host, db.demotions, db.named, db.ousted = s.host, newDemotions(), new(named), life.Done()
 	defer db.takeWatchPost()()
-	promotion := followPromotion(c.Promoter, c.Brand, report, db.PromoteTime)
+	promotion := driversPromotion()
+	if !db.Driven {
+		promotion = followPromotion(c.Promoter, c.Brand, report, db.PromoteTime)
+	}
 	defer promotion.close()
 	orders := readOrders(lines, input, func() { time.AfterFunc(db.StopTime, end) }) // A hook that is under way is left its time.
 	defer orders.enough()
@@ -122,7 +125,7 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 	stopped.Store(true)
 	for !last {
 		last = safe()
-		if last && stopSuffices() {
+		if db.Driven || last && stopSuffices() {
 			db.finalStop(promotion)
 		} else {
 			db.under(0).keepDown()
@@ -157,7 +160,7 @@ func (db replica) tiePromotion(promoter int) (untie func(), err error) {
 
 // armFuse has the kernel stand behind the watchdog, if there is a pids hook. Each order sets the fuse, and the last ends it.
 func (db replica) armFuse(first order) (set func(order) error, end func(order), err error) {
-	if db.Pids == "" {
+	if !db.hasPids() {
 		return func(order) error { return nil }, func(order) {}, nil
 	}
 	f, err := newFuse()
@@ -253,8 +256,8 @@ type watchdog struct {
 // startWatchdog returns once the watchdog is watching, with the database tied to its fuse, and keeps it told of the lease's deadline.
 // It is given the keeper's part of the charge.
 func (db replica) startWatchdog(process *watchdogProcess, node *client.Node, lease *client.Lease, p *promoter, c charge) (*watchdog, error) {
-	socket, err := process.beginWatch(p.secondReport, p.lifeline)
-	p.lifeline.Close()
+	socket, err := process.beginWatch(p.files())
+	p.lifeline.Close() // It may be nil.
 	if err != nil {
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}

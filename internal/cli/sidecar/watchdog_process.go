@@ -18,6 +18,7 @@ import (
 
 // One watchdog process serves all of a node's leases, with a watch (watchdog.go) for each. The keeper begins a watch by sending three
 // descriptors over the control socket: a socket for the watch's orders, the promoter's second report, and the promoter's lifeline.
+// A driver has no promoter, and so only the first. The message's one byte is their number.
 // In the other direction the process sends a byte twice a second, to show that it runs.
 const filesPerWatch = 3
 
@@ -43,8 +44,7 @@ func Watch(host Host, controlFile *os.File) error {
 	defer watches.Wait()
 	for files, open := receiveFiles(control); open; files, open = receiveFiles(control) {
 		watches.Go(func() {
-			if len(files) != filesPerWatch {
-				closeAll(files...)
+			if files == nil {
 				host.Log.Error("the watchdog has too many open files for another lease")
 				return
 			}
@@ -122,7 +122,7 @@ type watchdogProcess struct {
 }
 
 // beginWatch returns the socket of a new watch, which ends only once the watch can run no more hooks.
-func (w *watchdogProcess) beginWatch(report, lifeline *os.File) (*net.UnixConn, error) {
+func (w *watchdogProcess) beginWatch(files []*os.File) (*net.UnixConn, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.control == nil || w.exited.happened() {
@@ -135,8 +135,11 @@ func (w *watchdogProcess) beginWatch(report, lifeline *os.File) (*net.UnixConn, 
 		return nil, err
 	}
 	defer theirs.Close()
-	rights := syscall.UnixRights(int(theirs.Fd()), int(report.Fd()), int(lifeline.Fd()))
-	if _, _, err := w.control.WriteMsgUnix([]byte{0}, rights, nil); err != nil {
+	fds := []int{int(theirs.Fd())}
+	for _, file := range files {
+		fds = append(fds, int(file.Fd()))
+	}
+	if _, _, err := w.control.WriteMsgUnix([]byte{byte(len(fds))}, syscall.UnixRights(fds...), nil); err != nil {
 		return nil, errors.Join(err, ours.Close())
 	}
 	return ours, nil
@@ -218,11 +221,11 @@ func asSocket(file *os.File) (*net.UnixConn, error) {
 	return socket, err
 }
 
-// receiveFiles returns those of the next message. The kernel leaves out any for which this process has no room.
+// receiveFiles returns those of the next message, with nil for any that was not sent. It returns none if this process has no room for all.
 func receiveFiles(control *net.UnixConn) (files []*os.File, open bool) {
 	const bytesPerFile = 4
-	rights := make([]byte, syscall.CmsgSpace(filesPerWatch*bytesPerFile))
-	n, size, _, _, err := control.ReadMsgUnix(make([]byte, 1), rights)
+	count, rights := make([]byte, 1), make([]byte, syscall.CmsgSpace(filesPerWatch*bytesPerFile))
+	n, size, _, _, err := control.ReadMsgUnix(count, rights)
 	if err != nil || n == 0 {
 		return nil, false
 	}
@@ -234,7 +237,11 @@ func receiveFiles(control *net.UnixConn) (files []*os.File, open bool) {
 			files = append(files, os.NewFile(uintptr(fd), "watch"))
 		}
 	}
-	return files, true
+	if len(files) != int(count[0]) {
+		closeAll(files...)
+		return nil, true
+	}
+	return append(files, nil, nil)[:filesPerWatch], true
 }
 
 func closeAll(files ...*os.File) {

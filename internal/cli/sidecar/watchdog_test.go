@@ -18,7 +18,7 @@ import (
 func TestAHookHasAnsweredOnceItHasEnded(t *testing.T) {
 	db := replica{host: Host{Log: slog.New(slog.DiscardHandler)}}
 	for hook, want := range map[string]string{"exec 2>&-; echo 7; sleep 3 &": "7\n", "true": ""} {
-		if printed, err := db.ask(t.Context(), "position", hook, patience); printed != want || err != nil {
+		if printed, err := (hooks{db: db, place: noPlace}).output(t.Context(), "position", hook); printed != want || err != nil {
 			t.Errorf("%q has printed %q: %v", hook, printed, err)
 		}
 	}

@@ -1,0 +1,241 @@
+package sidecar
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/database"
+	"tenure/internal/mailbox"
+)
+
+// tending is the part of a keeper that carries out what its standby decides.
+type tending struct {
+	noted mailbox.Bell
+
+	mu      sync.Mutex
+	standby standby
+	// era ends with the standby's.
+	era    context.Context
+	endEra context.CancelFunc
+}
+
+func (t *tending) init(h Hooks) {
+	t.noted = mailbox.NewBell()
+	t.standby = standby{follows: h.follows(), rebuilds: h.Rebuild != "", soonest: roundEvery}
+	if h.Driven {
+		t.standby.soonest = lookEvery
+	}
+	t.era, t.endEra = context.WithCancel(context.Background())
+}
+
+func (k *keeper) recall() standby {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.standby
+}
+
+// note is the only way in which the standby changes. It returns the standby afterwards, and a context that ends with its era.
+func (k *keeper) note(news func(*standby)) (standby, context.Context) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	before := k.standby
+	news(&k.standby)
+	k.standby.judge(client.Now())
+	if k.standby.era != before.era {
+		k.endEra()
+		k.era, k.endEra = context.WithCancel(k.life)
+	}
+	if k.standby.unfit != before.unfit {
+		k.restand.Ring()
+	}
+	if k.standby.era != before.era || k.standby.following != before.following || (k.standby.trouble == nil) != (before.trouble == nil) {
+		k.noted.Ring()
+	}
+	return k.standby, k.era
+}
+
+// tend does the standby's chores until the keeper's life ends.
+func (k *keeper) tend() {
+	k.note((*standby).forgetHolder) // The first era ends with that life.
+	var watched instance
+	var said string
+	for k.life.Err() == nil {
+		if oldest := k.db.named.oldest(); oldest != watched {
+			watched = oldest
+			go k.awaitDeath(oldest)
+		}
+		var next chore
+		var at client.Instant
+		s, era := k.note(func(s *standby) { next, at = s.begin(client.Now()) })
+		if next == noChore {
+			select {
+			case <-time.After(at.Sub(client.Now())):
+			case <-k.noted:
+			case <-k.life.Done():
+			}
+			continue
+		}
+		if !k.db.Driven && s.failingSince != 0 && client.Now().Sub(s.failingSince) > settleTime && !k.awaitRound(era.Done()) {
+			return
+		}
+		e := k.do(era, next, s)
+		after, _ := k.note(func(s *standby) { s.end(client.Now(), e) })
+		if news := describe(e, after); news != "" && fmt.Sprint(news, e) != said {
+			said = fmt.Sprint(news, e)
+			k.logEnding(news, e)
+		}
+	}
+}
+
+// describe returns what is worth logging. A holder that has only just been granted the shard is often not ready to be followed.
+func describe(e ending, after standby) string {
+	switch {
+	case e.era != after.era || e.chore == examine || e.holder.Token == 0:
+		return ""
+	case e.chore == rebuild && e.err == nil:
+		return "the database has been rebuilt"
+	case e.chore == rebuild:
+		return "the database has not been rebuilt"
+	case e.err == nil:
+		return "following"
+	case after.lost:
+		return "the database needs a rebuild"
+	case client.Now().Sub(after.failingSince) > checkEvery:
+		return "not following yet"
+	}
+	return ""
+}
+
+func (k *keeper) logEnding(news string, e ending) {
+	if log := k.db.under(e.holder.Token).log().With("holder", e.holder.Node); e.err == nil {
+		log.Info(news)
+	} else {
+		log.Warn(news, "because", e.err)
+	}
+}
+
+// awaitDeath costs nothing meanwhile. A restart that was noticed only in a failover would make a quorum wait.
+func (k *keeper) awaitDeath(i instance) {
+	if i.awaitEnd(k.life); k.life.Err() == nil {
+		k.note(func(s *standby) { s.died(client.Now()) })
+	}
+}
+
+var errNoHolder = errors.New("no other node holds the shard")
+
+func (k *keeper) do(era context.Context, c chore, s standby) ending {
+	e := ending{chore: c, era: s.era, holder: s.holder}
+	switch c {
+	case examine:
+		if e.err = k.examine(s.leased); e.err != nil && e.holder.Token == 0 && !s.leased {
+			e.holder, _ = k.askHolder(era) // Without one, the node is only slower to stand as unfit.
+		}
+	case follow:
+		if e.holder, e.err = k.askHolder(era); e.err == nil {
+			e.err = k.follow(era, e.holder, math.MaxInt64)
+		}
+	case rebuild:
+		e.err = k.rebuild(era, e.holder)
+	}
+	return e
+}
+
+func (k *keeper) askHolder(ctx context.Context) (client.Route, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	route, err := k.node.Holder(ctx, k.db.Shard)
+	if err != nil || route.Token == 0 || route.Node == k.db.Node {
+		return client.Route{}, cmp.Or(err, errNoHolder)
+	}
+	return route, nil
+}
+
+// examineFirst runs no position hook, since most databases are sound.
+func (k *keeper) examineFirst() {
+	err := cmp.Or(k.verify(k.life), k.db.findPids(k.life))
+	k.note(func(s *standby) {
+		s.examined(client.Now(), err)
+		s.unexamined = s.unexamined || k.joined.happened() && k.db.hasPids() // Otherwise the registration tells of its run.
+	})
+}
+
+// examine leaves the position of a database that has the lease to its reign.
+func (k *keeper) examine(leased bool) error {
+	err := k.db.findPids(k.life)
+	untold := err
+	if err == nil {
+		untold = k.noteInstance(k.life)
+		err = k.verify(k.life)
+	}
+	if err == nil && !leased {
+		var position client.Position
+		position, err = k.db.askPosition(k.life, k.db.CheckTime)
+		err = cmp.Or(err, k.checkWhole(position))
+	}
+	k.note(func(s *standby) { s.examined(client.Now(), err) })
+	return cmp.Or(err, untold)
+}
+
+func (k *keeper) verify(ctx context.Context) error {
+	if !k.db.Driven { // It would queue for nothing.
+		return nil
+	}
+	return k.db.ask(ctx, k.db.CheckTime, func(ctx context.Context, d database.Database) error { return d.Verify(ctx, k.wish().Quorum) })
+}
+
+// steer has the turn, and so runs neither beside a promotion nor beside a reading for a vacancy. Both end the era before they take that.
+func (k *keeper) steer(era context.Context, do func() error) error {
+	if !k.takeTurnUnless(era.Done()) {
+		return era.Err()
+	}
+	defer k.endTurn()
+	if k.inDoubt() { // Nothing may hold up its demotions.
+		return errors.New("a promotion of this database may yet take effect")
+	}
+	if err := cmp.Or(era.Err(), k.obstacle()); err != nil {
+		return err
+	}
+	defer k.stirred.Ring() // It may have left a stray.
+	return do()
+}
+
+func (k *keeper) follow(era context.Context, holder client.Route, patience time.Duration) error {
+	return k.steer(era, func() error {
+		return k.db.ask(era, patience, func(ctx context.Context, d database.Database) error {
+			if ctx.Err() != nil { // The era has ended while it queued.
+				return ctx.Err()
+			}
+			return d.Follow(ctx, database.Holder{Route: holder, Quorum: k.wish().Quorum})
+		})
+	})
+}
+
+// rebuild destroys data, so it begins only once the holder leads, and the cluster has heard that this replica may lack anything.
+// The hook has no limit, and is not interrupted for a failover.
+func (k *keeper) rebuild(era context.Context, holder client.Route) error {
+	answer, err := k.node.Do(era, pb.CallOf(&pb.GetLeaseRequest{Shard: k.db.Shard, Explain: true, AskHolder: true}))
+	if lease := answer.GetLease(); err != nil || lease.Token != holder.Token || lease.Promoting {
+		return cmp.Or(err, errors.New("the holder does not lead yet"))
+	}
+	if err := k.tellRestart(era); err != nil {
+		return err
+	}
+	return k.steer(era, func() error {
+		k.db.log().Warn("rebuilding the database", "holder", holder.Node)
+		err := hooks{db: k.db, place: noPlace}.runMarked(k.life, "rebuild", k.db.Rebuild, holderEnv(database.Holder{Route: holder})...)
+		if err = cmp.Or(err, k.change(func() error { return k.tellRestart(k.life) })); err != nil {
+			return err
+		}
+		if position := k.offered.Swap(nil); k.db.Driven || position != nil && !position.Bare {
+			return nil
+		}
+		return k.change(func() error { return k.node.Follows(k.life, k.db.Shard, holder.Token) }) // That ends a bare number's mark.
+	})
+}

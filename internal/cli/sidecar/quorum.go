@@ -1,0 +1,74 @@
+package sidecar
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// findQuorum asks for the one that the cluster relies on, since a driver must keep it from the first write.
+func (r *reign) findQuorum() error {
+	if !r.db.Driven {
+		return nil
+	}
+	return insist(r.keeper.life, r.lease, "ask for the shard's quorum", func() error {
+		answer, err := r.keeper.node.Do(r.lease.Context(), pb.CallOf(&pb.GetLeaseRequest{Shard: r.db.Shard, Explain: true}))
+		q := answer.GetLease().GetQuorum()
+		r.quorum = client.Quorum{Members: q.GetMembers(), Copies: int(q.GetCopies())}
+		return err
+	})
+}
+
+// keepQuorum tells the cluster the quorum that the shard is to have, and again whenever that changes.
+func (r *reign) keepQuorum() {
+	k := r.keeper
+	var told client.Quorum
+	var warning sync.Once
+	for r.over.Err() == nil {
+		wanted := k.wish().Quorum
+		if reflect.DeepEqual(wanted, told) {
+			select {
+			case <-k.requorum:
+			case <-r.over.Done():
+			}
+		} else if err := r.setQuorum(r.over, wanted); err == nil {
+			told = wanted
+			r.hasQuorum.Store(wanted.Copies > 0)
+			r.db.log().Info("the quorum is set", "copies", wanted.Copies, "members", wanted.Members)
+		} else if pause(r.over, time.Second) == nil {
+			warning.Do(func() { r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err) })
+		}
+	}
+}
+
+// setQuorum keeps what the cluster has been told true at every moment. The cluster first gets a quorum that both the old setting and the
+// new one keep, then the database changes, and only then does the cluster rely on that.
+func (r *reign) setQuorum(ctx context.Context, wanted client.Quorum) error {
+	if r.db.Driven {
+		if between := keptByBoth(r.quorum, wanted); between.Copies != r.quorum.Copies || len(between.Members) != len(r.quorum.Members) {
+			if err := r.lease.SetQuorum(ctx, between); err != nil {
+				return err
+			}
+			r.quorum = between
+		}
+		if err := r.db.driver.SetQuorum(ctx, wanted); err != nil {
+			return err
+		}
+	}
+	r.quorum = wanted // Even a call that fails may take effect.
+	return r.lease.SetQuorum(ctx, wanted)
+}
+
+// keptByBoth returns the strongest quorum that is true whichever of the two the database keeps.
+func keptByBoth(a, b client.Quorum) client.Quorum {
+	if a.Copies == 0 || b.Copies == 0 {
+		return client.Quorum{}
+	}
+	members := slices.Sorted(slices.Values(slices.Concat(a.Members, b.Members)))
+	return client.Quorum{Members: slices.Compact(members), Copies: min(a.Copies, b.Copies)}
+}

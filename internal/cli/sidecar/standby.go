@@ -1,0 +1,177 @@
+package sidecar
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+	"tenure/internal/database"
+)
+
+// A chore is something that is done to a database with no lease. Only one is under way at a time.
+type chore int
+
+const (
+	noChore chore = iota
+	// examine finds out whether the database works, and tells the cluster if it has restarted.
+	examine
+	// follow asks the cluster who holds the shard, and points the database at that node.
+	follow
+	rebuild
+)
+
+var errRebuilding = errors.New("the database is being rebuilt")
+
+// A standby decides what is done about a shard between its leases. It has no clock, and does nothing itself: see keeper.tend.
+//
+// A replica that has been read for a vacancy must take no more writes from the last holder. So that reading begins a new era, as a
+// lease does, and the database follows only a holder that the cluster has named within the present era.
+type standby struct {
+	// follows and rebuilds say which chores the hooks or the driver can do. No chore is tried again sooner than soonest.
+	follows, rebuilds bool
+	soonest           time.Duration
+
+	era    int
+	leased bool
+	// holder is another node, if the cluster has named one in this era, and following means that the database receives from it.
+	holder    client.Route
+	following bool
+	// lost means that the database cannot follow that holder.
+	lost, rebuilding bool
+	// trouble is why the database could not lead, and troubleSince is when that was first so.
+	trouble      error
+	troubleSince client.Instant
+	// unexamined means that the cluster may not have heard of the database's present run.
+	unexamined bool
+	// A chore that fails is tried again at retryAt. Chores have been failing since failingSince.
+	failingSince, retryAt client.Instant
+	// unfit is how the node is to stand.
+	unfit bool
+}
+
+// granted begins a lease, and released ends it.
+func (s *standby) granted() {
+	s.forgetHolder()
+	s.leased = true
+}
+
+func (s *standby) released() {
+	s.forgetHolder()
+	s.leased = false
+}
+
+func (s *standby) forgetHolder() {
+	s.era++
+	s.holder, s.following, s.lost = client.Route{}, false, false
+	s.failingSince, s.retryAt = 0, 0
+}
+
+// heardOf takes the word of a watch, which may be late. So it only causes a question.
+func (s *standby) heardOf(route client.Route) {
+	if route.Token != s.holder.Token && !s.leased {
+		s.forgetHolder()
+	}
+}
+
+// died means that the database's process has ended. Whatever it comes back as may follow nobody, or may have been rebuilt.
+func (s *standby) died(now client.Instant) {
+	s.forgetHolder()
+	s.examined(now, errDied)
+}
+
+// examined takes the outcome of any reading.
+func (s *standby) examined(now client.Instant, trouble error) {
+	if s.trouble == nil {
+		s.troubleSince = now
+	}
+	if s.trouble != nil && trouble == nil {
+		s.failingSince, s.retryAt = 0, 0
+	}
+	s.trouble = trouble
+	if trouble != nil {
+		s.following, s.unexamined = false, true
+	}
+}
+
+// begin returns the chore that is due, or else when to ask again if nothing happens.
+func (s *standby) begin(now client.Instant) (_ chore, at client.Instant) {
+	var next chore
+	switch {
+	case s.unexamined:
+		next = examine
+	case s.leased || s.following || !s.follows:
+		return noChore, mono.Never
+	case s.lost && s.rebuilds:
+		next = rebuild
+	default:
+		next = follow
+	}
+	if now < s.retryAt {
+		return noChore, s.retryAt
+	}
+	s.rebuilding = next == rebuild
+	return next, now
+}
+
+// An ending is how a chore went. Its holder is the other node that the cluster named meanwhile, if any.
+type ending struct {
+	chore  chore
+	era    int
+	holder client.Route
+	err    error
+}
+
+func (s *standby) end(now client.Instant, e ending) {
+	s.rebuilding = false
+	if e.chore == rebuild { // Even one that has failed may have changed the data.
+		s.unexamined = true
+	}
+	if e.era != s.era {
+		return
+	}
+	s.holder = e.holder
+	switch e.chore {
+	case examine:
+		s.unexamined = e.err != nil
+	case follow:
+		s.following = e.err == nil && s.trouble == nil
+		s.lost = errors.Is(e.err, database.ErrNeedsRebuild) || s.lost && e.err != nil && e.holder.Token != 0
+	case rebuild:
+		s.lost = false
+	}
+	if e.err == nil {
+		s.failingSince, s.retryAt = 0, 0
+		return
+	}
+	// The wait adds at most a quarter to the time that the trouble takes to pass.
+	s.failingSince = cmp.Or(s.failingSince, now)
+	wait := min(max(now.Sub(s.failingSince)/4, s.soonest), checkEvery)
+	if e.chore == rebuild || s.lost && !s.rebuilds {
+		wait = settleTime
+	}
+	s.retryAt = now.Add(wait)
+}
+
+// judge says whether the node is to stand as unfit. A vacant shard waits for a replica that is down and may be the furthest, but not
+// for one that is unfit. So that is said only while another node holds the shard, or once the wait would be over.
+func (s *standby) judge(now client.Instant) {
+	noUseWaiting := s.holder.Token != 0 || now.Sub(s.troubleSince) >= timing.ReplicaWait
+	s.unfit = s.why() != nil && (s.unfit || !s.leased && noUseWaiting)
+}
+
+// why returns what keeps the database from being a sound standby.
+func (s standby) why() error {
+	switch {
+	case s.rebuilding:
+		return errRebuilding
+	case s.trouble == nil && s.lost:
+		return database.ErrNeedsRebuild
+	}
+	return s.trouble
+}
+
+// isReplica reports whether the database is a standby that can serve reads, as far as is known.
+func (s standby) isReplica() bool { return !s.leased && s.why() == nil && (s.following || !s.follows) }

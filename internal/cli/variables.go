@@ -13,7 +13,7 @@ import (
 // othersVariable matches, as NAME=VALUE, the variables that begin with TENURE_ and are rightly there although no flag has them.
 var othersVariable = regexp.MustCompile(`^TENURE_(` + strings.Join([]string{
 	// `tenure hold` gives these to its hooks, which may run tenure.
-	`(SHARD|TOKEN|VACANT|HOLDER|HOLDER_ADDRESS)=`,
+	`(SHARD|TOKEN|VACANT|HOLDER|HOLDER_ADDRESS|OFFERED_EPOCH|OFFERED_OFFSET)=`,
 	// These belong to the project's tests, tools and examples.
 	`(KNOWN|BINARY|POSTGRES|LAB|LAB_\w+)=`,
 	// Kubernetes gives these to every pod, for each Service whose name is tenure or begins with it.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -52,7 +51,7 @@ func (k *keeper) note(news func(*standby)) (standby, context.Context) {
 		k.endEra()
 		k.era, k.endEra = context.WithCancel(k.life)
 	}
-	if k.standby.unfit != before.unfit {
+	if k.standby.stance != before.stance {
 		k.restand.Ring()
 	}
 	if k.standby.era != before.era || k.standby.following != before.following || (k.standby.trouble == nil) != (before.trouble == nil) {
@@ -97,7 +96,7 @@ func (k *keeper) tend() {
 // describe returns what is worth logging. A holder that has only just been granted the shard is often not ready to be followed.
 func describe(e ending, after standby) string {
 	switch {
-	case e.era != after.era || e.chore == examine || e.holder.Token == 0:
+	case e.era != after.era || !after.follows || e.holder.Token == 0:
 		return ""
 	case e.chore == rebuild && e.err == nil:
 		return "the database has been rebuilt"
@@ -132,17 +131,18 @@ var errNoHolder = errors.New("no other node holds the shard")
 
 func (k *keeper) do(era context.Context, c chore, s standby) ending {
 	e := ending{chore: c, era: s.era, holder: s.holder}
-	switch c {
-	case examine:
-		if e.err = k.examine(s.leased); e.err != nil && e.holder.Token == 0 && !s.leased {
-			e.holder, _ = k.askHolder(era) // Without one, the node is only slower to stand as unfit.
-		}
-	case follow:
-		if e.holder, e.err = k.askHolder(era); e.err == nil {
-			e.err = k.follow(era, e.holder, math.MaxInt64)
-		}
-	case rebuild:
-		e.err = k.rebuild(era, e.holder)
+	if c == rebuild {
+		e.err = k.rebuild(era, s.holder)
+		return e
+	}
+	if s.unexamined {
+		k.examine(s.leased)
+	}
+	if s.leased || !s.follows && (s.holder.Token != 0 || k.recall().trouble == nil) {
+		return e
+	}
+	if e.holder, e.err = k.askHolder(era); e.err == nil && s.follows {
+		e.err = k.follow(era, e.holder, max(k.db.CheckTime, settleTime))
 	}
 	return e
 }
@@ -166,21 +166,22 @@ func (k *keeper) examineFirst() {
 	})
 }
 
-// examine leaves the position of a database that has the lease to its reign.
-func (k *keeper) examine(leased bool) error {
+// examine finds out whether the database works, and tells the cluster if it has restarted. One that has the lease is read by its reign.
+func (k *keeper) examine(leased bool) {
+	k.note(func(s *standby) { s.unexamined = false })
 	err := k.db.findPids(k.life)
-	untold := err
+	told := err == nil && k.noteInstance(k.life) == nil
+	if !leased && (err == nil || k.db.Driven) { // A driver knows better why its database is down, and may start it.
+		position, unread := k.db.askPosition(k.life, k.db.CheckTime)
+		err = cmp.Or(unread, err, k.checkWhole(position))
+	}
 	if err == nil {
-		untold = k.noteInstance(k.life)
 		err = k.verify(k.life)
 	}
-	if err == nil && !leased {
-		var position client.Position
-		position, err = k.db.askPosition(k.life, k.db.CheckTime)
-		err = cmp.Or(err, k.checkWhole(position))
-	}
-	k.note(func(s *standby) { s.examined(client.Now(), err) })
-	return cmp.Or(err, untold)
+	k.note(func(s *standby) {
+		s.examined(client.Now(), err)
+		s.unexamined = s.unexamined || !told
+	})
 }
 
 func (k *keeper) verify(ctx context.Context) error {

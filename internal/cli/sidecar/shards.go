@@ -286,7 +286,8 @@ func (k *keeper) keepStanding(stood client.Candidacy) {
 // standAsWished returns how the node stands afterwards.
 func (k *keeper) standAsWished(stood client.Candidacy) client.Candidacy {
 	wished := k.wish().Candidacy
-	wished.Unfit = k.recall().unfit
+	s := k.recall()
+	wished.Unfit, wished.Condition = s.unfit, s.condition
 	if reflect.DeepEqual(wished, stood) {
 		return stood
 	}
@@ -302,8 +303,8 @@ func (k *keeper) standAsWished(stood client.Candidacy) client.Candidacy {
 		time.AfterFunc(settleTime, k.restand.Ring)
 		return stood
 	}
-	if wished.Unfit {
-		k.db.log().Warn("standing as unfit", "because", k.recall().why())
+	if why := s.why(); why != nil {
+		k.db.log().Warn("the database cannot lead", "unfit", s.unfit, "because", why)
 	} else {
 		k.db.log().Info("standing")
 	}

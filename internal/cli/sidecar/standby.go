@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
@@ -16,10 +17,9 @@ type chore int
 
 const (
 	noChore chore = iota
-	// examine finds out whether the database works, and tells the cluster if it has restarted.
-	examine
-	// follow asks the cluster who holds the shard, and points the database at that node.
-	follow
+	// attend examines the database if that is due, asks the cluster who holds the shard, and points the database at that node. Even one
+	// that fails its examination is told to follow, since it may be waiting for a holder's writes, or have no data.
+	attend
 	rebuild
 )
 
@@ -48,8 +48,13 @@ type standby struct {
 	unexamined bool
 	// A chore that fails is tried again at retryAt. Chores have been failing since failingSince.
 	failingSince, retryAt client.Instant
-	// unfit is how the node is to stand.
-	unfit bool
+	stance
+}
+
+// A stance is how the node is to stand.
+type stance struct {
+	unfit     bool
+	condition client.ReplicaCondition
 }
 
 // granted begins a lease, and released ends it.
@@ -98,16 +103,12 @@ func (s *standby) examined(now client.Instant, trouble error) {
 
 // begin returns the chore that is due, or else when to ask again if nothing happens.
 func (s *standby) begin(now client.Instant) (_ chore, at client.Instant) {
-	var next chore
+	next := attend
 	switch {
-	case s.unexamined:
-		next = examine
-	case s.leased || s.following || !s.follows:
-		return noChore, mono.Never
 	case s.lost && s.rebuilds:
 		next = rebuild
-	default:
-		next = follow
+	case !s.unexamined && (s.leased || s.following || !s.follows):
+		return noChore, mono.Never
 	}
 	if now < s.retryAt {
 		return noChore, s.retryAt
@@ -116,10 +117,11 @@ func (s *standby) begin(now client.Instant) (_ chore, at client.Instant) {
 	return next, now
 }
 
-// An ending is how a chore went. Its holder is the other node that the cluster named meanwhile, if any.
+// An ending is how a chore went.
 type ending struct {
-	chore  chore
-	era    int
+	chore chore
+	era   int
+	// holder is the other node that the cluster has named, if any, and err is why the database does not follow that, or was not rebuilt.
 	holder client.Route
 	err    error
 }
@@ -127,29 +129,23 @@ type ending struct {
 func (s *standby) end(now client.Instant, e ending) {
 	s.rebuilding = false
 	if e.chore == rebuild { // Even one that has failed may have changed the data.
+		s.examined(now, e.err)
 		s.unexamined = true
 	}
 	if e.era != s.era {
 		return
 	}
 	s.holder = e.holder
-	switch e.chore {
-	case examine:
-		s.unexamined = e.err != nil
-	case follow:
-		s.following = e.err == nil && s.trouble == nil
-		s.lost = errors.Is(e.err, database.ErrNeedsRebuild) || s.lost && e.err != nil && e.holder.Token != 0
-	case rebuild:
-		s.lost = false
-	}
-	if e.err == nil {
+	s.following = e.chore == attend && e.holder.Token != 0 && e.err == nil && s.trouble == nil
+	s.lost = errors.Is(e.err, database.ErrNeedsRebuild)
+	if e.err == nil && !s.unexamined {
 		s.failingSince, s.retryAt = 0, 0
 		return
 	}
 	// The wait adds at most a quarter to the time that the trouble takes to pass.
 	s.failingSince = cmp.Or(s.failingSince, now)
 	wait := min(max(now.Sub(s.failingSince)/4, s.soonest), checkEvery)
-	if e.chore == rebuild || s.lost && !s.rebuilds {
+	if e.chore == rebuild && e.err != nil || s.lost && !s.rebuilds && !s.unexamined {
 		wait = settleTime
 	}
 	s.retryAt = now.Add(wait)
@@ -160,6 +156,18 @@ func (s *standby) end(now client.Instant, e ending) {
 func (s *standby) judge(now client.Instant) {
 	noUseWaiting := s.holder.Token != 0 || now.Sub(s.troubleSince) >= timing.ReplicaWait
 	s.unfit = s.why() != nil && (s.unfit || !s.leased && noUseWaiting)
+	switch {
+	case s.leased:
+		s.condition = pb.Replica_CONDITION_UNSPECIFIED
+	case s.lost || s.rebuilding:
+		s.condition = pb.Replica_NEEDS_REBUILD
+	case s.trouble != nil:
+		s.condition = pb.Replica_DOWN
+	case s.follows && s.holder.Token != 0 && s.failingSince != 0 && now.Sub(s.failingSince) >= timing.ReplicaWait:
+		s.condition = pb.Replica_BEHIND
+	default:
+		s.condition = pb.Replica_CONDITION_UNSPECIFIED
+	}
 }
 
 // why returns what keeps the database from being a sound standby.
@@ -167,7 +175,7 @@ func (s standby) why() error {
 	switch {
 	case s.rebuilding:
 		return errRebuilding
-	case s.trouble == nil && s.lost:
+	case s.lost:
 		return database.ErrNeedsRebuild
 	}
 	return s.trouble

@@ -23,11 +23,11 @@ place 755 bin/tenure cat "$program"
 place 644 share/bash-completion/completions/tenure cat internal/cli/completions/bash
 place 644 share/zsh/site-functions/_tenure cat internal/cli/completions/zsh
 place 644 share/fish/vendor_completions.d/tenure.fish cat internal/cli/completions/fish
-for name in alerts.yml dashboard.json env backup.env; do
+for name in alerts.yml dashboard.json env backup.env hold.env haproxy.cfg; do
 	place 644 share/tenure/$name cat deploy/$name
 done
 if [[ $action == uninstall || $(go env GOOS) == linux ]]; then
-	for name in tenure.service tenure-backup.service tenure-backup.timer; do
+	for name in tenure.service tenure-hold@.service tenure-backup.service tenure-backup.timer; do
 		place 644 lib/systemd/system/$name unit $name
 	done
 	place 644 lib/sysusers.d/tenure.conf echo 'u tenure - "Tenure server" /var/lib/tenure'

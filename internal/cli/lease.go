@@ -3,12 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/client"
 	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/timing"
@@ -185,6 +187,19 @@ func addLeases(t *table, leases []*pb.Lease) *table {
 type leaseWatch struct {
 	prefixFlag
 	After uint64 `placeholder:"REVISION" help:"Resume after this revision, with no opening list."`
+	// These have no variables, since those of `cluster publish` would have its file replaced.
+	File     string `env:"-" placeholder:"PATH" help:"Print nothing, and keep this file current: a line of SHARD NODE TOKEN ADDRESS for each held shard."`
+	OnChange string `env:"-" placeholder:"COMMAND" help:"A shell command to run after each change to the file. It is retried until it succeeds."`
+}
+
+func (c *leaseWatch) Validate() error {
+	switch {
+	case c.OnChange != "" && c.File == "":
+		return errors.New("--on-change needs --file, from which the command reads the holders")
+	case c.File != "" && c.After != 0:
+		return errors.New("--file begins with the whole list, so it cannot go with --after")
+	}
+	return nil
 }
 
 func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -194,8 +209,19 @@ func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) 
 		return err
 	}
 	p.sayIfNarrowed(c.Prefix)
+	watch := c.printChanges
+	if c.File != "" {
+		watch = c.keepFile
+	}
+	if err := watch(ctx, p, o.Conn); ctx.Err() == nil {
+		return err
+	}
+	return nil // Interrupting it is the only way to end it.
+}
+
+func (c *leaseWatch) printChanges(ctx context.Context, p *program, conn *client.Conn) error {
 	opening := c.After == 0
-	err := o.Conn.Watch(ctx, c.Prefix, c.After, func(message *pb.WatchResponse) error {
+	return conn.Watch(ctx, c.Prefix, c.After, func(message *pb.WatchResponse) error {
 		var lines []any
 		if opening {
 			opening = false
@@ -209,10 +235,6 @@ func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) 
 		}
 		return p.print(message, lines...)
 	})
-	if ctx.Err() != nil {
-		return nil // Interrupting it is the only way to end it.
-	}
-	return err
 }
 
 func describeLeaseChange(c *pb.WatchResponse_Change) string {

@@ -47,9 +47,15 @@ func (h *changeHook) run(ctx context.Context, addresses []string) error {
 	if h.command == "" {
 		return nil
 	}
-	command := exec.CommandContext(ctx, "sh", "-c", h.command)
+	command := h.program.shell(ctx, h.command)
 	command.Env = append(os.Environ(), "TENURE_SERVERS="+strings.Join(addresses, ","))
-	command.Stdout = h.program.stderr
-	command.Stderr = h.program.stderr
 	return command.Run()
+}
+
+// shell leaves our standard output to us.
+func (p *program) shell(ctx context.Context, text string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "sh", "-c", text)
+	command.Stdout = p.stderr
+	command.Stderr = p.stderr
+	return command
 }

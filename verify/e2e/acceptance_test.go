@@ -105,7 +105,7 @@ func TestAcceptancePrometheus(t *testing.T) {
 // systemd-analyze wants the program to be installed, and reports most mistakes only by printing them.
 func TestAcceptanceSystemdUnit(t *testing.T) {
 	dir, args := t.TempDir(), []string{"verify"}
-	for _, name := range []string{"tenure.service", "tenure-backup.service", "tenure-backup.timer"} {
+	for _, name := range []string{"tenure.service", "tenure-hold@.service", "tenure-backup.service", "tenure-backup.timer"} {
 		text := strings.ReplaceAll(string(must(os.ReadFile(root+"/deploy/"+name))), "/usr/local/bin/tenure", must(os.Executable()))
 		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644))
 		args = append(args, filepath.Join(dir, name))

@@ -96,6 +96,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
 	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls, &n.out.Canvass)
 	n.grants = grants.New(cfg.terms(), n.calls, n.leases, n.candidacy.Fit)
+	n.candidacy.AcceptBy(n.grants)
 	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
 	n.register(now, register, 0)
 	return n, nil
@@ -148,6 +149,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
 			n.grants.Accept(now, n.candidacy.TakeInvitations)
 		}
+		n.candidacy.SendOffers(now)
 		n.grants.HoldBack(n.candidacy.Telling())
 		n.grants.SendReleases(now)
 		n.candidacy.SendBids(now)
@@ -328,6 +330,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 	}
 	for _, notice := range d.Notices {
 		n.candidacy.Canvassed(notice, holds)
+		n.candidacy.Listed(notice, holds)
 		n.candidacy.Invited(notice.Invite, notice.Revision)
 		for _, token := range notice.Yield {
 			n.leases.Yield(now, Token(token))
@@ -384,7 +387,7 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 		n.registered(now, op)
 	case calls.ToRenew, calls.ToList:
 		n.renewed(now, op)
-	case calls.ToAcquire, calls.ToAccept:
+	case calls.ToAcquire, calls.ToAccept, calls.ToOffer:
 		n.grants.Acquired(now, op)
 	case calls.ToRelease:
 		n.grants.Released(now, op)

@@ -81,6 +81,12 @@ func (o *Office) Repeats(call *pb.Call) bool {
 	return id.stand != 0 && id.stand == n.LastStand
 }
 
+// MayRepeat is Repeats for an accept whose shards are not at hand. It is true at least whenever that would be.
+func (o *Office) MayRepeat(r *pb.AcceptRequest) bool {
+	n, _ := o.Current(r.Node, r.Incarnation)
+	return n != nil && (r.RequestId <= n.request || o.backlog.bulk[bulkID{node: r.Node, incarnation: r.Incarnation, accept: r.RequestId}] > 0)
+}
+
 // Recall answers a call that Repeats with what the earlier copy did. It returns nil if the call must wait for that
 // to be applied.
 func (o *Office) Recall(call *pb.Call) *pb.Answer {

@@ -80,6 +80,8 @@ func (r *ShardRecord) Expand(room *wire.Shard) *wire.Shard {
 type Touch struct {
 	Shard ShardID
 	Ended Token
+	// Its record has changed.
+	Recorded bool
 }
 
 // A HolderChange is a grant, or with no Token the end of a lease. It is flat, and its strings are the table's

@@ -212,7 +212,7 @@ func (o *Office) Draining(n *Node) bool {
 }
 
 // Moving reports whether a move of the shard is ahead of what is proposed now. A grant behind it would undo it.
-func (o *Office) Moving(s *Shard) bool { return len(o.moving) > 0 && o.moving[s.Name] > 0 }
+func (o *Office) Moving(shard string) bool { return len(o.moving) > 0 && o.moving[shard] > 0 }
 
 // expected reports whether, for all that the log says, the node is alive.
 func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }

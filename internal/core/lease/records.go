@@ -83,7 +83,7 @@ func (t *Table) editRecord(id ShardID, change func(*stored)) {
 	change(next)
 	t.dropFormat9(id)
 	t.replaceRecord(id, next)
-	t.touch(id)
+	t.touched[t.touch(id).touched-1].Recorded = true
 }
 
 // replaceRecord takes nil for a record that is to go.

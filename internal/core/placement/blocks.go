@@ -50,46 +50,46 @@ func due(q *queue[wait], now mono.Instant, most int) iter.Seq[lease.ShardID] {
 	}
 }
 
-// vacancies are found by their shards.
-type vacancies struct {
-	blocks  [][]*vacancy
+// byShard has something for some of the shards.
+type byShard[T any] struct {
+	blocks  [][]*T
 	inBlock []int
 	count   int
 }
 
-func (vs *vacancies) at(id lease.ShardID) *vacancy {
-	if block := int(uint32(id) / blockSize); block < len(vs.blocks) && vs.blocks[block] != nil {
-		return vs.blocks[block][uint32(id)%blockSize]
+func (b *byShard[T]) at(id lease.ShardID) *T {
+	if block := int(uint32(id) / blockSize); block < len(b.blocks) && b.blocks[block] != nil {
+		return b.blocks[block][uint32(id)%blockSize]
 	}
 	return nil
 }
 
-func (vs *vacancies) add(v *vacancy) {
-	block := int(v.shard / blockSize)
-	for len(vs.blocks) <= block {
-		vs.blocks = append(vs.blocks, nil)
-		vs.inBlock = append(vs.inBlock, 0)
+func (b *byShard[T]) add(id lease.ShardID, item *T) {
+	block := int(id / blockSize)
+	for len(b.blocks) <= block {
+		b.blocks = append(b.blocks, nil)
+		b.inBlock = append(b.inBlock, 0)
 	}
-	if vs.blocks[block] == nil {
-		vs.blocks[block] = make([]*vacancy, blockSize)
+	if b.blocks[block] == nil {
+		b.blocks[block] = make([]*T, blockSize)
 	}
-	vs.blocks[block][v.shard%blockSize] = v
-	vs.inBlock[block]++
-	vs.count++
+	b.blocks[block][id%blockSize] = item
+	b.inBlock[block]++
+	b.count++
 }
 
-func (vs *vacancies) remove(id lease.ShardID) {
-	vs.blocks[id/blockSize][id%blockSize] = nil
-	vs.inBlock[id/blockSize]--
-	vs.count--
+func (b *byShard[T]) remove(id lease.ShardID) {
+	b.blocks[id/blockSize][id%blockSize] = nil
+	b.inBlock[id/blockSize]--
+	b.count--
 }
 
-// first returns the shards of up to so many vacancies. It looks into no block that is empty.
-func (vs *vacancies) first(most int) (ids []lease.ShardID) {
-	for block, count := range vs.inBlock {
+// first returns up to so many of the shards. It looks into no block that is empty.
+func (b *byShard[T]) first(most int) (ids []lease.ShardID) {
+	for block, count := range b.inBlock {
 		for i := 0; count > 0 && i < blockSize && len(ids) < most; i++ {
-			if v := vs.blocks[block][i]; v != nil {
-				ids = append(ids, v.shard)
+			if b.blocks[block][i] != nil {
+				ids = append(ids, lease.ShardID(block*blockSize+i))
 			}
 		}
 	}

@@ -29,6 +29,7 @@ type vacancy struct {
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned  bool
+	tries    uint8    // As in an auction. After too many it is canvassed by name.
 	obstacle obstacle // Why its last canvass led to no invitation.
 
 	room [3]bid // For the usual number of bids.
@@ -128,6 +129,7 @@ func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 // sleep is for a vacancy that has nobody to ask. It costs nothing until the shard changes, or a candidate is heard from.
 func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
+	v.tries = 0
 	if c.office.PinnedTo(s) != 0 && v.in != &c.paused.vacancies {
 		v.waitIn(&c.paused.vacancies, now)
 	}
@@ -147,13 +149,18 @@ func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
-	own, was := c.node(n.ID), c.node(n.ID).givesAs
 	for batch := range slices.Chunk(bids, lease.Batch) {
 		c.takeBids(now, n, batch)
 	}
-	if own.givesAs != was && own.positioned && !n.Positioned {
+}
+
+// noteKind takes the kind of position that a node has just given.
+func (c *Chooser) noteKind(n *lease.Node, kind succession.Kind) {
+	own := c.node(n.ID)
+	if own.givesAs != n.Incarnation && kind != succession.None && !n.Positioned {
 		c.office.NotePositioned(n)
 	}
+	own.gives, own.givesAs, own.positioned = kind, n.Incarnation, kind != succession.None
 }
 
 // takeBids logs what the bids say before it goes on with any canvass, so that no choice is made without that.
@@ -162,6 +169,7 @@ func (c *Chooser) takeBids(now mono.Instant, n *lease.Node, bids []*pb.BidReques
 	for i, answer := range bids {
 		names[i] = answer.Shard
 	}
+	c.dissolveFor(now, names, bids)
 	ids, found := c.vacanciesNamed(names)
 	c.prefetchCandidates(c.lastToBid(found, n.ID))
 	for i, v := range found {
@@ -180,10 +188,9 @@ func (c *Chooser) takeNews(now mono.Instant, id lease.ShardID, v *vacancy, n *le
 	if id == 0 {
 		return
 	}
-	s, own := c.office.Shard(id), c.node(n.ID)
+	s := c.office.Shard(id)
 	if !answer.Decline {
-		own.gives, own.givesAs = kindOf(answer), n.Incarnation
-		own.positioned = own.gives != succession.None
+		c.noteKind(n, kindOf(answer))
 	}
 	c.takeSounding(now, id, n.ID, answer)
 	switch {
@@ -257,6 +264,9 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	if len(v.bids) == 0 && c.tooSoonToAsk(now, v, s) {
 		v.obstacle = returning
 		v.waitIn(&c.resting, now.Add(retryAfter))
+		return
+	}
+	if len(v.bids) == 0 && c.auctionOff(now, v) {
 		return
 	}
 	for i := range s.Candidates {

@@ -115,7 +115,7 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 	n, candidate := c.office.Glance(now, b.node), s.Candidate(b.node)
 	o := offer{
 		node: b.node, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
-		priority: candidate.Priority, load: int(n.Held + c.node(b.node).invited), favour: c.favour(v.shard, b.node),
+		priority: candidate.Priority, load: c.load(now, c.node(b.node)), favour: c.favour(v.shard, b.node),
 	}
 	switch {
 	case b.node == s.Successor && !n.Drained:
@@ -142,6 +142,11 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 		ruled.Role = succession.Spent
 	}
 	all.offers, all.Offers = append(all.offers, o), append(all.Offers, ruled)
+}
+
+// load counts a node's leases, and those that it is about to have.
+func (c *Chooser) load(now mono.Instant, n *node) int {
+	return int(c.office.Glance(now, n.id).Held + n.invited)
 }
 
 // pick returns the best of the winners, or nil if there are none.

@@ -113,7 +113,7 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	v := c.vacancies.at(shard)
 	s := c.office.Shard(shard)
 	switch {
-	case c.office.PinnedElsewhere(s, node), len(s.Candidates) > 0 && c.office.Moving(s):
+	case c.office.PinnedElsewhere(s, node), len(s.Candidates) > 0 && c.office.Moving(s.Name):
 		return false
 	case c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s) && node != s.Heir():
 		return false

@@ -108,6 +108,9 @@ func (v *vacancy) reading(n lease.NodeID) succession.Reading {
 // SomeUnled names a few of the shards that are vacant or restless, or whose promotion is overdue.
 func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
 	ids := c.vacancies.first(few)
+	if c.auctions.vacant > 0 {
+		ids = append(ids, slices.DeleteFunc(c.auctions.first(few), func(id lease.ShardID) bool { return c.auctions.at(id).stage == prepared })...)
+	}
 	for _, held := range [...]map[lease.ShardID]bool{c.troubles.restless, c.promotions.overdue} {
 		if len(held) <= sliceSize { // More would take too long to sort.
 			ids = append(ids, slices.Sorted(maps.Keys(held))...)
@@ -149,6 +152,8 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return fmt.Sprintf("no node stands for it, since %s has died or is restarting; start a replica, or forget its nodes", c.office.StrandedBy(s).Name)
 	case len(s.Candidates) == 0:
 		return "no node stands for it"
+	case c.auctions.at(id) != nil:
+		return beingAsked
 	case v == nil:
 		return "the leader is new, and has yet to look at it"
 	case c.halted(v):
@@ -179,8 +184,10 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 	case v.has(invited):
 		return "a candidate has been invited, and has yet to accept"
 	}
-	return "its candidates are being asked how far they have got"
+	return beingAsked
 }
+
+const beingAsked = "its candidates are being asked how far they have got"
 
 // whyRuledOut puts the rule's verdict into words.
 func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {

@@ -31,6 +31,14 @@ type node struct {
 	tells       bool // Of its promotions. Until it has made an offer, neither this nor the next is known.
 	leadsAtOnce bool // It does not tell of its promotions, so a grant is all that can be known.
 
+	standing  nodeStanding
+	routed    bool // This leader knows the way to it...
+	byName    bool // ...and that is no good for rosters.
+	rosterDue bool
+	lots      lotList // Those that no roster has named.
+	rosters   []*roster
+	offers    []*Offer // Those that are not closed.
+
 	gives   succession.Kind // That of its last bid that did not decline...
 	givesAs uint64          // ...and the incarnation that made that.
 
@@ -101,12 +109,12 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.office.Backlog()); {
 		n := c.turns.pop()
 		n.queued = false
-		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed)
-		if message := c.takeTurn(now, n); message != nil {
+		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(n.lots.all), maxNamed)/4
+		if message := c.addRoster(now, n, c.takeTurn(now, n)); message != nil {
 			c.pace.spend(now, message)
 			send(n.id, message)
 		}
-		if len(n.due)+len(n.yield)+len(n.probe) > 0 {
+		if len(n.due)+len(n.yield)+len(n.probe) > 0 || n.rosterDue {
 			c.awaitTurn(now, n)
 		}
 	}
@@ -115,6 +123,9 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 // takeTurn returns the node's next notice, or nil if there is nothing to send or nowhere to send it. In the
 // last case the notice counts as lost, and takes no room.
 func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
+	if len(n.due)+len(n.yield)+len(n.probe) == 0 {
+		return nil
+	}
 	message := &pb.Notice{Yield: takeSome(&n.yield)}
 	sent := &notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
 	var catchingUp []string // A standby that is told of a vacancy may stop receiving, and would then never reach a final position.
@@ -204,6 +215,9 @@ func (c *Chooser) repeat(now mono.Instant) {
 		case c.office.Accepting(c.office.Node(sent.node)):
 			// It is our log that is slow. The node has answered, or will when its last accept is through.
 			c.window.extend(now, sent)
+		case sent.roster != nil:
+			budget -= len(sent.roster.lots)
+			c.repeatRoster(now, sent)
 		default:
 			budget -= len(sent.shards)
 			c.repeatNotice(now, sent)
@@ -246,11 +260,12 @@ func (c *Chooser) Rerouted(id lease.NodeID) {
 	}
 }
 
-func (c *Chooser) followReroutes() {
+func (c *Chooser) followReroutes(now mono.Instant) {
 	for c.reroutes.len() > 0 && !c.window.holdsUp(c.reroutes.first().upTo) {
 		r := c.reroutes.pop()
 		r.node.strayed = r.upTo
 		if r.node.answered < r.upTo {
+			c.retellRosters(now, r.node)
 			c.startWalk(&r.node.retell, len(c.office.Node(r.node.id).Stands))
 		}
 	}

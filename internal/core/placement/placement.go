@@ -43,8 +43,8 @@ const (
 	nodesPerTick = 512
 )
 
-// A Chooser fills vacancies during one leader's term. Once it has surveyed the table, a shard has a vacancy
-// just if it has candidates and no holder.
+// A Chooser fills vacancies during one leader's term. Once it has surveyed the table, a shard has a vacancy or an open
+// auction just if it has candidates and no holder.
 type Chooser struct {
 	office *lease.Office
 	// Whether a notice for the node has anywhere to go.
@@ -52,7 +52,10 @@ type Chooser struct {
 	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
 	history   uint64        // The table's first revision, when that survey began.
 
-	vacancies vacancies
+	vacancies byShard[vacancy]
+	auctions  auctions
+	rosters   rosters
+	offers    offers
 	// A vacancy that has no bids, and does not sleep, is in one of these: its last canvass has come to nothing, or it is about to ask.
 	resting, gathering queue[wait]
 	paused             paused
@@ -114,6 +117,12 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 	c.paused.note(now, changes.Pauses)
+	c.noteTerms(changes.Policies != nil)
+	for _, record := range changes.Nodes {
+		if n := c.office.NodeNamed(record.Name); n != nil {
+			c.noteStanding(now, n)
+		}
+	}
 	for _, id := range changes.Unconfirmed {
 		c.dropBids(now, id)
 		n := c.node(id)
@@ -125,7 +134,9 @@ func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 	for batch := range slices.Chunk(changes.Touched, lease.Batch) {
 		c.prefetchTouched(batch)
 		for _, touch := range batch {
-			c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
+			if a := c.auctions.at(touch.Shard); a == nil || !c.followAuction(now, a, touch) {
+				c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
+			}
 		}
 	}
 }
@@ -167,10 +178,8 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	}
 	v := c.vacancies.at(id)
 	if v == nil {
-		v = &vacancy{name: s.Name, shard: id, since: c.office.Revision(), ended: ended}
-		v.bids = v.room[:0]
-		v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
-		c.vacancies.add(v)
+		v = c.addVacancy(id, c.office.Revision())
+		v.ended = ended
 		c.noteRelease(now, v)
 	}
 	v.ignored = false // It may have a new candidate.
@@ -179,6 +188,14 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	} else {
 		c.gather(now, v)
 	}
+}
+
+func (c *Chooser) addVacancy(id lease.ShardID, since uint64) *vacancy {
+	v := &vacancy{name: c.office.Shard(id).Name, shard: id, since: since}
+	v.bids = v.room[:0]
+	v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
+	c.vacancies.add(id, v)
+	return v
 }
 
 func (c *Chooser) forgetEarlierLeases(id lease.ShardID, token lease.Token) {
@@ -197,7 +214,9 @@ func (c *Chooser) Tick(now mono.Instant) {
 	if first := c.office.FirstRevision(); first != c.history { // Every quorum needs a fresh reading.
 		c.history, c.unseen = first, c.office.LastShard()
 	}
+	c.noteTerms(false)
 	c.window.expire(now, c.office.Backlog())
+	c.followOffers(now)
 	c.repeat(now)
 	c.repeatMoves(now)
 	c.followHandovers(now)
@@ -215,12 +234,15 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	c.resume(now)
 	c.endWaits(now, &c.resting, c.gather)
 	c.endWaits(now, &c.gathering, c.canvass)
-	c.followReroutes()
+	c.followReroutes(now)
 	c.continueWalks(now)
+	c.prepareAhead(now)
 	c.shed(now)
 	c.giveTurns(now, send)
 	if c.turns.len() == 0 {
 		c.meter.keptUp(now)
+	} else {
+		c.meter.behindAt = now
 	}
 }
 
@@ -230,7 +252,7 @@ func (c *Chooser) survey(now mono.Instant) {
 		id := c.unseen
 		c.unseen--
 		switch s, v := c.office.Shard(id), c.vacancies.at(id); {
-		case v != nil:
+		case v != nil, vacant(s) && c.auctions.at(id) != nil:
 		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Record(id).Kind == succession.Bare:
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
@@ -250,6 +272,7 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		if n.awaited > 0 && !c.office.Live(now, record) {
 			c.startWalk(&n.recheck, len(record.Stands))
 		}
+		c.watchLots(now, n, record)
 		if n.missed && c.office.Glance(now, n.id).Live && !c.office.Embargoed() && !n.wake.queued {
 			n.missed = false
 			c.startWalk(&n.wake, len(record.Stands))

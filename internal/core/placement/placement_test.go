@@ -353,7 +353,7 @@ func TestManyChangesOfSessionCostOneWalk(t *testing.T) {
 	if reroutes := f.chooser.reroutes.len(); reroutes != 1 {
 		t.Errorf("%d changes are queued", reroutes)
 	}
-	f.chooser.followReroutes()
+	f.chooser.followReroutes(f.now)
 	if walks := f.chooser.walks.len(); walks != 1 {
 		t.Errorf("%d walks are queued", walks)
 	}

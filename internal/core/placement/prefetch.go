@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 )
 
@@ -14,7 +15,11 @@ type scratch struct {
 	nodes  []lease.NodeID
 	found  []*vacancy
 	ballot ballot
-	sum    int // Never read. Without it the compiler would drop the fetching.
+	// What the rule is asked about in advance.
+	vacancy  vacancy
+	bids     []bid
+	readings []pb.OfferedReading
+	sum      int // Never read. Without it the compiler would drop the fetching.
 }
 
 // vacanciesOf returns the vacancy of each shard, or nil. That is good until the next call.
@@ -57,8 +62,34 @@ func (c *Chooser) prefetchTouched(batch []lease.Touch) {
 	for _, touch := range batch {
 		c.scratch.shards = append(c.scratch.shards, touch.Shard)
 	}
-	c.vacanciesOf(c.scratch.shards)
-	c.prefetchCandidates(c.scratch.shards)
+	sum, auctioned := 0, 0
+	for _, id := range c.scratch.shards {
+		if a := c.auctions.at(id); a != nil {
+			sum += int(a.stage)
+			auctioned++
+		}
+	}
+	if c.scratch.sum = sum; auctioned < len(batch)/2 {
+		c.vacanciesOf(c.scratch.shards)
+		c.prefetchCandidates(c.scratch.shards)
+	}
+}
+
+// prefetchAuctions fetches what it takes to prepare those of some shards.
+func (c *Chooser) prefetchAuctions(shards []lease.ShardID) {
+	c.scratch.nodes = c.office.PrefetchCandidates(shards, c.scratch.nodes[:0])
+	sum := 0
+	for _, id := range shards {
+		s, record := c.office.Shard(id), c.office.Record(id)
+		sum += int(s.Name[0]) + int(record.Kind) + len(record.Marks) + record.Quorum.Copies
+		if c.auctions.at(id) != nil {
+			sum++
+		}
+		for _, candidate := range s.Candidates {
+			sum += len(c.node(candidate.Node).lots.all)
+		}
+	}
+	c.scratch.sum = sum
 }
 
 func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {

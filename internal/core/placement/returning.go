@@ -129,6 +129,10 @@ func (c *Chooser) dropBids(now mono.Instant, id lease.NodeID) {
 
 // dropAllBids takes a shard of which a replica has restarted under a running node. An answer that is on its way may be from before that.
 func (c *Chooser) dropAllBids(now mono.Instant, id lease.ShardID) {
+	if a := c.auctions.at(id); a != nil {
+		a.since = c.office.Revision()
+		c.reconsider(now, a)
+	}
 	if v := c.vacancies.at(id); v != nil {
 		v.since, v.lastBids = c.office.Revision(), nil
 		c.dismiss(v)

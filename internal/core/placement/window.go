@@ -28,7 +28,9 @@ const (
 )
 
 // weigh returns the weight of the calls that will answer a notice.
-func weigh(n *pb.Notice) int { return messageWeight + len(n.Canvass)/8 + len(n.Invite)/4 }
+func weigh(n *pb.Notice) int {
+	return messageWeight + len(n.Canvass)/8 + len(n.Invite)/4 + len(n.Roster.GetShards())/512
+}
 
 // A pace is when the calls that notices have asked for will have had their time.
 type pace mono.Instant
@@ -36,7 +38,7 @@ type pace mono.Instant
 func (p pace) allows(now mono.Instant) bool { return mono.Instant(p) < now.Add(callBurst) }
 
 func (p *pace) spend(now mono.Instant, n *pb.Notice) {
-	calls := min(len(n.Canvass), 1) + min(len(n.Invite), 1)
+	calls := min(len(n.Canvass), 1) + min(len(n.Invite), 1) + min(len(n.Roster.GetShards()), 1)
 	*p = pace(max(mono.Instant(*p), now).Add(time.Duration(calls) * callTime))
 }
 
@@ -48,7 +50,8 @@ type notice struct {
 	id     noticeID
 	node   lease.NodeID
 	shards []lease.ShardID
-	open   int32 // At least as many of its questions as have had no answer.
+	roster *roster // In place of those.
+	open   int32   // At least as many of its questions as have had no answer.
 	weight int
 	since  mono.Instant // When it was sent; later, when our own queues ceased to explain a lack of answers.
 }

@@ -46,6 +46,8 @@ const (
 
 // A Spec follows one cluster from its founding. Times are true ones.
 type Spec struct {
+	rosters map[uint64][]string // By their ids.
+
 	orders orders
 
 	// Members are those of the configuration under which the next commands were committed.
@@ -136,11 +138,15 @@ type Window struct {
 	told    int    // The last step that anybody had heard of.
 	term    uint64 // The highest in any answer from the keyspace before it.
 	leader  int    // The last of leaderStarts before it.
+	offered bool   // It had an offer, and the call is that with its shards named.
 }
 
 // Arrived opens a call's window. The spec must have been given all that is committed.
 func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 	w := Window{call: call, from: len(s.steps) - 1, arrived: now, told: s.stepAt(s.told), term: s.keyMemory.term, leader: len(s.leaderStarts) - 1}
+	if call.GetAccept().GetOffer() != nil {
+		w.call, w.offered = s.named(call), true
+	}
 	if call.Kind().Is(pb.Logged) {
 		w.request = identify(call)
 		c := s.copiesOf(w.request)
@@ -176,7 +182,7 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 	switch {
 	case a.GetRefusal().GetHistoryLost():
 		s.violate(NoFalseAlarm, "{%v} was answered {%v}", w.call, a)
-	case reason.Transient():
+	case reason.Transient(), reason == pb.Reason_CONFLICT && w.offered:
 	case w.call.GetKeyspace() != nil && reason == 0:
 		s.answeredKeyspace(w, a.GetKeyspace())
 	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && w.call.GetConfirm() == nil && reason == 0 && a.Revision < s.steps[w.from].revision:

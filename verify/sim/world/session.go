@@ -39,6 +39,9 @@ func (h *host) submit(req replica.Request, answer func(*pb.Answer), abandon func
 }
 
 func (h *host) reply(reply replica.Reply) {
+	if roster := reply.Notice.GetRoster(); roster != nil && h.w.spec != nil {
+		h.w.spec.Listed(roster)
+	}
 	if reply.Notice != nil {
 		if i := slices.IndexFunc(h.sessions, func(s *session) bool { return s.id == reply.Session }); i >= 0 {
 			h.sessions[i].push(reply)

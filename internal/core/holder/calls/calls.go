@@ -246,8 +246,8 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	if op.turnedAway && op.class == reading {
 		t.backlog.turnedAway(now, Hint(refusal))
 	}
-	if op.purpose == ToStand && refusal.GetReason() == pb.Reason_CONFLICT {
-		t.spellOut()
+	if (op.purpose == ToStand || op.purpose == ToOffer) && refusal.GetReason() == pb.Reason_CONFLICT {
+		t.nameShards(op)
 		t.resend(op)
 		return Pending
 	}

@@ -36,7 +36,7 @@ type Op struct {
 	// Token is the lease that an Acquire got.
 	Token uint64
 
-	brief      *pb.Call // If set, it is sent in place of Call. See abbreviate.
+	brief      *pb.Call // If set, it is sent in place of Call. See abbreviate and NewOffer.
 	purpose    Purpose
 	class      Class
 	weight     int
@@ -51,6 +51,12 @@ type Op struct {
 
 // NewOp returns an Op that the node makes for itself.
 func NewOp(purpose Purpose, call *pb.Call) *Op { return &Op{Call: call, purpose: purpose} }
+
+// NewOffer returns the Op of an accept that is sent with an offer in place of its shards, for as long as the leader understands that.
+func NewOffer(accept *pb.AcceptRequest, offer *pb.Offer) *Op {
+	brief := &pb.AcceptRequest{Node: accept.Node, Incarnation: accept.Incarnation, Ttl: accept.Ttl, RequestId: accept.RequestId, Offer: offer}
+	return &Op{Call: &pb.Call{Request: &pb.Call_Accept{Accept: accept}}, brief: &pb.Call{Request: &pb.Call_Accept{Accept: brief}}, purpose: ToOffer}
+}
 
 // Uncertain reports whether an Op that failed may nevertheless have changed something, or may yet.
 func (op *Op) Uncertain() bool {
@@ -81,6 +87,7 @@ const (
 	ToList
 	ToAcquire
 	ToAccept
+	ToOffer // An accept that answers a roster.
 	ToRelease
 	ToDeregister
 	ToStand
@@ -94,7 +101,7 @@ func PurposeOf(op *Op) Purpose { return op.purpose }
 // persistent calls are never given up, because the node must come to know their outcome. An accept that was
 // given up would be granted all the same, and its shards would be unled until those leases ended.
 func (p Purpose) persistent() bool {
-	return p == ToRegister || p == ToAccept || p == ToRelease || p == ToDeregister || p == ToStand || p == ToTellLast
+	return p == ToRegister || p == ToAccept || p == ToOffer || p == ToRelease || p == ToDeregister || p == ToStand || p == ToTellLast
 }
 
 // routine calls never run out, so a node is idle whatever becomes of them.

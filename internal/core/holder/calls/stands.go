@@ -24,6 +24,14 @@ func (t *Table) abbreviate() {
 	}
 }
 
+// nameShards takes an Op whose brief form has been refused.
+func (t *Table) nameShards(op *Op) {
+	if op.purpose == ToStand {
+		t.spellOut()
+	}
+	op.brief = nil
+}
+
 // spellOut follows a digest that has been refused. This process is not repeating the last one's calls, so no other is tried.
 func (t *Table) spellOut() {
 	t.kept = 0

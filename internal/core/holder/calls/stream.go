@@ -215,6 +215,7 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.
 	}
 	call.Id = id
 	call.Stamp = t.stamp
+	call.TakesRosters = op.class.Vital() || op.purpose == ToStand
 	return call
 }
 

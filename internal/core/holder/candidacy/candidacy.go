@@ -44,6 +44,10 @@ type Candidate struct {
 	telling bool
 	// Invitations gather in the same way.
 	invitations gathering[struct{}]
+
+	acceptor Acceptor
+	rosters  []*roster // Those that have readings to come, or to send.
+	seen     []uint64  // The ids of the latest.
 }
 
 type bid struct {
@@ -64,6 +68,9 @@ type canvass struct {
 	hung     bool // The application has taken so long that the replica counts as down.
 	spoiled  bool // The reading that is under way does not count.
 	again    bool // Another must follow that one.
+
+	roster *roster // The answer is for an offer, and not for a bid.
+	place  int
 }
 
 // A Reading is what the application has found out about a replica.
@@ -125,6 +132,7 @@ func (c *Candidate) restarted(shards []string) {
 	}
 	c.bids.drop(c.restarting)
 	c.invitations.drop(c.restarting)
+	c.dropOffers(c.restarting)
 }
 
 func (c *Candidate) restarting(shard string) bool { return c.restarts[shard].untold > 0 }
@@ -132,6 +140,7 @@ func (c *Candidate) restarting(shard string) bool { return c.restarts[shard].unt
 // spoil discards the reading of a shard that is under way, if there is one.
 func (c *Candidate) spoil(shard string) {
 	if asked, finding := c.canvassed[shard]; finding {
+		asked.leaveRoster()
 		asked.spoiled, asked.again = true, false
 		c.canvassed[shard] = asked
 	}
@@ -201,32 +210,43 @@ func (c *Candidate) WithdrawAll(now mono.Instant) {
 // Canvassed takes a notice's canvass. A replica that is unfit still gives its position, since it may be a member of a quorum.
 func (c *Candidate) Canvassed(notice *pb.Notice, holds func(shard string) bool) {
 	c.bids.expect(len(notice.Canvass))
-	if c.positions && len(c.canvassed) == 0 && len(notice.Canvass) > 0 {
-		c.canvassed = make(map[string]canvass, len(notice.Canvass))
-		*c.wanted = slices.Grow(*c.wanted, len(notice.Canvass))
-	}
+	c.expectReadings(len(notice.Canvass))
 	for i, shard := range notice.Canvass {
-		question := canvass{revision: notice.Revision, vacant: i < int(notice.Vacant), held: c.positions && holds(shard)}
-		fit, stands := c.fit[shard]
-		switch asked, finding := c.canvassed[shard]; {
-		case !stands && !question.held, !fit && !c.positions, c.restarting(shard):
-			c.decline(shard, notice.Revision)
-		case c.bids.findOverdue(shard) != nil: // To read it again would only put the node further behind. The notice will be repeated if need be.
-		case !c.positions:
-			c.gather(shard, bid{})
-		case !finding:
-			c.canvassed[shard] = question
-			*c.wanted = append(*c.wanted, shard)
-		default:
-			if asked.hung {
-				c.decline(shard, notice.Revision)
-			}
-			// A replica that was read for a shard that was led may have gone on receiving.
-			if asked.spoiled || question.vacant && !asked.vacant {
-				question.hung, question.spoiled, question.again = asked.hung, true, true
-				c.canvassed[shard] = question
-			}
+		c.canvass(shard, canvass{revision: notice.Revision, vacant: i < int(notice.Vacant), held: c.positions && holds(shard)})
+	}
+}
+
+// expectReadings makes room for so many.
+func (c *Candidate) expectReadings(count int) {
+	if c.positions && len(c.canvassed) == 0 && count > 0 {
+		c.canvassed = make(map[string]canvass, count)
+		*c.wanted = slices.Grow(*c.wanted, count)
+	}
+}
+
+// canvass takes a question that is to be answered with a bid.
+func (c *Candidate) canvass(shard string, question canvass) {
+	fit, stands := c.fit[shard]
+	switch asked, finding := c.canvassed[shard]; {
+	case !stands && !question.held, !fit && !c.positions, c.restarting(shard):
+		c.decline(shard, question.revision)
+	case c.bids.findOverdue(shard) != nil: // To read it again would only put the node further behind. The notice will be repeated if need be.
+	case !c.positions:
+		c.gather(shard, bid{})
+	case !finding:
+		c.canvassed[shard] = question
+		*c.wanted = append(*c.wanted, shard)
+	default:
+		if asked.hung {
+			c.decline(shard, question.revision)
 		}
+		asked.leaveRoster()
+		// A replica that was read for a shard that was led may have gone on receiving.
+		if asked.spoiled || question.vacant && !asked.vacant {
+			question.hung, question.spoiled, question.again = asked.hung, true, true
+			asked = question
+		}
+		c.canvassed[shard] = asked
 	}
 }
 
@@ -252,24 +272,42 @@ func (c *Candidate) Fit(shard string) bool { return c.fit[shard] && !c.restartin
 // HasInvitations reports whether any have gathered.
 func (c *Candidate) HasInvitations() bool { return !c.invitations.empty() }
 
-// TakeInvitations yields the shards that the node is invited to and is still fit for, and forgets each.
+// TakeInvitations yields the shards that the node is invited to and is still fit for, and forgets each. One that is in an offer
+// stays until that has been answered, since the offer may have been decided before the invitation was made.
 func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
+	var later []string
 	for shard := range c.invitations.take {
-		if c.fit[shard] && !yield(shard) {
-			return
+		if _, offered := c.acceptor.Sought(shard); offered {
+			later = append(later, shard)
+		} else if c.fit[shard] && !yield(shard) {
+			break
 		}
+	}
+	for _, shard := range later {
+		c.invitations.add(shard, struct{}{})
 	}
 }
 
-// Answer ends a reading. A node that keeps no position says so by leaving out the date.
+// Answer ends a reading.
 func (c *Candidate) Answer(shard string, r Reading) {
 	asked := c.canvassed[shard]
 	delete(c.canvassed, shard)
-	switch fit, stands := c.fit[shard]; {
+	switch {
 	case asked.again:
 		asked.hung = false
 		c.readAgain(shard, asked)
 	case asked.spoiled:
+	case asked.roster != nil:
+		asked.roster.unread--
+		asked.roster.read = append(asked.roster.read, placedReading{shard, asked.place, r})
+	default:
+		c.bid(shard, asked, r)
+	}
+}
+
+// bid answers a question by name. A node that keeps no position says so by leaving out the date.
+func (c *Candidate) bid(shard string, asked canvass, r Reading) {
+	switch fit, stands := c.fit[shard]; {
 	case r.Failed, !asked.held && (!stands || r.None && !fit):
 		c.gather(shard, bid{reading: Reading{Following: r.Following}, canvassedAt: asked.revision, decline: true})
 	case r.None:
@@ -282,6 +320,7 @@ func (c *Candidate) Answer(shard string, r Reading) {
 // Hung ends a reading that the application has given up, and asks for another. Canvasses of the shard are declined until one is answered.
 func (c *Candidate) Hung(shard string) {
 	asked := c.canvassed[shard]
+	asked.leaveRoster()
 	if !asked.again {
 		// The vacancy may be over, and a replica must not be told again and again to stop receiving.
 		asked = canvass{}

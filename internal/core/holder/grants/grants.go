@@ -118,27 +118,42 @@ func (b *Broker) Accept(now mono.Instant, invitations iter.Seq[string]) {
 		if _, held := b.book.Held(now, shard); held {
 			continue
 		}
-		if b.acquiring[shard] == nil {
-			b.seek(shard)
-			shards = append(shards, shard)
-		}
-		b.acquiring[shard].invited = true
-		if len(shards) == pb.MaxShards {
+		if sought := b.acquiring[shard]; sought != nil {
+			sought.invited = true
+		} else if shards = append(shards, shard); len(shards) == pb.MaxShards {
 			break
 		}
 	}
-	if len(shards) == 0 {
-		return
+	if len(shards) > 0 {
+		b.accepting = true
+		b.startAccept(now, calls.NewOp(calls.ToAccept, &pb.Call{Request: &pb.Call_Accept{Accept: b.nextAccept(shards)}}))
 	}
+}
+
+// Offer starts an accept of the shards that an offer has. None of them may be Sought.
+func (b *Broker) Offer(now mono.Instant, shards []string, offer *pb.Offer) {
+	b.startAccept(now, calls.NewOffer(b.nextAccept(shards), offer))
+}
+
+// Sought reports whether a call that may win the shard is under way, and whether that is an offer.
+func (b *Broker) Sought(shard string) (sought, offered bool) {
+	a := b.acquiring[shard]
+	return a != nil, a != nil && calls.PurposeOf(a.call) == calls.ToOffer
+}
+
+func (b *Broker) nextAccept(shards []string) *pb.AcceptRequest {
 	b.lastRequest++
-	call := calls.NewOp(calls.ToAccept, &pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{
-		Shards: shards, Node: b.calls.Node(), Incarnation: uint64(b.calls.Incarnation()),
-		Ttl: durationpb.New(b.ttl), RequestId: b.lastRequest,
-	}}})
-	for _, shard := range shards {
-		b.acquiring[shard].call = call
+	return &pb.AcceptRequest{Shards: shards, Node: b.calls.Node(), Incarnation: uint64(b.calls.Incarnation()), Ttl: durationpb.New(b.ttl), RequestId: b.lastRequest}
+}
+
+func (b *Broker) startAccept(now mono.Instant, call *calls.Op) {
+	shards := call.Call.GetAccept().Shards
+	all := make([]acquisition, len(shards))
+	for i, shard := range shards {
+		b.book.Seek(shard)
+		all[i] = acquisition{shard: shard, call: call, invited: true}
+		b.acquiring[shard] = &all[i]
 	}
-	b.accepting = true
 	b.calls.Start(now, call)
 }
 
@@ -262,7 +277,7 @@ func (b *Broker) finishWaiters(now mono.Instant, a *acquisition, err error) {
 // granted takes a grant, gives it back, or leaves it for another call to renew.
 func (b *Broker) granted(now mono.Instant, a *acquisition, g leases.Grant) {
 	_, renewing := b.book.Find(g.Token)
-	overdue := calls.PurposeOf(a.call) == calls.ToAccept && b.book.Overdue(now, g)
+	overdue := a.call.Call.GetAccept() != nil && b.book.Overdue(now, g)
 	switch verdict := b.book.Judge(now, g); {
 	case verdict == leases.AlreadySpent:
 		b.Release(now, g.Lease)

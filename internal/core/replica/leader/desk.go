@@ -36,6 +36,7 @@ type desk struct {
 	tally    tally
 	balancer *balance.Balancer
 	routes   map[lease.NodeID]route
+	offers   map[*placement.Offer]*requests.Call
 
 	room       room
 	window     backpressure.Window[*requests.Call]
@@ -49,10 +50,11 @@ type desk struct {
 func newDesk(t *Term) *desk {
 	d := &desk{
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
-		routes: map[lease.NodeID]route{}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
+		routes: map[lease.NodeID]route{}, offers: map[*placement.Offer]*requests.Call{}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
+	d.chooser.UseRosters(d.now(), d.Env.Rand.Uint64())
 	d.pauser = lease.NewPauser(d.office)
 	d.keeper = d.State.Keyspace.TakeOffice(d.now())
 	d.admit()
@@ -106,7 +108,9 @@ func (d *desk) serve(c *requests.Call) {
 	if c.GetBid() != nil {
 		d.bid(c)
 	}
-	d.startOrWait(c)
+	if c.GetAccept() == nil || !d.holdOffer(c) {
+		d.startOrWait(c)
+	}
 }
 
 // start sends a call to the log, or to wait for a ReadIndex batch.
@@ -206,10 +210,9 @@ func (d *desk) commandFor(c *pb.Call) *wire.Command {
 	case *pb.Call_Acquire:
 		_, choices = d.permitsAcquire(r.Acquire)
 	case *pb.Call_Accept:
-		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), r.Accept, func(shards []lease.ShardID, n lease.NodeID) (verdicts []bool) {
-			verdicts, choices = d.permits(shards, n)
-			return verdicts
-		})}
+		narrowed := &pb.Call_Accept{}
+		narrowed.Accept, choices = d.narrow(r.Accept)
+		logged.Request = narrowed
 	case *pb.Call_ReleaseMany:
 		logged.Request = &pb.Call_ReleaseMany{ReleaseMany: d.explainMany(d.office.NarrowRelease(r.ReleaseMany))}
 	case *pb.Call_Release:
@@ -224,6 +227,18 @@ func (d *desk) commandFor(c *pb.Call) *wire.Command {
 		d.office.Attach(cmd, choices)
 	}
 	return cmd
+}
+
+// narrow returns an accept with a blank for each shard that it may not win.
+func (d *desk) narrow(r *pb.AcceptRequest) (narrowed *pb.AcceptRequest, choices []*wire.Choice) {
+	if r.Offer != nil {
+		return d.chooser.Award(d.now(), r)
+	}
+	narrowed = d.office.Narrow(d.now(), r, func(shards []lease.ShardID, n lease.NodeID) (verdicts []bool) {
+		verdicts, choices = d.permits(shards, n)
+		return verdicts
+	})
+	return narrowed, choices
 }
 
 // commandOf leaves out what only carried the call here. It makes one object.
@@ -346,7 +361,11 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.renew(c)
 	case *pb.Call_Acquire:
 		d.acquire(c, req.Acquire)
-	case *pb.Call_Accept, *pb.Call_Stand:
+	case *pb.Call_Accept:
+		if !d.holdOffer(c) {
+			d.recallOrPropose(c)
+		}
+	case *pb.Call_Stand:
 		d.recallOrPropose(c)
 	case *pb.Call_Bid:
 		if !c.InDoubt { // Its stamp had to be checked first.

@@ -21,7 +21,7 @@ func refuseCertificate(state *applier.Applier, c *requests.Call) *pb.Refusal {
 	if state.Bans.Covers(c.Certificate) {
 		return bans.Refusal(c.Certificate)
 	}
-	if c.Within().All() || c.Renews() == 0 {
+	if c.Within().All() || c.Renews() == 0 && c.GetAccept().GetOffer() == nil {
 		return nil
 	}
 	n, stale := state.Leases.Current(c.Actor())

@@ -46,7 +46,7 @@ type interim struct {
 	next     []*requests.Call
 	polled   []poll // Oldest first.
 	polledAt mono.Instant
-	routes   map[string]requests.Origin // Where each node's last renewal came from.
+	routes   map[string]route // Where each node's last renewal came from.
 }
 
 type poll struct {
@@ -55,7 +55,7 @@ type poll struct {
 }
 
 func newInterim(env *effects.Env, raft *consensus.Node, state *applier.Applier, open *requests.Table) *interim {
-	return &interim{env: env, raft: raft, state: state, requests: open, began: env.Now, advancedAt: env.Now, routes: map[string]requests.Origin{}}
+	return &interim{env: env, raft: raft, state: state, requests: open, began: env.Now, advancedAt: env.Now, routes: map[string]route{}}
 }
 
 func (i *interim) serve(c *requests.Call) {
@@ -146,7 +146,7 @@ func (i *interim) decide(c *requests.Call) {
 		return
 	}
 	if node, _ := c.Actor(); !c.Unary {
-		i.routes[node] = c.Origin()
+		i.routes[node] = route{session: c.Origin(), rosters: c.TakesRosters}
 	}
 	i.requests.AnswerAsItIs(c, answer)
 }

@@ -164,7 +164,7 @@ func (t *Term) End() []*requests.Call {
 		t.interim.end()
 		return t.Requests.TakeParked()
 	}
-	open := slices.Concat(t.readIndex.next.calls, t.desk.blocked, t.desk.contending(), t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
+	open := slices.Concat(t.readIndex.next.calls, t.desk.blocked, t.desk.contending(), t.desk.heldOffers(), t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
 		t.readIndex.begun(), t.proposals.calls(t.desk.office), slices.Collect(t.desk.window.Waiting))
 	t.desk.office.Leave()
 	return open
@@ -219,6 +219,7 @@ func (t *Term) Flush() {
 	}
 	t.readIndex.takeCaughtUp(t.desk.decide)
 	t.desk.retryBlocked()
+	t.desk.releaseOffers()
 	t.desk.admit()
 	t.readIndex.takeSeconded(t.desk)
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the

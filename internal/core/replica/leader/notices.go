@@ -13,6 +13,7 @@ import (
 type route struct {
 	session requests.Origin
 	mailbox *mailbox // Nil if it has a session.
+	rosters bool     // The node has said that it takes them.
 }
 
 // noteRoute takes a call that DrawsNotices.
@@ -22,21 +23,23 @@ func (d *desk) noteRoute(c *requests.Call) {
 		return
 	}
 	switch old := d.routes[n.ID]; {
-	case !c.Unary && old != route{session: c.Origin()}:
-		d.routes[n.ID] = route{session: c.Origin()}
+	case !c.Unary && old != route{session: c.Origin(), rosters: c.TakesRosters}:
+		d.routes[n.ID] = route{session: c.Origin(), rosters: c.TakesRosters}
 	case c.Unary && c.GetHeartbeat() != nil && old.mailbox == nil:
 		d.routes[n.ID] = route{mailbox: &mailbox{}}
 	default:
 		return
 	}
+	d.chooser.TakesRosters(d.now(), n.ID, d.routes[n.ID].rosters)
 	d.chooser.Rerouted(n.ID)
 }
 
 // inheritRoutes takes those of the renewals that were answered before we took office.
-func (d *desk) inheritRoutes(routes map[string]requests.Origin) {
-	for name, origin := range routes {
+func (d *desk) inheritRoutes(routes map[string]route) {
+	for name, way := range routes {
 		if n := d.office.NodeNamed(name); n != nil {
-			d.routes[n.ID] = route{session: origin}
+			d.routes[n.ID] = way
+			d.chooser.TakesRosters(d.now(), n.ID, way.rosters)
 		}
 	}
 }

@@ -50,9 +50,9 @@ func (t *Table) Confirmed(roundTrip time.Duration) {
 }
 
 // took notes the wait of a call that has been served, or has waited in vain. A relay leaves that to the leader, which knows
-// how long its disks take and is one round trip nearer. etcd's calls wait for reasons of their own, which must not cost nodes their credit.
+// how long its disks take and is one round trip nearer. etcd's calls and offers wait for reasons of their own, which must not cost nodes their credit.
 func (t *Table) took(c *Call) {
-	if t.local != nil && c.GetKeyspace() == nil {
+	if t.local != nil && c.GetKeyspace() == nil && c.GetAccept().GetOffer() == nil {
 		t.load.governor.Took(c.Kind, t.env.Since(c.Arrived))
 	}
 }

@@ -36,8 +36,10 @@ type failover struct {
 
 	inbox   [][]byte // Calls, as they arrive.
 	notices []addressed
+	offers  map[*Offer]*pb.AcceptRequest
 	calls   int
 	busy    time.Duration
+	part    string // The label of the loop's work.
 }
 
 type addressed struct {
@@ -45,15 +47,19 @@ type addressed struct {
 	notice *pb.Notice
 }
 
-// newFailover begins as the first zone is lost. Each node had been granted its shards in one accept.
+// newFailover begins as the first zone is lost. Each node had been granted its shards in one accept, and each shard has a quorum.
 func newFailover(nodes, shards int) *failover {
 	table := lease.NewTable(&wire.Head{Revision: uint64(nodes + shards + 1)})
 	rng := rand.New(rand.NewPCG(1, 1))
 	stands, holds := make([][]*pb.Candidacy, nodes), make([][]string, nodes)
+	quorums := map[string]*pb.Quorum{}
 	for shard := range shards {
 		c, holder := &pb.Candidacy{Shard: fmt.Sprintf("orders/%03d/shard-%d", shard%1000, shard)}, rng.IntN(3)
+		quorum := &pb.Quorum{Copies: 2}
+		quorums[c.Shard] = quorum
 		for zone := range 3 {
 			n := zone*(nodes/3) + rng.IntN(nodes/3)
+			quorum.Members = append(quorum.Members, fmt.Sprint("node-", n))
 			if stands[n] = append(stands[n], c); zone == holder {
 				holds[n] = append(holds[n], c.Shard)
 			}
@@ -75,7 +81,11 @@ func newFailover(nodes, shards int) *failover {
 			table.LoadPage(&wire.CandidacyPage{Node: node.Name, Page: uint32(first / 128), Candidacies: stands[n][first:min(first+128, len(stands[n]))]})
 		}
 	}
-	f := &failover{now: mono.Instant(time.Second), living: table.Nodes()} // Any sooner, the leader would take its start for an outage.
+	for _, record := range records {
+		table.LoadRecord(&wire.History{Shard: record.Name, Kind: wire.PositionKind_PAIRED, KnownEpoch: record.Token, Quorum: quorums[record.Name], ReadAt: table.Revision()})
+	}
+	// Any sooner, the leader would take its start for an outage.
+	f := &failover{now: mono.Instant(time.Second), living: table.Nodes(), offers: map[*Offer]*pb.AcceptRequest{}}
 	f.office = table.TakeOffice(f.now)
 	f.chooser = New(f.now, f.office, func(lease.NodeID) bool { return true })
 	return f
@@ -107,7 +117,7 @@ func (f *failover) runUntil(done func() bool) {
 // loop labels its work, so that `go tool pprof -tagfocus part=loop` shows nothing else.
 func (f *failover) loop(work func()) {
 	began := time.Now()
-	pprof.Do(context.Background(), pprof.Labels("part", "loop"), func(context.Context) { work() })
+	pprof.Do(context.Background(), pprof.Labels("part", f.part), func(context.Context) { work() })
 	f.busy += time.Since(began)
 }
 
@@ -126,6 +136,11 @@ func (f *failover) turn() {
 		for _, c := range calls {
 			f.serve(c)
 		}
+		f.chooser.TakeReady(func(o *Offer) {
+			narrowed, _ := f.chooser.Award(f.now, f.offers[o])
+			f.office.Propose(command(pb.CallOf(narrowed)))
+			delete(f.offers, o)
+		})
 		f.chooser.TakeNotices(f.now, func(to lease.NodeID, n *pb.Notice) { f.notices = append(f.notices, addressed{to, n}) })
 	})
 	for _, n := range f.notices {
@@ -145,6 +160,8 @@ func (f *failover) commit() {
 func (f *failover) serve(c *pb.Call) {
 	if bid := c.GetBid(); bid != nil {
 		f.chooser.Bid(f.now, f.office.NodeNamed(bid.Node), bid.Bids)
+	} else if r := c.GetAccept(); r.Offer != nil {
+		f.offers[f.chooser.TakeOffer(f.now, f.office.NodeNamed(r.Node), r)] = r
 	} else if !f.office.Repeats(c) {
 		permits := func(shards []lease.ShardID, n lease.NodeID) []bool {
 			verdicts, _ := f.chooser.Permits(f.now, shards, n)
@@ -160,9 +177,18 @@ func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
 		f.request++
 		send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
 	}
+	epochOf := func(shard string) uint64 { return uint64(f.office.Shard(f.office.ShardNamed(shard)).LastToken()) }
+	if notice.Roster != nil {
+		offer := &pb.Offer{Roster: notice.Roster.Id, Kind: pb.Offer_PAIRED}
+		for place, shard := range notice.Roster.Names() {
+			offer.Add(pb.OfferedReading{Place: uint64(place), Epoch: epochOf(shard), Position: rand.N[uint64](4)})
+		}
+		f.request++
+		send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Offer: offer, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
+	}
 	bid := &pb.BidRequest{Node: n.Name}
 	for _, shard := range notice.Canvass {
-		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard, Position: 1, CanvassedAt: notice.Revision})
+		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard, Epoch: new(epochOf(shard)), Position: 1, CanvassedAt: notice.Revision})
 	}
 	if len(bid.Bids) > 0 {
 		send(bid)
@@ -170,14 +196,21 @@ func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
 }
 
 // BenchmarkFailover times the leader's loop for each shard of a lost zone, from its expiry to its grant, and gives how long the last would
-// be unled if the loop had nothing else to do. The zone's leases run out over a second, or together as after an election. Use -benchtime 1x.
+// be unled if the loop had nothing else to do. The zone's leases run out over a second, or together as after an election.
+// Nodes of an earlier build take no rosters, and answer by name. Use -benchtime 1x.
 func BenchmarkFailover(b *testing.B) {
 	hugepages.Use(1<<31 - 1) // As a server does.
 	for _, size := range [][2]int{{3999, 120_000}, {19_998, 2_000_000}} {
-		for _, how := range []string{"spread", "together"} {
+		for _, how := range []string{"spread", "together", "by-name"} {
 			b.Run(fmt.Sprint(size[1], "/", how), func(b *testing.B) {
 				for b.Loop() {
 					f := newFailover(size[0], size[1])
+					if how != "by-name" {
+						f.chooser.UseRosters(f.now, 1)
+						for _, n := range f.living {
+							f.chooser.TakesRosters(f.now, n.ID, true)
+						}
+					}
 					if how == "spread" {
 						f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
 					}
@@ -195,7 +228,10 @@ func (f *failover) loseZone(b *testing.B) {
 	}
 	f.living = f.living[len(f.living)/3:]
 	runtime.GC()
+	f.busy, f.part = 0, "ahead"
 	f.runUntil(func() bool { return f.office.Leases() < leases })
+	b.ReportMetric(float64(f.busy.Nanoseconds())/float64(lost), "ns/shard-ahead")
+	f.part = "loop"
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	f.busy, f.calls = 0, 0

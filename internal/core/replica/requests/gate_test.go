@@ -37,6 +37,9 @@ func TestNoUnknownEnumValueReachesTheLog(t *testing.T) {
 }
 
 func hasEnum(field protoreflect.FieldDescriptor) bool {
+	if field.FullName() == "tenure.v1.AcceptRequest.offer" { // The leader logs the shards' names in its place.
+		return false
+	}
 	for i := 0; field.Message() != nil && i < field.Message().Fields().Len(); i++ {
 		if hasEnum(field.Message().Fields().Get(i)) {
 			return true

@@ -46,7 +46,8 @@ func (c *restCommand) Run(ctx context.Context) (err error) {
 type unproxied struct{ *tenure }
 
 func (unproxied) proxy() (string, error) {
-	return proxyDefaults + "listen none\n\tbind " + applicationHost + ":6399\n", nil
+	defaults, _, err := shippedProxy()
+	return defaults + "listen none\n\tbind " + applicationHost + ":6399\n", err
 }
 
 // settled does not ask for health, since shards with one replica are at risk.

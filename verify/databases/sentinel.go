@@ -42,7 +42,7 @@ func (sentinel) programs(m *machine) []program {
 
 // proxy takes a replica for the primary if two Sentinels say so. To ask the databases instead would find a former primary too.
 func (s sentinel) proxy() (string, error) {
-	config := proxyDefaults
+	config, checks, err := shippedProxy()
 	for _, sh := range s.shards {
 		listen := fmt.Sprintf("listen %s\n\tbind %s\n", sh.name, sh.proxyAddress())
 		for _, r := range sh.replicas {
@@ -50,13 +50,13 @@ func (s sentinel) proxy() (string, error) {
 			config += fmt.Sprintf("backend %s\n\toption tcp-check\n\ttcp-check send SENTINEL\\ get-master-addr-by-name\\ %s\\r\\n\n"+
 				"\ttcp-check expect string %s\n", votes, sh.name, r.machine.host)
 			for _, m := range s.coordinators {
-				config += fmt.Sprintf("\tserver %s %s:26379 check\n", m.name, m.host)
+				config += fmt.Sprintf("\tserver %s %s:26379 check %s\n", m.name, m.host, checks)
 			}
 			listen += fmt.Sprintf("\tuse-server %[1]s if { nbsrv(%[2]s) ge 2 }\n\tserver %[1]s %[3]s weight 0\n", r.machine.name, votes, r.address())
 		}
 		config += listen
 	}
-	return config, nil
+	return config, err
 }
 
 func askSentinel(ctx context.Context, m *machine, args ...any) (any, error) {

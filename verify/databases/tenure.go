@@ -4,10 +4,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"tenure/verify/rig"
@@ -80,29 +82,25 @@ func (t *tenure) programs(m *machine) []program {
 	}, t.engine.holdFlags(m)...)}}
 }
 
-// proxyDefaults are the same for every manager.
-const proxyDefaults = `global
-	nbthread 1
-	maxconn 2000
-defaults
-	mode tcp
-	retries 0
-	timeout connect 250ms
-	timeout check 500ms
-	timeout client 1h
-	timeout server 1h
-	default-server inter 100ms rise 1 fall 1 on-marked-down shutdown-sessions
-`
+// shippedProxy returns the defaults of deploy/haproxy.cfg, and the settings with which it checks for a primary. Every manager gets those.
+func shippedProxy() (defaults, checks string, err error) {
+	text, err := os.ReadFile("deploy/haproxy.cfg")
+	found := regexp.MustCompile(`(?s)^(.*?)\nlisten .*?default-server check port \d+ ([^\n]*)`).FindStringSubmatch(string(text))
+	if found == nil {
+		return "", "", errors.Join(err, errors.New("deploy/haproxy.cfg has no checks"))
+	}
+	return "global\n\tnbthread 1\n\tmaxconn 2000\n" + found[1] + "\n", found[2], nil
+}
 
 func (t *tenure) proxy() (string, error) {
-	config := proxyDefaults
+	config, checks, err := shippedProxy()
 	for _, s := range t.shards {
 		config += fmt.Sprintf("listen %[1]s\n\tbind %[2]s\n\toption httpchk GET /primary/%[1]s\n", s.name, s.proxyAddress())
 		for _, r := range s.replicas {
-			config += fmt.Sprintf("\tserver %s %s check port %d\n", r.machine.name, r.address(), healthPort)
+			config += fmt.Sprintf("\tserver %s %s check port %d %s\n", r.machine.name, r.address(), healthPort, checks)
 		}
 	}
-	return config, nil
+	return config, err
 }
 
 func (t *tenure) settled(ctx context.Context) bool { return t.ask(ctx, "health", "--strict") == nil }

@@ -57,6 +57,9 @@ func (m *machine) programs() (programs []program) {
 
 // boot starts each of the machine's programs that is not running.
 func (m *machine) boot() error {
+	if err := os.MkdirAll(m.memory(), 0o755); err != nil {
+		return err
+	}
 	for _, p := range m.programs() {
 		if !m.running[p.name].Running() {
 			if err := m.start(p); err != nil {

@@ -95,6 +95,9 @@ func (l *Lease) Held() bool {
 
 // read returns until, and the deadline that it stands for.
 func (l *Lease) read() (until int64, deadline Instant) {
+	if l.node.resumed() {
+		return 0, 0
+	}
 	// In this order. A Lease that has ended must not be given time that the others have got since.
 	kept := l.node.kept.Load()
 	until = l.until.Load()

@@ -18,6 +18,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
+	"tenure/internal/vmclock"
 )
 
 // A Node is one process of a database node, known to the cluster. It is safe for concurrent use.
@@ -32,6 +33,8 @@ type Node struct {
 	end          context.CancelCauseFunc
 	lastMoment   context.Context // Ends when Close has no more time for last positions.
 	atLastMoment context.CancelFunc
+	generation   *vmclock.Generation
+	bornIn       uint64 // Its reading before the Node registered.
 	file         *stateFile
 	stamps       *stampFile
 	readings     readings
@@ -130,6 +133,8 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
 		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{}, quorums: map[string]chan struct{}{},
 	}
+	n.generation = machineGeneration()
+	n.bornIn = n.generation.Read()
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.lastMoment, n.atLastMoment = context.WithCancel(context.Background())
 	n.step(func(Instant) { n.timer = time.AfterFunc(time.Hour, n.tick) })
@@ -259,7 +264,7 @@ func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []
 	if err := await(ctx, n.Done()); err != nil {
 		return fmt.Errorf("release the leases: %w", err)
 	}
-	if err := n.Err(); !errors.Is(err, ErrClosed) {
+	if err := n.Err(); !errors.Is(err, ErrClosed) || errors.Is(err, ErrResumed) {
 		return err
 	}
 	n.mu.Lock()
@@ -317,6 +322,9 @@ func (n *Node) step(event func(now Instant)) {
 }
 
 func (n *Node) flush(now Instant) {
+	if n.resumed() { // Before anything is sent. A release would end the original's lease, and a renewal would keep one that nobody acts on.
+		n.core.DropFor(now, ErrResumed)
+	}
 	out := n.core.Flush(now)
 
 	n.observe(out)

@@ -191,7 +191,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
 | [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | fixed |
-| [evidence-goes-unread](bug-evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and are not | open |
+| [evidence-goes-unread](bug-evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and are not | fixed |
 | [repeats](bug-repeats.md) | a call with no request id can take effect twice | [an assumption](assumptions.md) |
 | [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
 | [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | fixed |

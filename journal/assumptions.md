@@ -23,7 +23,7 @@ Each test breaks its assumption, and is marked with `known.Assumption`, so it fa
 
 ## majority-moved-at-once
 
-- **Given** that the snapshots' volumes show no id, or the same ids as their originals.
+- **Given** that the snapshots' volumes show no id, or the same ids as their originals. The disks under LVM, RAID or a Btrfs of several count as no id, since they can be changed in service: the same change is seen after that as after a snapshot.
 - **For the originals,** the honest run is that the processes of b and c restart while a dies. In the harmful one, their snapshots have meanwhile committed with a. The originals' disks and witnesses are the same in both.
 - **For the snapshots,** the honest run is that b and c move to other machines with their own volumes, and all three are there. They must then serve. In the harmful one they are copies.
 - **The ways out** are to wait for an operator whenever a majority is on other machines, which rescheduled pods are in plain use; or to give up the witness, so that no restarted process makes a bare majority.
@@ -80,7 +80,7 @@ This is what follows from any of the five above, and bounds their harm.
 
 This holds for any node, and the PostgreSQL example shows it.
 
-- **Given** that the hypervisor shows the node no count of resumes. Where it does, the clients and `hold` do not read it, and that is [a bug](bug-evidence-goes-unread.md).
+- **Given** that the hypervisor shows the node no count of resumes. Where it does, the node [ends](bug-evidence-goes-unread.md).
 - **Honest.** A primary holds its lease, and answers a read without asking another machine.
 - **Harmful.** It is imaged at that moment, commits more or loses its lease, and is resumed from the image. It gets the same read.
 - **Alike,** since its memory and its clock are in the image.
@@ -90,7 +90,7 @@ This holds for any node, and the PostgreSQL example shows it.
 
 ## An attempt to refute them
 
-A model that had written none of this read each proof beside the code and its test. Four claimed too much, and what they had covered is [a bug](bug-evidence-goes-unread.md). The words above are as narrowed.
+A model that had written none of this read each proof beside the code and its test. Four claimed too much, and what they had covered was [a bug](bug-evidence-goes-unread.md). The words above are as narrowed.
 
 | proof | result |
 |---|---|

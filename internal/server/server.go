@@ -41,6 +41,7 @@ import (
 	"tenure/internal/storage/snapshot"
 	"tenure/internal/storage/volume"
 	"tenure/internal/storage/witness"
+	"tenure/internal/vmclock"
 )
 
 // Options configure a server. Zero values mean the defaults.
@@ -91,7 +92,7 @@ type Options struct {
 	Disk    disk.Disk
 	Witness datadir.Witness
 	Network Network
-	VMClock string // The path of the device that has the machine's witness.Generation.
+	VMClock string // The path of the device that has the machine's vmclock.Generation.
 }
 
 // A Network has the ports that a server listens on, and those that it dials.
@@ -138,7 +139,7 @@ func Run(ctx context.Context, opts Options) error {
 	log, closeLog := logqueue.New(cmp.Or(opts.Log, slog.Default()))
 	defer closeLog()
 	opts.Log = log
-	generation := witness.OpenGeneration(cmp.Or(opts.VMClock, "/dev/vmclock0"))
+	generation := vmclock.Open(cmp.Or(opts.VMClock, vmclock.Device))
 	defer generation.Close()
 	for {
 		if err := runInGeneration(ctx, opts, generation); !errors.Is(err, errResumed) {
@@ -152,7 +153,7 @@ func Run(ctx context.Context, opts Options) error {
 var errResumed = errors.New("the machine has been resumed from an image")
 
 // runInGeneration returns errResumed once the machine's generation has changed.
-func runInGeneration(ctx context.Context, opts Options, generation *witness.Generation) error {
+func runInGeneration(ctx context.Context, opts Options, generation *vmclock.Generation) error {
 	began := generation.Read()
 	if opts.Disk.FS == nil {
 		folder, err := openWitness(opts, began)

@@ -7,7 +7,7 @@ import secrets
 from typing import Any, Coroutine, TypeVar
 
 from . import discovery
-from .clock import POLL, Flag, now, sleep_until
+from .clock import POLL, Flag, Generation, now, sleep_until
 from .cluster import Cluster
 from .errors import Refused
 from .leases import Lease, Leases
@@ -33,6 +33,7 @@ class Agent:
         self.started = Flag()  # It stands for all of its shards, or has ended.
         self.ended = Flag()
         self.error: Exception | None = None
+        self.machine = Generation()
         self.leaving_since = 0.0  # The time limits of leaving count from here. It moves on while last positions are waited for.
         self._me = {"node": name}
         self._ttl, self._interval = ttl, interval
@@ -52,7 +53,7 @@ class Agent:
         await self._ending.wait()
         joining.cancel()
         try:
-            if "incarnation" in self._me:
+            if "incarnation" in self._me and not self.machine.has_changed():  # The original may be running, and leading.
                 await self._leave()
         except (TimeoutError, Refused) as error:
             self._log.warning(f"any leases that have not been released will run out: {error}")
@@ -137,6 +138,8 @@ class Agent:
     async def _heartbeats(self) -> None:
         lapses_at, late_until, was_kept = now() + self._ttl, 0.0, True
         while True:
+            if self.machine.has_changed():
+                raise RuntimeError("its machine has been resumed from an image of its memory")
             self._beat_now.clear()
             renewal = self._leases.renewal()
             lapsed = renewal.sent >= lapses_at

@@ -4,11 +4,13 @@ those go by the time of day, and end early or late when that is stepped.
 import asyncio
 import contextlib
 import math
+import mmap
 import sys
 import threading
 import time
 
 POLL = 0.02
+VMCLOCK = "/dev/vmclock0"
 
 
 def now() -> float:
@@ -21,6 +23,24 @@ def now() -> float:
 async def sleep_until(deadline: float) -> None:
     while (left := deadline - now()) > 0:
         await asyncio.sleep(left)
+
+
+class Generation:
+    """The hypervisor's count of the times that this machine has been resumed from an image of its memory, which now() does not show.
+
+    internal/vmclock has the layout.
+    """
+
+    def __init__(self) -> None:
+        self._page: mmap.mmap | bytes = b""
+        with contextlib.suppress(OSError, ValueError), open(VMCLOCK, "rb") as device:
+            page = mmap.mmap(device.fileno(), 112, prot=mmap.PROT_READ)
+            if page[:4] == b"VCLK" and page[25] & 1:
+                self._page = page
+        self._first = self._page[104:112]
+
+    def has_changed(self) -> bool:
+        return self._page[104:112] != self._first
 
 
 class ThreadClock:

@@ -74,7 +74,7 @@ class Node:
         """Returns the shard's fencing token if this node may lead it for the next `margin` seconds."""
         self._refuse_a_fork()
         token = self._leases.token(shard)
-        return None if self.ended.is_set() else token
+        return None if self.ended.is_set() or self._agent.machine.has_changed() else token
 
     def set_quorum(self, shard: str, members: Sequence[str] = (), copies: int = 0, *, timeout: float | None = CALL_TIMEOUT) -> None:
         """Says that every write which this holder confirms is on `copies` of the `members`. With neither, it removes the shard's quorum.

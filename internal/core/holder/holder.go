@@ -461,6 +461,9 @@ func (n *Node) windDown(now mono.Instant) {
 // Drop ends the Node at once and sends nothing, as a crash would. Its leases run out.
 func (n *Node) Drop(now mono.Instant) { n.end(now, ErrClosed) }
 
+// DropFor is Drop, for another reason.
+func (n *Node) DropFor(now mono.Instant, why error) { n.end(now, why) }
+
 func (n *Node) end(now mono.Instant, err error) {
 	if n.state == ended {
 		return

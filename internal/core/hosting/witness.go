@@ -20,23 +20,22 @@ type Testimony struct {
 	// How many writes the log had synced.
 	Writes uint64
 	Run    uint64
+	// Outdated says that the volume may have been elsewhere since. The count of writes is then all that stands.
+	Outdated bool
 }
 
 // Vouches reports whether a disk holds all that has been promised in the run.
 func (t Testimony) Vouches(start, writes uint64) bool {
-	return t.knows(start) && writes >= t.Counted(start)
+	return !t.Outdated && start != 0 && (start == t.Start || start == t.NextStart) && writes >= t.Writes
 }
 
-// Counted returns how many writes a disk with that start is known to have synced. One that has fewer has lost some.
+// Counted returns how many writes a disk with that start is known to have synced. One that has fewer has lost some, since the count
+// goes on across starts. A disk with no start is a copy that an operator has vouched for.
 func (t Testimony) Counted(start uint64) uint64 {
-	if !t.knows(start) {
+	if start == 0 {
 		return 0
 	}
 	return t.Writes
-}
-
-func (t Testimony) knows(start uint64) bool {
-	return start != 0 && (start == t.Start || start == t.NextStart)
 }
 
 // Begin returns the testimony for a process that starts on a disk, and whether that goes on with the same run.

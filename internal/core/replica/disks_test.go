@@ -96,12 +96,6 @@ func TestRotInTheTailsOfAMajorityIsNoticed(t *testing.T) {
 	s.losesNothing(known.Assumption(t, "rot-in-the-tail"), func() { s.playAll("start s1 s2 s3") })
 }
 
-// The volumes are mounted again, and the machines stay up, so each witness has counted more writes than its disk has.
-func TestAMajorityThatIsPutBackWithNoRebootIsNoticed(t *testing.T) {
-	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 put k acknowledged", "restore-blocks s1 s2", "run 100ms")
-	s.losesNothing(known.Bug(t, "evidence-goes-unread"), func() { s.playAll("start s1 s2 s3") })
-}
-
 // Of the two holders of a write, s1 is put back, and s3 sets its data aside. That is two bad disks of three, and nothing can be read of the second.
 func TestAnOldDiskBesideDataThatWasSetAsideLosesNothing(t *testing.T) {
 	s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged", "off s1 s3", "restore-blocks s1", "run 100ms", "start s1 s2", "run 1s")
@@ -109,9 +103,12 @@ func TestAnOldDiskBesideDataThatWasSetAsideLosesNothing(t *testing.T) {
 }
 
 func TestACensusRequiresWhatDataThatWasSetAsideKnowsToBeCommitted(t *testing.T) {
-	for _, putBack := range []bool{false, true} {
-		s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged")
+	for _, c := range []struct{ putBack, termUnknown bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		s, putBack := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged"), c.putBack
 		aside := &pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1, CommittedTerm: s.Leader().Term(), CommittedIndex: s.Committed()}
+		if c.termUnknown { // Only its identity can be read.
+			aside.CommittedTerm = 0
+		}
 		if s.playAll("off s1 s3"); putBack {
 			s.playAll("restore-blocks s1")
 		}

@@ -211,7 +211,8 @@ func (d *Dir) survey(name string) aside {
 	if a.Config, a.refused = d.notedStep(name); a.refused != nil {
 		return a
 	}
-	if file, err := d.readIdentity(name); err == nil {
+	file, err := d.readIdentity(name)
+	if err == nil {
 		a.ClusterId = file.Identity.Configuration.GetClusterId()
 		a.ServerId = file.Identity.Id
 		a.Config = max(a.Config, file.Identity.Configuration.GetNumber(), file.SteppedFrom)
@@ -223,6 +224,9 @@ func (d *Dir) survey(name string) aside {
 	logErr := unlessDamage(d.surveyLog(&a))
 	if stateErr == nil && logErr == nil {
 		logErr = d.surveySalvage(&a, applied)
+	}
+	for _, held := range file.GetIdentity().GetHighWater() { // The identity may be whole though the log is not.
+		a.CommittedIndex = max(a.CommittedIndex, held.Index)
 	}
 	if a.ServerId == 0 && stateErr != nil {
 		a.Config = 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/membership"
@@ -102,7 +103,7 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 		}},
 		"a rollback, and a return to the disk before it": {false, func(v *volume, m *machine) {
 			old := v.image()
-			v.run(m, v.promise)
+			v.run(m, nil) // After a write the old disk would be refused, and could promise nothing.
 			newer := v.image()
 			v.fs = old
 			v.run(m, v.promise)
@@ -142,22 +143,45 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 	}
 }
 
-// A new run alone would not do: if most disks had lost the write, a census of them would close without it.
 func TestADiskThatLacksAWriteWhichItsWitnessCountedIsNotUsed(t *testing.T) {
-	v, m := &volume{t: t, fs: vfs.NewCrashableMem()}, newMachine()
-	v.run(m, func(dir *Dir) { must(t, dir.Found(writeState(1, 1, 1))) })
-	var image *vfs.MemFS
-	v.run(m, func(dir *Dir) { image = v.image(); v.promise(dir) })
-	v.fs = image
-	for _, when := range []string{"at first", "after a reboot"} {
-		dir, err := OpenWitnessed(v.disk(), "dir", m)
-		must(t, err)
-		if !strings.Contains(dir.Quarantined(), "has lost its end") {
-			t.Errorf("%s, the verdict is %q", when, dir.Quarantined())
+	for name, c := range map[string]struct{ restarted, remounted bool }{
+		"in place": {}, "mounted again": {remounted: true}, "from before the last start": {restarted: true, remounted: true},
+	} {
+		v, m := &volume{t: t, fs: vfs.NewCrashableMem()}, newMachine()
+		v.run(m, func(dir *Dir) { must(t, dir.Found(writeState(1, 1, 1))) })
+		var image *vfs.MemFS
+		v.run(m, func(dir *Dir) { image = v.image(); v.promise(dir) })
+		if c.restarted {
+			v.run(m, nil)
 		}
-		must(t, dir.Close())
-		clear(m.testimonies)
+		for id, testimony := range m.testimonies {
+			testimony.Outdated = c.remounted
+			m.testimonies[id] = testimony
+		}
+		v.fs = image
+		for _, when := range []string{"at first", "after a reboot"} {
+			dir, err := OpenWitnessed(v.disk(), "dir", m)
+			must(t, err)
+			if !strings.Contains(dir.Quarantined(), "has lost its end") {
+				t.Errorf("%s: %s, the verdict is %q", name, when, dir.Quarantined())
+			}
+			must(t, dir.Close())
+			clear(m.testimonies)
+		}
 	}
+}
+
+func TestAnAsideSaysWhatItsIdentityKnewOthersToHaveCommitted(t *testing.T) {
+	v := &volume{t: t, fs: vfs.NewCrashableMem()}
+	dir := member(t, v.disk(), "dir")
+	identity := proto.CloneOf(dir.identity.Load())
+	identity.HighWater = []*wire.HighWater{{Server: 2, Term: 9, Index: 700}, {Server: 3, Term: 9, Index: 600}}
+	must(t, dir.SaveIdentity(identity))
+	must(t, dir.SetAside("its log is damaged"))
+	if a := dir.Asides()[0]; a.CommittedIndex != 700 {
+		t.Errorf("it is described as %v", a)
+	}
+	must(t, dir.Close())
 }
 
 // The other servers go by this, to tell a voter that has lost its data from one that was removed.

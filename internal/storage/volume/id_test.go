@@ -3,6 +3,7 @@
 package volume
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -33,6 +34,19 @@ func TestAVolumeIsKnownByItsWorldWideIDAlone(t *testing.T) {
 	for file, content := range map[string]string{"wwid": "\n", "serial": "chosen at each attachment"} {
 		if id := idOf(device(t, file, content)); id != 0 {
 			t.Errorf("a %s of %q gives the id %x", file, content, id)
+		}
+	}
+}
+
+func TestAnEncryptedVolumeHasTheIDOfItsDiskAndOneOfLVMHasNone(t *testing.T) {
+	disk := device(t, "../wwid", "eui.01\n")
+	for uuid, want := range map[string]uint64{"CRYPT-LUKS2-0a-data\n": idOf(disk), "LVM-0a\n": 0} {
+		mapped := device(t, "dm/uuid", uuid)
+		if err := errors.Join(os.Mkdir(mapped+"/slaves", 0o700), os.Symlink(disk, mapped+"/slaves/nvme1n1p1")); err != nil {
+			t.Fatal(err)
+		}
+		if got := idOf(mapped); got != want {
+			t.Errorf("%q has the id %x, and not %x", uuid, got, want)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Traces struct {
 	Attachment string
 	// Subvolume changes when a snapshot takes its original's place. Only Btrfs has one.
 	Subvolume string
+	// BtrfsDevices are the folders under /sys of the devices that such a file system is on.
+	BtrfsDevices []string
 	// Mounts are the inodes of the file system's folders under /sys/fs, which are others at each mount. Only ext4, XFS, F2FS and Btrfs have any.
 	Mounts []uint64
 }
@@ -42,8 +44,8 @@ func Of(path string) (Traces, error) {
 		t.Attachment = diskseq(t.Device)
 		folders = glob("/sys/fs/*/" + filepath.Base(target))
 	} else if folder, subvolume := btrfsOf(f); folder != "" {
-		t.Subvolume = subvolume
-		for _, device := range glob(folder + "/devices/*") {
+		t.Subvolume, t.BtrfsDevices = subvolume, glob(folder+"/devices/*")
+		for _, device := range t.BtrfsDevices {
 			t.Attachment += diskseq(device)
 		}
 		folders = []string{folder}

@@ -1,9 +1,10 @@
 // Package witness keeps a server's testimony (see package hosting) in a file outside its volume, as a rule in a file system in memory.
 //
-//	FOLDER/tenure-UID/ID:  start | next start | writes | run | SHA-256 of those, of the id, and of the setting
+//	FOLDER/tenure-UID/ID:  start | next start | writes | run | half a SHA-256 of those, the id and the setting | half of one without the setting
 //
-// The setting is the kernel's boot, the machine's Generation and the mount of the data directory's volume. So a file is worth nothing after a reboot, wherever
-// it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. Nothing is ever synced.
+// The setting is the kernel's boot, the machine's Generation and the mount of the data directory's volume. So a file vouches for nothing after a reboot, wherever
+// it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. It can then still show a disk to be old.
+// Nothing is ever synced.
 package witness
 
 import (
@@ -110,15 +111,16 @@ func (f *Folder) encode(id uint64, t hosting.Testimony) (body []byte) {
 	for _, n := range numbers(&t) {
 		body = binary.BigEndian.AppendUint64(body, *n)
 	}
-	return f.seal(id, body)
+	return slices.Concat(body, sum(id, body, f.setting), sum(id, body, ""))
 }
 
-func (f *Folder) seal(id uint64, body []byte) []byte {
-	sum := sha256.Sum256(fmt.Append(nil, string(body), name(id), f.setting))
-	return slices.Concat(body, sum[:])
+// sum is half a SHA-256. An earlier release wrote the whole of the setting's, so its files vouch too.
+func sum(id uint64, body []byte, setting string) []byte {
+	whole := sha256.Sum256(fmt.Append(nil, string(body), name(id), setting))
+	return whole[:sha256.Size/2]
 }
 
-// Recall takes a file that is damaged, of another length, or from another setting, for none.
+// Recall takes a file that is damaged, or of another length, for none.
 func (f *Folder) Recall(id uint64) hosting.Testimony {
 	if info, err := f.root.Lstat(name(id)); err != nil || !info.Mode().IsRegular() {
 		return hosting.Testimony{}
@@ -126,8 +128,12 @@ func (f *Folder) Recall(id uint64) hosting.Testimony {
 	data, err := f.root.ReadFile(name(id))
 	body := data[:max(0, len(data)-sha256.Size)]
 	var t hosting.Testimony
-	if err != nil || len(body) != 8*len(numbers(&t)) || !bytes.Equal(data, f.seal(id, body)) {
+	if err != nil || len(body) != 8*len(numbers(&t)) {
 		return t
+	}
+	t.Outdated = !bytes.HasPrefix(data[len(body):], sum(id, body, f.setting))
+	if t.Outdated && !bytes.HasSuffix(data, sum(id, body, "")) {
+		return hosting.Testimony{}
 	}
 	for i, n := range numbers(&t) {
 		*n = binary.BigEndian.Uint64(body[8*i:])

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,7 +46,9 @@ func TestOnlyATestimonyOfThisIDAndSettingIsRecalled(t *testing.T) {
 	}
 	rebooted := open(t, folder)
 	rebooted.setting += "another boot"
-	none("after a reboot", rebooted, 1)
+	if got := rebooted.Recall(1); got.Vouches(recorded.Start, recorded.Writes) || got.Counted(recorded.Start) != recorded.Writes {
+		t.Errorf("in another setting, it recalls %v", got)
+	}
 
 	whole, err := os.ReadFile(path)
 	must(t, err)
@@ -56,12 +59,25 @@ func TestOnlyATestimonyOfThisIDAndSettingIsRecalled(t *testing.T) {
 		none("cut short", f, 1)
 		whole[i] ^= 1
 		must(t, os.WriteFile(path, whole, 0o600))
-		none("with a bit flipped", f, 1)
+		if i < len(whole)-sha256.Size {
+			none("with a bit flipped", f, 1)
+			none("with a bit flipped, in another setting", rebooted, 1)
+		}
 		whole[i] ^= 1
 	}
 	must(t, f.Record(1, recorded))
 	must(t, f.Record(1, hosting.Testimony{}))
 	none("once it is erased", f, 1)
+}
+
+func TestATestimonyOfTheLastReleaseStillVouches(t *testing.T) {
+	f := open(t, t.TempDir())
+	body := f.encode(1, recorded)[:8*len(numbers(&recorded))]
+	seal := sha256.Sum256([]byte(string(body) + name(1) + f.setting))
+	must(t, f.root.WriteFile(name(1), append(body, seal[:]...), 0o600))
+	if got := f.Recall(1); got != recorded {
+		t.Errorf("it recalls %v", got)
+	}
 }
 
 func TestATestimonyThatCannotBeReplacedIsErased(t *testing.T) {

@@ -1,8 +1,11 @@
 """python_deadlines.py fails unless the Python client ends a lease, and gives one up, just when it should."""
 import asyncio
+import tempfile
 from typing import Any
+from unittest import mock
 
 from python_world import TOKEN, World, play
+from tenure_client import clock
 
 
 async def one_late_grant_and_one_heartbeat(w: World, arrives: float, answer: Any, ends: float) -> None:
@@ -68,6 +71,17 @@ async def it_leaves_after_the_margin(w: World, why: BaseException, calls: list[s
     assert [path for _, path in made] == calls and made[0][0] >= closed_at + 4, made
 
 
+async def resumed_from_an_image(w: World) -> None:
+    with tempfile.NamedTemporaryFile(buffering=0) as device, mock.patch.object(clock, "VMCLOCK", device.name):
+        device.write(b"VCLK" + bytes(21) + b"\1" + bytes(86))
+        node = await w.leading()
+        device.seek(104)
+        device.write(b"\1")
+    assert node.token("s") is None
+    await asyncio.sleep(2)
+    assert "resumed" in str(node.error) and not w.requests("node/deregister") and not w.requests("lease/releasemany")
+
+
 for case in (
     (5, {"kept": True}, 11.9),
     (5, {}, 8.9),
@@ -80,3 +94,4 @@ play(it_says_that_it_is_late)
 play(it_yields_after_the_margin)
 play(it_leaves_after_the_margin, SystemExit(), ["node/stand", "node/bid", "lease/releasemany", "node/deregister"])
 play(it_leaves_after_the_margin, OSError("a crash"), ["node/deregister"])
+play(resumed_from_an_image)

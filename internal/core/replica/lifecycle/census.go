@@ -355,7 +355,11 @@ func (l *Life) hasAsked(another membership.Census) bool {
 }
 
 // lacksAside reports whether a server has set aside a committed entry that our log lacks. If no answer has it, another disk is old.
-func (l *Life) lacksAside(id uint64) bool { return l.raft.End().Before(l.peers.CommittedAside(id)) }
+// The entry's term may be higher than is said, if only the identity knew of it.
+func (l *Life) lacksAside(id uint64) bool {
+	end, committed := l.raft.End(), l.peers.CommittedAside(id)
+	return end.Before(committed) || end.GetIndex() < committed.Index
+}
 
 // excused reports whether a server is known to have no data that it could speak for.
 func (l *Life) excused(id uint64) bool {

@@ -1,4 +1,5 @@
-package witness
+// Package vmclock tells whether the machine has been resumed from an image of its memory.
+package vmclock
 
 import (
 	"encoding/binary"
@@ -19,11 +20,14 @@ type vmClock struct {
 }
 
 // A Generation is the hypervisor's count of the times that this machine has been resumed from an image of its memory. All else that
-// a server could consult is in the image too. A nil Generation is that of a machine which has no such count.
+// a process could consult is in the image too. A nil Generation is that of a machine which has no such count.
 type Generation struct{ page []byte }
 
-// OpenGeneration takes the path of Linux's vmclock device. It returns nil if that cannot be read, or has no count.
-func OpenGeneration(device string) *Generation {
+// Device is where Linux has the page.
+const Device = "/dev/vmclock0"
+
+// Open returns nil if the device cannot be read, or has no count.
+func Open(device string) *Generation {
 	f, err := os.Open(device)
 	if err != nil {
 		return nil

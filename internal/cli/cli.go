@@ -74,6 +74,7 @@ type program struct {
 	adjust         func(*server.Options)
 
 	// What SIGHUP reloads, and what it compares the configuration file with.
+	hangups     chan os.Signal
 	credentials *certs.Store
 	logLevel    slog.LevelVar
 	args        []string
@@ -89,10 +90,12 @@ const (
 // Main runs the program with the arguments after its name, and returns its exit code. If adjust is
 // not nil it has the last word on a server's options, so that tests can set those that have no flag.
 func Main(args []string, adjust func(*server.Options)) int {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP) // First of all, since a service manager may ask for a reload as soon as the process exists.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal kills.
-	p := &program{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, adjust: adjust}
+	p := &program{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, adjust: adjust, hangups: hangups}
 	return p.run(ctx, args)
 }
 
@@ -124,6 +127,9 @@ func (p *program) run(ctx context.Context, args []string) int {
 			p.say("tenure: %v; see --help", err)
 		}
 		return exitUsage
+	}
+	if name := command.Selected().Name; name != "serve" && name != "hold" { // The rest die with their terminal, unless they ask not to.
+		signal.Stop(p.hangups)
 	}
 	p.args = args
 	p.started = flagValues(command)

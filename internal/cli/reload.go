@@ -24,8 +24,7 @@ import (
 // The context that is returned also ends when the terminal that has the command's output is closed. It is for commands
 // that nobody needs once nobody can see them. A server and a node ignore it.
 func (p *program) reloadAtSIGHUP(ctx context.Context, log *slog.Logger, reloads ...func()) context.Context {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP) // It is never stopped, or a signal could kill a command that is stopping in good order.
+	signal.Notify(p.hangups, syscall.SIGHUP) // It is never stopped, or a signal could kill a command that is stopping in good order.
 	if p.credentials == nil && p.Certs != "" {
 		// A client's store follows the same files by the same rules. If they are bad, the client says so.
 		p.credentials, _ = certs.Load(p.Certs)
@@ -38,7 +37,7 @@ func (p *program) reloadAtSIGHUP(ctx context.Context, log *slog.Logger, reloads 
 			select {
 			case <-ctx.Done():
 				return
-			case <-hangups:
+			case <-p.hangups:
 			}
 			if hadTerminal && !isTerminal(os.Stdout) {
 				leave()

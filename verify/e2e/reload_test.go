@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -83,4 +84,21 @@ func TestAWatchEndsWithItsTerminal(t *testing.T) {
 	await(t, "the watch to open", opened)
 	master.Close()
 	watch.succeeds()
+}
+
+// The configuration file is a pipe, which holds the server in its start for as long as the test likes.
+func TestSIGHUPDoesNotEndAServerThatIsStillStarting(t *testing.T) {
+	c := newCluster(t)
+	m, config := &member{host: c.subnet + "1"}, filepath.Join(c.dir, "tenure.yaml")
+	check(t, syscall.Mkfifo(config, 0o600))
+	s := launch(t, nil, "serve", "--config", config, "--name=s1", "--data-dir", t.TempDir(), "--listen", m.address())
+	var pipe *os.File
+	eventually(t, "the server to open its configuration", func() bool {
+		pipe, _ = os.OpenFile(config, os.O_WRONLY|syscall.O_NONBLOCK, 0) // It fails while nobody reads.
+		return pipe != nil
+	})
+	s.signal(syscall.SIGHUP)
+	check(t, errors.Join(os.Remove(config), os.WriteFile(config, nil, 0o600), pipe.Close()))
+	s.prints("stage=SPARE")
+	s.prints("reloading at SIGHUP")
 }

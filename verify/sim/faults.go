@@ -50,7 +50,7 @@ var faults = [...]fault{
 	{"second request", func(r *run, _ *world.Server) bool { r.reshape(func() {}); return true }},
 	{"node restart", (*run).disturbNode},
 	{"proven death", (*run).crashNode},
-	{"node pause", func(r *run, _ *world.Server) bool { return r.pause(&pick(r, r.fleet...).Machine) }},
+	{"node pause", func(r *run, _ *world.Server) bool { return r.pause(&pick(r, r.processes()...).Machine) }},
 	{"node cut", (*run).cutNode},
 	{"fading node", (*run).fadeNode},
 	{"unheard grant", (*run).muffleGrant},
@@ -235,7 +235,7 @@ func (r *run) machines() (all []*world.Machine) {
 	for _, s := range r.Servers {
 		all = append(all, &s.Machine)
 	}
-	for _, n := range r.fleet {
+	for _, n := range r.processes() {
 		all = append(all, &n.Machine)
 	}
 	return all
@@ -272,7 +272,7 @@ func (r *run) partition(what string, apart func(*world.Server) bool) bool {
 			sides[&s.Machine] = -1
 		}
 	}
-	for _, n := range r.fleet {
+	for _, n := range r.processes() {
 		sides[&n.Machine] = pick(r, -1, 0, 1)
 	}
 	return r.spoil(what, func(from, to *world.Machine) bool { return sides[from]*sides[to] < 0 }, cut)
@@ -347,13 +347,13 @@ func (r *run) disturbNode(*world.Server) bool {
 }
 
 func (r *run) cutNode(*world.Server) bool {
-	n, deaf, mute := &pick(r, r.fleet...).Machine, r.Chance(0.7), r.Chance(0.7)
+	n, deaf, mute := &pick(r, r.processes()...).Machine, r.Chance(0.7), r.Chance(0.7)
 	return r.spoil("a cut of "+n.Name, func(from, to *world.Machine) bool { return mute && from == n || deaf && to == n }, cut)
 }
 
 // fadeNode makes a node's answers late, and then silences it while some are still on their way.
 func (r *run) fadeNode(*world.Server) bool {
-	n, late := &pick(r, r.fleet...).Machine, r.between(50*ms, time.Second)
+	n, late := &pick(r, r.processes()...).Machine, r.between(50*ms, time.Second)
 	r.spoil("late answers to "+n.Name, func(_, to *world.Machine) bool { return to == n }, func(l *world.Link) { l.Delay = world.Range{Min: late, Max: late} })
 	return r.lift(time.Second, func() { r.mute(n) })
 }

@@ -187,7 +187,7 @@ func (r *run) healAll() {
 	for _, listed := range r.involved() {
 		r.heal(r.Server(listed.Name))
 	}
-	for _, n := range r.fleet {
+	for _, n := range r.processes() {
 		n.Resume()
 		for _, s := range r.Servers {
 			r.Mend(&n.Machine, &s.Machine)

@@ -16,7 +16,8 @@ import (
 
 type load struct {
 	seeds   []string          // The addresses that nodes are configured with.
-	fleet   []*world.Node     // The newest process of each node.
+	fleet   []*world.Node     // The newest process of each node, or an earlier one that has kept its name.
+	rivals  []*world.Node     // Earlier processes that are still running.
 	stands  [][]*pb.Candidacy // And what it stands for.
 	claims  []claim           // Leases that nodes have had, most of them dead by now.
 	written map[string]*holder.Op
@@ -96,6 +97,10 @@ func (r *run) startNode(i int) {
 		cfg.Known = last.Known()
 	}
 	n := r.StartNode(cfg, r.drift())
+	if last := r.fleet[i]; last != nil && last.Up() {
+		r.rivals = append(r.rivals, last)
+		r.awaitContest(i, last, r.stands[i])
+	}
 	r.fleet[i] = n
 	if r.stands[i] == nil || r.Chance(0.5) { // Otherwise it can confirm what the cluster has kept.
 		r.stands[i] = r.candidacies()
@@ -115,6 +120,23 @@ func (r *run) startNode(i int) {
 		}
 	})
 }
+
+// awaitContest gives a process its place in the fleet back if it outlives those that came for its name.
+func (r *run) awaitContest(i int, rival *world.Node, stands []*pb.Candidacy) {
+	r.After(100*ms, func() {
+		if rival.Up() && r.fleet[i].Up() {
+			r.awaitContest(i, rival, stands)
+			return
+		}
+		r.rivals = slices.DeleteFunc(r.rivals, func(n *world.Node) bool { return n == rival })
+		if rival.Up() {
+			r.fleet[i], r.stands[i] = rival, stands
+		}
+	})
+}
+
+// processes returns the fleet and its rivals. One that has lost its name, and has yet to hear so, must meet faults and work like any other.
+func (r *run) processes() []*world.Node { return slices.Concat(r.fleet, r.rivals) }
 
 func (r *run) candidacies() (candidacies []*pb.Candidacy) {
 	for shard := range r.shards {
@@ -146,7 +168,7 @@ func (r *run) key() string { return pick(r, "a", "b") }
 
 // work has one node do one thing.
 func (r *run) work() {
-	n := pick(r, r.fleet...)
+	n := pick(r, r.processes()...)
 	if n.Incarnation() == 0 || n.Paused() {
 		return
 	}

@@ -11,3 +11,6 @@ A shard was retired by mistake, and a backup restored at the same addresses. A r
 **Cost.** A retirement that is running when a loss is accepted must be run again.
 
 **Test.** `TestARetirementFromBeforeARestoreIsTooOld` in `internal/core/lease`, and the planted bug of this name. The simulator's specification follows no restore and no accepted loss, so it allows no refusal for them.
+
+**Later.** A `node/forget` had no such check, and both kinds of deletion took effect between the showing of a loss and its acceptance. Both are now refused then, since a date is a bare number and names no history.
+Before the loss shows, nothing tells that date from one of this history: that is [lost-history-goes-unseen](assumptions.md#lost-history-goes-unseen). `TestADeletionThatIsDatedInALostHistoryTakesNoEffect` in `verify/sim/world` failed in all three ways.

@@ -60,10 +60,14 @@ func (o *Office) Halted(shard string) string {
 	switch {
 	case o.Embargoed():
 		return embargoed
-	case o.parted, slices.ContainsFunc(o.bars.stopped, func(p pb.Prefixes) bool { return p.Cover(shard) }):
+	case o.lostHistoryOf(shard):
 		return "the cluster has lost history in which the shard may have been granted, and waits for an operator; see `tenure cluster status`"
 	}
 	return ""
+}
+
+func (o *Office) lostHistoryOf(shard string) bool {
+	return o.parted || slices.ContainsFunc(o.bars.stopped, func(p pb.Prefixes) bool { return p.Cover(shard) })
 }
 
 // bar also ends the node's incarnation, which has leases and candidacies in mind that this history may not have.

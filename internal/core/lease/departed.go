@@ -62,14 +62,31 @@ func (t *Table) noteBegun(name string, r *pb.RetireRequest) {
 	}
 }
 
-// RefuseUndated is the rule that a deletion has a date. Without one, or with one that is yet to come, a copy that was delayed
-// would delete what has been written since.
+// RefuseUndated is the rule that a deletion has a date of this history. Without one, with one that is yet to come, or with one
+// that another history has issued, a copy that was delayed would delete what has been written since.
 func (t *Table) RefuseUndated(date *uint64) *pb.Refusal {
-	if date != nil && *date <= t.Revision() {
-		return nil
+	switch {
+	case t.Reissuing() || overtaken(date, t.FirstRevision()):
+		return pb.Refuse(pb.Reason_TOO_OLD, "the cluster has been restored, or a loss accepted, since the revision given")
+	case date == nil || *date > t.Revision():
+		return pb.Refuse(pb.Reason_INVALID, "a deletion needs if_none_since, and that must be a revision which the cluster has reached; "+
+			"send the revision that cluster/status gave when you decided on it, which is now %d", t.Revision())
 	}
-	return pb.Refuse(pb.Reason_INVALID, "a deletion needs if_none_since, and that must be a revision which the cluster has reached; "+
-		"send the revision that cluster/status gave when you decided on it, which is now %d", t.Revision())
+	return nil
+}
+
+// RefuseDeletion is for a retirement or the forgetting of a node. While a loss shows, no date says which history it is of.
+func (o *Office) RefuseDeletion(c *pb.Call) *pb.Refusal {
+	forget, retire := c.GetForget(), c.GetRetire()
+	lost := forget != nil && (o.parted || len(o.bars.nodes) > 0) ||
+		retire != nil && !retire.Undo && !keeps(retire) && !retire.DryRun && slices.ContainsFunc(retire.Shards, o.lostHistoryOf)
+	switch {
+	case lost:
+		return pb.Refuse(pb.Reason_RESERVED, "the cluster has lost history, and deletes nothing until an operator has accepted that; see `tenure cluster status`")
+	case forget != nil:
+		return o.RefuseUndated(forget.IfNoneSince)
+	}
+	return o.RefuseLateRetire(retire)
 }
 
 // Keeping reports whether a retirement that leads to a deletion must wait, because one that keeps the same metadata is on its way to the log.
@@ -83,9 +100,6 @@ func (o *Office) Keeping(r *pb.RetireRequest) bool {
 func (t *Table) RefuseLateRetire(r *pb.RetireRequest) *pb.Refusal {
 	if r.Undo || keeps(r) || r.DryRun && r.IfNoneSince == nil {
 		return nil
-	}
-	if t.Reissuing() || overtaken(r.IfNoneSince, t.FirstRevision()) {
-		return pb.Refuse(pb.Reason_TOO_OLD, "the cluster has been restored, or a loss accepted, since the revision given")
 	}
 	if refusal := t.RefuseUndated(r.IfNoneSince); refusal != nil {
 		return refusal

@@ -281,3 +281,27 @@ func TestANodeThatReturnsAfterTheLossWasAcceptedStartsAfreshWithNoAlarm(t *testi
 		t.Errorf("the status says {%v}", lost)
 	}
 }
+
+// The date is of the lost history, and this one has reached the same revision by other writes, which the operator has never seen.
+func TestADeletionThatIsDatedInALostHistoryTakesNoEffect(t *testing.T) {
+	s := newForkStory(t, 0)
+	forks["every disk is put back, and the same terms are used again"](s, 0)
+	s.told.Pause()
+	s.fill(50)
+	s.insist(pb.CallOf(&pb.DeregisterRequest{Node: "gone", Incarnation: s.insist(pb.CallOf(&pb.RegisterRequest{Node: "gone"})).GetRegister().GetIncarnation()}))
+	date := s.status().Revision
+	s.told.Resume()
+	s.awaitBar()
+	refused := func(when string, reason pb.Reason) {
+		for _, call := range []*pb.Call{
+			pb.CallOf(&pb.RetireRequest{Shards: []string{"unheld"}, IfNoneSince: &date}), pb.CallOf(&pb.ForgetRequest{Node: "gone", IfNoneSince: &date}),
+		} {
+			if a := s.insist(call); a.GetRefusal().GetReason() != reason {
+				t.Errorf("%s, {%v} is answered {%v}", when, call, a)
+			}
+		}
+	}
+	refused("once the loss has shown", pb.Reason_RESERVED)
+	s.acceptLoss(0)
+	refused("once it has been accepted", pb.Reason_TOO_OLD)
+}

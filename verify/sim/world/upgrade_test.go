@@ -1,11 +1,13 @@
 package world
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
@@ -111,5 +113,26 @@ func TestTheFirstLeaderRaisesAnOutdatedClusterBeforeItServes(t *testing.T) {
 		if batch := must(state.BatchIn(e)); len(batch.Commands) > 0 && batch.Rules != wire.RulesAt(wire.Oldest) {
 			t.Errorf("entry %d goes by rules %d: %v", e.GetIndex(), batch.Rules, batch)
 		}
+	}
+}
+
+func TestAPlainMoveAcceptsNoLossBeforeTheUpgrade(t *testing.T) {
+	s := newUpgradeStory(t)
+	s.install(NewBuild, s.Servers...)
+	db := s.NewDatabase("orders", new(uint64(10)))
+	primary, laggard := &Replica{Position: 1000}, &Replica{Position: 1}
+	for i, r := range []*Replica{primary, laggard} {
+		db.Start(s.World, r, holder.Config{Name: fmt.Sprint("n", i+1), Known: s.Config(), TTL: nameTTL}, 0)
+	}
+	s.await("a lease", Promptly, func() bool { return len(primary.Acting()) > 0 })
+	s.Run(3 * time.Second)
+	primary.Kill()
+	primary.Gone = true
+	s.Run(2 * nameTTL)
+	if a := s.ask(s.Leader(), pb.CallOf(&pb.MoveRequest{Shard: "orders", Node: "n2"})); a.GetRefusal() != nil || s.Config().Version == NewBuild.Newest {
+		t.Fatalf("at version %d the move is answered {%v}", s.Config().Version, a)
+	}
+	if s.Run(4 * nameTTL); len(laggard.Acting()) > 0 {
+		t.Error("the laggard leads")
 	}
 }

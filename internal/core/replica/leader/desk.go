@@ -135,9 +135,9 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 	case *pb.Call_Register: // Likewise.
 		return d.mayRegister(req.Register)
 	case *pb.Call_Retire:
-		return c.Kind.Is(pb.Logged) && d.office.RefuseLateRetire(req.Retire) == nil && !d.office.Keeping(req.Retire)
+		return c.Kind.Is(pb.Logged) && d.office.RefuseDeletion(c.Call) == nil && !d.office.Keeping(req.Retire)
 	case *pb.Call_Forget:
-		return d.office.RefuseUndated(req.Forget.IfNoneSince) == nil
+		return d.office.RefuseDeletion(c.Call) == nil
 	case *pb.Call_Move, *pb.Call_Revoke, *pb.Call_Quorum:
 		return false
 	}
@@ -324,7 +324,7 @@ func (d *desk) needNotCatchUp(c *requests.Call) bool {
 }
 
 func (d *desk) decideRetire(c *requests.Call) {
-	switch refusal := d.office.RefuseLateRetire(c.GetRetire()); {
+	switch refusal := d.office.RefuseDeletion(c.Call); {
 	case refusal != nil:
 		d.Requests.Refuse(c, refusal)
 	case c.GetRetire().DryRun:
@@ -381,7 +381,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Register:
 		d.register(c, req.Register)
 	case *pb.Call_Forget:
-		d.proposeUnless(c, d.office.RefuseUndated(req.Forget.IfNoneSince))
+		d.proposeUnless(c, d.office.RefuseDeletion(c.Call))
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
 	case *pb.Call_Quorum:

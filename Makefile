@@ -60,6 +60,22 @@ failover:
 	$(call need,$(FAILOVER_PACKAGES))
 	go run ./verify/failover $(FLAGS)
 
+# A driver of `tenure hold` on real databases, as root: beside the database's usual manager, under 200 random faults, and at rest.
+# Each takes up to half an hour. DATABASE is a name in verify/databases/main.go.
+DATABASE ?= redis
+DATABASE_PACKAGES := haproxy iproute2 nftables redis-server
+.PHONY: database-compare database-faults database-rest
+database-compare: build
+	$(call need,$(DATABASE_PACKAGES))
+	go run ./verify/databases compare $(DATABASE) $(FLAGS)
+database-faults: build
+	$(call need,$(DATABASE_PACKAGES))
+	go run ./verify/databases faults $(DATABASE) --shards 2 --control --only kill-confirming-pair --count 5
+	go run ./verify/databases faults $(DATABASE) --shards 2 $(FLAGS)
+database-rest: build
+	$(call need,$(DATABASE_PACKAGES))
+	go run ./verify/databases rest $(DATABASE) --shards 300 $(FLAGS)
+
 # Other projects' tests of etcd, against Tenure, and the same random requests to both: as root on Debian 12, in up to
 # an hour. `compat-short` leaves out Patroni, and takes five minutes.
 COMPAT_PACKAGES := etcd-client etcd-server iproute2 openssl patroni postgresql-15 python3-behave python3-coverage python3-etcd python3-psycopg2
@@ -163,7 +179,8 @@ known: build
 
 # Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
 ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
-	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd
+	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd \
+	haproxy iproute2 redis-server
 
 acceptance: tools
 	$(call need,$(ACCEPTANCE_PACKAGES))

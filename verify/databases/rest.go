@@ -50,9 +50,6 @@ func (unproxied) proxy() (string, error) {
 	return defaults + "listen none\n\tbind " + applicationHost + ":6399\n", err
 }
 
-// settled does not ask for health, since shards with one replica are at risk.
-func (unproxied) settled(context.Context) bool { return true }
-
 // tenuresUse adds up the seconds of CPU and the bytes of `tenure hold`, its watchdog and whatever else it has started.
 func (m *machine) tenuresUse() (seconds float64, memory uint64) {
 	for _, pid := range m.pids() {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tenure/verify/rig"
@@ -37,9 +39,13 @@ func (t *tenure) addresses() (addresses []string) {
 	return addresses
 }
 
-// ask runs one of the operator's commands.
+// command is one of the operator's.
+func (t *tenure) command(ctx context.Context, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, t.Program, append(args, "--insecure", "--servers", strings.Join(t.addresses(), ","))...)
+}
+
 func (t *tenure) ask(ctx context.Context, args ...string) error {
-	return rig.Run(exec.CommandContext(ctx, t.Program, append(args, "--insecure", "--servers", strings.Join(t.addresses(), ","))...))
+	return rig.Run(t.command(ctx, args...))
 }
 
 func (t *tenure) found(ctx context.Context) error {
@@ -103,7 +109,13 @@ func (t *tenure) proxy() (string, error) {
 	return config, err
 }
 
-func (t *tenure) settled(ctx context.Context) bool { return t.ask(ctx, "health", "--strict") == nil }
+// settled asks that each shard has its quorum. `tenure health` will not do, since it remembers for a while that a shard kept changing hands.
+func (t *tenure) settled(ctx context.Context) bool {
+	return t.noQuorum || !slices.ContainsFunc(t.shards, func(s *shard) bool {
+		printed, _ := t.command(ctx, "lease", "get", s.name, "--json").Output() // It is empty after an error.
+		return !bytes.Contains(printed, []byte(`"quorum"`))
+	})
+}
 
 func (t *tenure) lead(ctx context.Context, m *machine) error {
 	return t.ask(ctx, "cluster", "transfer", m.name)

@@ -154,6 +154,9 @@ func (k *keeper) askHolder(ctx context.Context) (client.Route, error) {
 	if err != nil || route.Token == 0 || route.Node == k.db.Node {
 		return client.Route{}, cmp.Or(err, errNoHolder)
 	}
+	if err := k.node.Check(ctx, k.db.Shard, route.Token); err != nil { // A lease is still shown while its end is waited out.
+		return client.Route{}, err
+	}
 	return route, nil
 }
 

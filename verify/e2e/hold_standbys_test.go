@@ -104,21 +104,23 @@ func TestAStandbyThatCannotFollowIsReportedOrRebuilt(t *testing.T) {
 	})
 }
 
-// The certificate allows no watch that is wide enough for both shards.
+// The certificate allows no watch that is wide enough for both shards. In a pause only the last holder is read, so b has no other news.
 func TestAStandbyHearsOfHoldersUnderEachPrefixOfItsCertificate(t *testing.T) {
 	p := pair{newCluster(t).secured().founded()}
 	p.write("shards", "kv/1\nsql/1\n")
-	holder, _ := p.holder("kv/1", time.Minute)
+	holder := p.join(client.Config{Name: "a", TTL: time.Minute, OnLease: func(*client.Lease) {}})
+	must(holder.Acquire(t.Context(), "kv/1"))
 	must(holder.Acquire(t.Context(), "sql/1"))
 	b := p.hold(withShardsFile, "b", "--promote=true", "--demote=true", "--stop=true", "--follow=true",
 		"--certs", p.issue(certs.Request{Role: certs.Node, Name: "b", Prefixes: []string{"kv/", "sql/"}}))
 	b.prints("msg=following shard=kv/1")
 	b.prints("msg=following shard=sql/1")
-	next := p.join(client.Config{Name: "next", OnLease: func(*client.Lease) {}})
-	check(t, next.Stand(t.Context(), client.Candidacy{Shard: "kv/1", Priority: 1}, client.Candidacy{Shard: "sql/1", Priority: 1}))
-	check(t, holder.Close(t.Context()))
-	b.prints("msg=following shard=kv/1.*holder=next")
-	b.prints("msg=following shard=sql/1.*holder=next")
+	for _, shard := range []string{"kv/1", "sql/1"} {
+		p.tenure("lease", "pause", shard, "--for=10m").succeeds()
+		check(t, holder.Stand(t.Context(), client.Candidacy{Shard: shard}))
+		check(t, must(holder.Acquire(t.Context(), shard)).Release(t.Context()))
+		b.prints("(?s)(msg=following shard=" + shard + ".*){2}")
+	}
 	neverPrinted(t, b, "watching the holders again")
 }
 

@@ -29,7 +29,7 @@ type Database interface {
 	Verify(ctx context.Context, quorum client.Quorum) error
 
 	// Processes returns the ids of those on this machine without which the database cannot lead. The end of the oldest counts as
-	// the database's death. It is called with each Check, so it should be cheap.
+	// the database's death. Unless there is only one, it is called with each Check.
 	Processes(ctx context.Context) ([]int, error)
 
 	// Position covers all that the replica has received, and is never lower after a restart unless writes were lost. It works on a leader

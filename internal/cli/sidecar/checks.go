@@ -3,6 +3,7 @@ package sidecar
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"tenure/internal/database"
@@ -13,16 +14,23 @@ var errLate = errors.New("it has not ended within --check-time")
 // withPatience is context.WithTimeout, except that it hardly counts the time for which this process has stood still.
 func withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	var count func(left time.Duration)
-	count = func(left time.Duration) {
-		if left <= 0 {
+	var mu sync.Mutex
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(min(patience, checkEvery), func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if patience -= checkEvery; patience <= 0 {
 			cancel(errLate)
 		} else if ctx.Err() == nil {
-			time.AfterFunc(min(left, checkEvery), func() { count(left - checkEvery) })
+			timer.Reset(min(patience, checkEvery))
 		}
+	})
+	return ctx, func() {
+		cancel(nil)
+		timer.Stop()
 	}
-	count(patience)
-	return ctx, func() { cancel(nil) }
 }
 
 // check runs the pids and check hooks of a database that leads.
@@ -44,7 +52,7 @@ func keepChecking(ctx context.Context, checkTime time.Duration, check func(conte
 	defer giveUp(nil)
 	results := make(chan result, checkTries)
 	var passed time.Time
-	for running, failures, next := 0, 0, time.After(checkEvery); ; {
+	for running, failures, next := 0, 0, time.After(onTheBeat(checkEvery)); ; {
 		select {
 		case <-ctx.Done():
 			for range running {
@@ -59,7 +67,7 @@ func keepChecking(ctx context.Context, checkTime time.Duration, check func(conte
 			next = time.After(checkTime / checkTries)
 		case r := <-results:
 			running--
-			next = time.After(checkEvery)
+			next = time.After(onTheBeat(checkEvery))
 			switch {
 			case r.err == nil:
 				failures, passed = 0, time.Now()

@@ -174,6 +174,10 @@ func (k *keeper) examine(leased bool) {
 	k.note(func(s *standby) { s.unexamined = false })
 	err := k.db.findPids(k.life)
 	told := err == nil && k.noteInstance(k.life) == nil
+	if !leased && k.db.Driven && k.tryTurn() { // It may have been set up to start as a leader.
+		k.tryDemoteAfter(checkEvery)
+		k.endTurn()
+	}
 	if !leased && (err == nil || k.db.Driven) { // A driver knows better why its database is down, and may start it.
 		position, unread := k.db.askPosition(k.life, k.db.CheckTime)
 		err = cmp.Or(unread, err, k.checkWhole(position))

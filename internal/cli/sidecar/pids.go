@@ -69,8 +69,8 @@ func (db replica) running(pids []int) ([]int, error) {
 // named has the processes that the pids hook last named, oldest first.
 type named struct{ all atomic.Pointer[[]instance] }
 
-func (n *named) set(pids []int) {
-	var all []instance
+// set adds those with the ids to some that are known.
+func (n *named) set(pids []int, all ...instance) {
 	for _, pid := range pids {
 		all = append(all, cmp.Or(instanceOf(pid), instance{pid: pid, began: math.MaxUint64})) // One that has ended comes last, and never runs.
 	}
@@ -112,21 +112,30 @@ func (n *named) kill(ctx context.Context) error {
 // findPids runs the pids hook, if there is one. If that fails, the database could not be killed, and the last answer stands.
 func (db replica) findPids(ctx context.Context) error { return db.updatePids(ctx, nil) }
 
-// refreshPids is findPids for a database that leads. A driver's is monitored, so /proc need not be read while it names the same.
-func (db replica) refreshPids(ctx context.Context) error { return db.updatePids(ctx, db.named.get()) }
+// refreshPids is findPids for a database that leads. A driver's is monitored, so only its new workers need be looked at.
+func (db replica) refreshPids(ctx context.Context) error {
+	if !db.Driven {
+		return db.findPids(ctx)
+	}
+	if known := db.named.instances(); len(known) > 1 {
+		return db.updatePids(ctx, known)
+	}
+	return nil
+}
 
-func (db replica) updatePids(ctx context.Context, trusted []int) error {
+func (db replica) updatePids(ctx context.Context, known []instance) error {
 	pids, err := db.pids(ctx)
+	known = slices.DeleteFunc(slices.Clone(known), func(i instance) bool { return !slices.Contains(pids, i.pid) })
 	if err == nil && db.Driven {
-		if len(trusted) > 0 && slices.Equal(slices.Sorted(slices.Values(pids)), trusted) {
-			return nil
+		pids = slices.DeleteFunc(pids, func(pid int) bool { return slices.ContainsFunc(known, func(i instance) bool { return i.pid == pid }) })
+		if pids, err = running(pids); errors.Is(err, errNoProcess) && len(known) > 0 {
+			err = nil
 		}
-		pids, err = running(pids)
 	}
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	db.named.set(pids)
+	db.named.set(pids, known...)
 	return nil
 }
 

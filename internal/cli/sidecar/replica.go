@@ -256,7 +256,7 @@ func repeat(ctx context.Context, interval time.Duration, do func(context.Context
 	ctx, cancel := context.WithCancel(ctx)
 	var doing sync.WaitGroup
 	doing.Go(func() {
-		for pause(ctx, interval) == nil {
+		for pause(ctx, onTheBeat(interval)) == nil {
 			do(ctx)
 		}
 	})

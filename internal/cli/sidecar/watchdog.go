@@ -292,8 +292,12 @@ func (db replica) startWatchdog(process *watchdogProcess, node *client.Node, lea
 	}
 }
 
-// awaitFeeding sleeps until the next multiple of feedEvery, so that the process wakes once for all of its leases.
-func awaitFeeding() { time.Sleep(feedEvery - time.Duration(client.Now())%feedEvery) }
+// onTheBeat shortens a wait to end at a multiple of feedEvery, so that the process wakes once for all of its shards.
+func onTheBeat(d time.Duration) time.Duration {
+	return d - time.Duration(client.Now().Add(d))%min(d, feedEvery)
+}
+
+func awaitFeeding() { time.Sleep(onTheBeat(feedEvery)) }
 
 // listen takes each byte from the watch for the next event.
 func (w *watchdog) listen() {

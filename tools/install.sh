@@ -31,4 +31,5 @@ if [[ $action == uninstall || $(go env GOOS) == linux ]]; then
 		place 644 lib/systemd/system/$name unit $name
 	done
 	place 644 lib/sysusers.d/tenure.conf echo 'u tenure - "Tenure server" /var/lib/tenure'
+	place 755 share/tenure/postgresql-rebuild cat deploy/postgresql-rebuild
 fi

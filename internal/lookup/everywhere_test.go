@@ -12,9 +12,9 @@ import (
 func TestTheProductLooksUpNamesOnlyHere(t *testing.T) {
 	direct := regexp.MustCompile(`Dial\w*\((\w+, )?"tcp"|net\.(DefaultResolver|Lookup\w+|ResolveTCPAddr)|http\.(DefaultClient|Get\()|pg(x|conn)\.Connect(Config)?\(`)
 	project := os.DirFS("../..")
-	for _, folder := range []string{"client", "internal", "examples/postgres"} {
+	for _, folder := range []string{"client", "internal"} {
 		err := fs.WalkDir(project, folder, func(path string, _ fs.DirEntry, err error) error {
-			exempt := strings.HasSuffix(path, "_test.go") || strings.HasPrefix(path, "internal/lookup/") || path == "examples/postgres/names.go"
+			exempt := strings.HasSuffix(path, "_test.go") || strings.HasPrefix(path, "internal/lookup/") || path == "internal/database/postgres/session.go"
 			if err != nil || exempt || !strings.HasSuffix(path, ".go") {
 				return err
 			}

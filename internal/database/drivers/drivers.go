@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tenure/internal/database"
+	"tenure/internal/database/postgres"
 	"tenure/internal/database/redis"
 )
 
@@ -17,6 +18,8 @@ func Open(c database.Config) (database.Database, error) {
 	switch c.URL.Scheme {
 	case "redis", "valkey":
 		return redis.Open(c)
+	case "postgres", "postgresql":
+		return postgres.Open(c)
 	default:
 		return nil, fmt.Errorf("there is no driver for %s://; the URL must begin with redis://, postgres:// or mysql://", c.URL.Scheme)
 	}

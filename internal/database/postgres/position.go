@@ -1,0 +1,195 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"tenure/client"
+	"tenure/internal/database"
+)
+
+// localCommit is a table with one row, whose lsn is the end of an empty WAL record. Its statement flushes that, and waits for no standby.
+// A standby's position is always the end of a record, so a primary's must be too: how far it has flushed may be the middle of one.
+const localCommit = "set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'tenure', '') lsn"
+
+// Position waits for a server that is starting, since it may have been demoted and have the last writes. It does not for a vacancy,
+// when the other replicas would have to wait too.
+func (d *driver) Position(ctx context.Context, vacant bool) (position client.Position, err error) {
+	gaveUp := until(ctx, func() (bool, error) {
+		if err := d.server.start(); err != nil {
+			return false, err
+		}
+		err = d.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+			position, err = d.read(ctx, conn, vacant)
+			return err
+		})
+		return vacant || !isAway(err), nil
+	})
+	return position, cmp.Or(gaveUp, err)
+}
+
+func (d *driver) read(ctx context.Context, conn session, vacant bool) (position client.Position, err error) {
+	var standby, receives bool
+	if err := conn.QueryRow(ctx, "select pg_is_in_recovery(), current_setting('primary_conninfo') <> ''").Scan(&standby, &receives); err != nil {
+		return position, err
+	}
+	switch {
+	case !standby && vacant:
+		return position, errors.New("the server is a primary, and has no lease")
+	case !standby:
+		position.Offset, err = commitWith(ctx, conn, d.confirmers(*cmp.Or(d.quorum.Load(), new(client.Quorum))))
+	case vacant:
+		position.Offset, err = d.seal(ctx, conn)
+	case receives:
+		position.Offset, err = replayReceived(ctx, conn)
+	default:
+		position.Offset, err = drain(ctx, conn)
+	}
+	if err == nil { // The epoch comes second, or an old one could be paired with the offset of a later reign.
+		position.Epoch, err = epoch(ctx, conn)
+	}
+	return position, err
+}
+
+func epoch(ctx context.Context, conn session) (token uint64, err error) {
+	const undefinedTable = "42P01"
+	if err = conn.QueryRow(ctx, "select token from tenure.epoch").Scan(&token); sqlState(err) == undefinedTable || errors.Is(err, pgx.ErrNoRows) {
+		return 0, nil
+	}
+	return token, err
+}
+
+// commitWith returns an offset that covers every commit so far, once one of the standbys has it, if any are named.
+// No failover has to wait, then, for a position that only a dead primary had. It polls, since a synchronous commit cannot be given up.
+func commitWith(ctx context.Context, conn session, standbys []string) (offset uint64, err error) {
+	if err := conn.QueryRow(ctx, "select lsn - '0/0' from "+localCommit).Scan(&offset); err != nil || len(standbys) == 0 {
+		return offset, err
+	}
+	err = await(ctx, conn, "select exists (select from pg_stat_replication where application_name = any($1) and flush_lsn - '0/0' >= $2)", standbys, offset)
+	if err != nil {
+		return 0, fmt.Errorf("wait for one of the standbys %v: %w", standbys, err)
+	}
+	return offset, nil
+}
+
+// recovery is the process that replays WAL, as a table. starved is true of it while it waits to ask for more.
+const recovery, starved = "pg_stat_activity where backend_type = 'startup'", "wait_event = 'RecoveryRetrieveRetryInterval'"
+
+// replayReceived is for a standby that goes on receiving. What it has received may end in half a record, which it cannot replay.
+func replayReceived(ctx context.Context, conn session) (offset uint64, err error) {
+	var received uint64
+	if err := conn.QueryRow(ctx, "select coalesce(pg_last_wal_receive_lsn() - '0/0', 0)").Scan(&received); err != nil {
+		return 0, err
+	}
+	err = until(ctx, func() (waits bool, err error) {
+		err = conn.QueryRow(ctx, "select exists (select from "+recovery+" and (wait_event = 'RecoveryWalStream' or "+starved+")), pg_last_wal_replay_lsn() - '0/0'").Scan(&waits, &offset)
+		return waits || received != 0 && offset >= received, err
+	})
+	return offset, err
+}
+
+// seal has a standby stop receiving, and returns the end of its WAL.
+func (d *driver) seal(ctx context.Context, conn session) (offset uint64, err error) {
+	if err := d.server.receiveFrom(""); err != nil {
+		return 0, err
+	}
+	if err := await(ctx, conn, "select current_setting('primary_conninfo') = '' and current_setting('synchronous_standby_names') = $1", nobody); err != nil {
+		return 0, err
+	}
+	return drain(ctx, conn)
+}
+
+// drain returns the end of the WAL of a standby that has no primary_conninfo.
+//
+// Recovery may wait once, just after it has lost its receiver, with WAL on disk that it has not read. Between two waits it always looks
+// there. A pause, which recovery must acknowledge, proves that the second wait that we see is not the first.
+func drain(ctx context.Context, conn session) (offset uint64, err error) {
+	err = until(ctx, func() (bool, error) {
+		before, err := awaitStarvation(ctx, conn)
+		if err != nil {
+			return false, err
+		}
+		if _, err := conn.Exec(ctx, "select pg_wal_replay_pause()"); err != nil {
+			return false, err
+		}
+		if err := awaitRecovery(ctx, conn, "pg_get_wal_replay_pause_state() = 'paused'"); err != nil {
+			return false, err
+		}
+		offset, err = awaitStarvation(ctx, conn)
+		return offset == before, err
+	})
+	return offset, err
+}
+
+func awaitStarvation(ctx context.Context, conn session) (replayed uint64, err error) {
+	if _, err := conn.Exec(ctx, "select pg_wal_replay_resume()"); err != nil {
+		return 0, err
+	}
+	if err := awaitRecovery(ctx, conn, starved+" and not exists (select from pg_stat_wal_receiver)"); err != nil {
+		return 0, err
+	}
+	err = conn.QueryRow(ctx, "select pg_last_wal_replay_lsn() - '0/0'").Scan(&replayed)
+	return replayed, err
+}
+
+// awaitRecovery ends the readers' transactions if recovery is waiting for one, which by default it would for 30 s.
+func awaitRecovery(ctx context.Context, conn session, condition string) error {
+	return until(ctx, func() (done bool, err error) {
+		var blocked bool
+		err = conn.QueryRow(ctx, "select exists (select from "+recovery+" and "+condition+"), exists (select from "+recovery+
+			" and (wait_event_type in ('Lock', 'BufferPin') or wait_event like 'RecoveryConflict%'))").Scan(&done, &blocked)
+		if blocked {
+			_, err = conn.Exec(ctx, "select pg_terminate_backend(pid) from pg_stat_activity where backend_type = 'client backend' and xact_start is not null and pid <> pg_backend_pid()")
+		}
+		return done, err
+	})
+}
+
+// Promote returns once the quorum has the token, so it needs a standby to follow.
+func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
+	d.quorum.Store(nil)
+	return d.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		present, err := d.read(ctx, conn, true)
+		if err == nil {
+			err = p.Admit(present)
+		}
+		if err == nil {
+			err = d.signNextTimeline(ctx, p.Token)
+		}
+		if err != nil {
+			return err
+		}
+		if err := leaveRecovery(ctx, conn); err != nil {
+			d.server.killAll() // It would pass for a standby until the promotion took effect.
+			return err
+		}
+		if err := d.server.pin(); err != nil {
+			return err
+		}
+		_, err = conn.Exec(ctx, `set local synchronous_commit = local;
+			create schema if not exists tenure;
+			create table if not exists tenure.epoch (token bigint not null) with (vacuum_truncate = off);
+			delete from tenure.epoch;
+			insert into tenure.epoch values ($1)`, p.Token)
+		if err != nil {
+			return fmt.Errorf("store the token: %w", err)
+		}
+		if _, err := commitWith(ctx, conn, d.confirmers(p.Quorum)); err != nil {
+			return err
+		}
+		return d.setQuorum(ctx, conn, p.Quorum)
+	})
+}
+
+// leaveRecovery does its own waiting, since pg_promote looks only ten times a second.
+func leaveRecovery(ctx context.Context, conn session) error {
+	if _, err := conn.Exec(ctx, "select pg_promote(wait => false)"); err != nil {
+		return err
+	}
+	return await(ctx, conn, "select not pg_is_in_recovery()")
+}

@@ -1,0 +1,185 @@
+// Package postgres is the driver for PostgreSQL with streaming replication. It runs on the server's machine, as the server's user.
+//
+// Four rules keep every confirmed write:
+//
+//   - The data directory has standby.signal even while the server leads, so whatever starts the server starts a standby.
+//   - A standby's synchronous_standby_names is [nobody]. A promotion changes that only once the quorum has the token, so every
+//     replica that has helped to confirm a write can be matched by one that has its epoch.
+//   - A standby is read for a vacancy only once it has stopped receiving, and has replayed all that it has.
+//   - A standby connects only to a primary whose history of timelines continues its own. See history.go.
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"tenure/client"
+	"tenure/internal/database"
+)
+
+// nobody is a standby's name that no member can have.
+const nobody = `"no standby yet"`
+
+type driver struct {
+	node   string
+	login  login
+	pool   *pgxpool.Pool
+	server *server
+	// quorum is the one that the leader has been given. It is nil before that, and while it changes.
+	quorum atomic.Pointer[client.Quorum]
+}
+
+// Open takes a URL such as postgres:///postgres?host=/run/postgresql&data-dir=DIR&start=COMMAND.
+func Open(c database.Config) (database.Database, error) {
+	query := c.URL.Query()
+	s, err := newServer(query.Get("data-dir"), query.Get("start"), c.Log.With("shard", c.Shard))
+	if err != nil {
+		return nil, err
+	}
+	query.Del("data-dir")
+	query.Del("start")
+	d := &driver{node: c.Node, server: s}
+	if d.login, err = loginOf(c.URL, query); err != nil {
+		return nil, err
+	}
+	if d.pool, err = d.login.pool(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *driver) Close() { d.pool.Close() }
+
+func (d *driver) Processes(context.Context) ([]int, error) { return d.server.family() }
+
+func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
+	if _, err := d.standbyNames(quorum); err != nil {
+		return err
+	}
+	var superuser bool
+	if err := d.pool.QueryRow(ctx, "select current_setting('is_superuser')::bool").Scan(&superuser); err != nil {
+		return err
+	}
+	if !superuser {
+		return unsuitable("the URL's user must be a superuser")
+	}
+	var dir, flaw string
+	err := d.pool.QueryRow(ctx, `select current_setting('data_directory'), coalesce(min(case
+		when name = 'server_version_num' and setting::int < 140000 then 'PostgreSQL must be of version 14 or later'
+		when name = 'hot_standby' and setting = 'off' or name = 'fsync' and setting = 'off' then name || ' must be on'
+		when name = 'max_wal_senders' and setting::int < 2 * $2 + 2 then name || ' must be at least ' || 2 * $2 + 2
+		when name = 'synchronous_commit' and $1 and setting not in ('on', 'remote_apply') then 'under a quorum, synchronous_commit must be on or remote_apply'
+		when name in ('synchronous_standby_names', 'primary_conninfo') and source = 'command line' then name || ' must not be on the command line'
+		when name = 'primary_slot_name' and setting <> '' then 'primary_slot_name must be empty, since the next primary will lack the slot'
+		end), '') from pg_settings`, quorum.Copies > 1, len(quorum.Members)).Scan(&dir, &flaw)
+	switch {
+	case err != nil:
+		return err
+	case !sameFile(dir, d.server.dir):
+		return unsuitable("the server at the URL has its data in %s, and data-dir is %s", dir, d.server.dir)
+	case flaw != "":
+		return unsuitable("%s", flaw)
+	}
+	return nil
+}
+
+func unsuitable(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", database.ErrUnsuitable, fmt.Sprintf(format, args...))
+}
+
+// plainName matches those that PostgreSQL keeps as they are in an application_name, and that need no escape.
+var plainName = regexp.MustCompile(`^[\w.:/@-]{1,63}$`)
+
+// confirmers are the standbys of which one must have each write. There are none if the leader's own copy is enough.
+func (d *driver) confirmers(quorum client.Quorum) []string {
+	others := slices.DeleteFunc(slices.Clone(quorum.Members), func(name string) bool { return name == d.node })
+	if quorum.Copies <= len(quorum.Members)-len(others) {
+		return nil
+	}
+	return others
+}
+
+// standbyNames is the synchronous_standby_names that keeps a quorum while this node leads.
+func (d *driver) standbyNames(quorum client.Quorum) (string, error) {
+	for _, name := range append([]string{d.node}, quorum.Members...) {
+		if !plainName.MatchString(name) {
+			return "", unsuitable("%q cannot be a standby's name: use up to 63 letters, digits and marks of _.:/@-", name)
+		}
+	}
+	confirmers := d.confirmers(quorum)
+	switch {
+	case len(confirmers) == 0:
+		return "", nil
+	case quorum.Copies > 2 || !slices.Contains(quorum.Members, d.node):
+		return "", unsuitable("a quorum must have this node among its members, and at most 2 copies: " +
+			"PostgreSQL counts connections, so a standby that has reconnected could count twice")
+	}
+	return `ANY 1 ("` + strings.Join(confirmers, `", "`) + `")`, nil
+}
+
+func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
+	return d.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return d.setQuorum(ctx, conn, quorum) })
+}
+
+func (d *driver) setQuorum(ctx context.Context, conn session, quorum client.Quorum) error {
+	names, err := d.standbyNames(quorum)
+	if err != nil {
+		return err
+	}
+	var before string
+	if err := conn.QueryRow(ctx, "show synchronous_standby_names").Scan(&before); err != nil {
+		return err
+	}
+	d.quorum.Store(nil)
+	if err := d.server.configure(settings{"synchronous_standby_names": names}); err != nil {
+		return err
+	}
+	// Each process reloads by itself, and a standby counts for as long as its sender thinks so.
+	err = await(ctx, conn, `select current_setting('synchronous_standby_names') = $1 and not exists (select from pg_stat_replication
+		where sync_priority > 0 and strpos(lower($1), '"' || lower(application_name) || '"') = 0 and state = 'streaming')`, names)
+	if err == nil && before == "" && names != "" { // Commits begin to wait only when the checkpointer has reloaded, as it does before a checkpoint.
+		_, err = conn.Exec(ctx, "checkpoint")
+	}
+	if err == nil {
+		d.quorum.Store(&quorum)
+	}
+	return err
+}
+
+// Check writes, so that it notices a disk that has hung.
+func (d *driver) Check(ctx context.Context) error {
+	quorum := d.quorum.Load()
+	var names string
+	if err := d.pool.QueryRow(ctx, "select current_setting('synchronous_standby_names') from "+localCommit).Scan(&names); err != nil {
+		return err
+	}
+	if quorum == nil || quorum != d.quorum.Load() {
+		return nil
+	}
+	if wanted, _ := d.standbyNames(*quorum); names != wanted { // setQuorum has had the error.
+		return errors.New("synchronous_standby_names has been changed, and no longer keeps the quorum; leave it to tenure hold")
+	}
+	return nil
+}
+
+// Demote restarts a primary, since PostgreSQL has no other way back to being a standby.
+func (d *driver) Demote(ctx context.Context) error {
+	if err := d.server.stopUnlessStandby(ctx); err != nil {
+		return err
+	}
+	if d.server.postmaster() == 0 {
+		var standby bool
+		if d.pool.QueryRow(ctx, "select pg_is_in_recovery()").Scan(&standby) == nil && !standby {
+			return fmt.Errorf("a primary answers at the URL, and is not the server of %s", d.server.dir)
+		}
+	}
+	_ = d.server.start() // A server that is down confirms nothing, and Position and Follow report why it is.
+	return nil
+}

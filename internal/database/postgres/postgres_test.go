@@ -1,0 +1,81 @@
+//go:build linux
+
+package postgres
+
+import (
+	"log/slog"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"tenure/client"
+	"tenure/internal/database"
+)
+
+func TestAMistakeInTheURLIsNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		"postgres://u:secret@db":                             "data-dir=DIR",
+		"postgres://u:secret@db?data-dir=main":               "absolute",
+		"postgres://u:secret@?data-dir=/none":                "where the server listens",
+		"postgres://u:secret@db?data-dir=/none&datadir=/x":   `"datadir"`,
+		"postgres://db?data-dir=/none&sslpassword=secret":    `"sslpassword"`,
+		"postgres://u:secret@db?data-dir=/none&sslmode=sure": "sslmode",
+	} {
+		u, _ := url.Parse(text)
+		_, err := Open(database.Config{URL: u, Log: slog.Default()})
+		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%s gave %v", text, err)
+		}
+	}
+}
+
+func TestAQuorumBecomesStandbyNamesOrIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		copies        int
+		members, want string
+	}{
+		{0, "", ""},
+		{1, "a b", ""},
+		{2, "a b", `ANY 1 ("b")`},
+		{2, "db-1.x a c", `ANY 1 ("db-1.x", "c")`},
+		{3, "a b c", "refused"},
+		{2, "b c", "refused"},
+		{2, `a b")`, "refused"},
+		{2, "a *", "refused"},
+		{2, "a " + strings.Repeat("b", 64), "refused"},
+	} {
+		got, err := (&driver{node: "a"}).standbyNames(client.Quorum{Copies: c.copies, Members: strings.Fields(c.members)})
+		if err != nil {
+			got = "refused"
+		}
+		if got != c.want {
+			t.Errorf("%d of %s gave %q and %v", c.copies, c.members, got, err)
+		}
+	}
+}
+
+func TestAHistoryContinuesOnlyItsOwnReigns(t *testing.T) {
+	const second, rival, third history = "# 5\n\n1\t0/A0\twhy\n", "# 6\n\n1\t0/A0\twhy\n", "# 7\n\n2\t1/B0\twhy\n"
+	if both := second + third; !both.continues("") || !both.continues(second) || !both.continues(second+"# 9\n") || both.continues(rival) || second.continues(both) {
+		t.Error("a history is mistaken for another")
+	}
+	if got := (second + third).endings(); !slices.Equal(got, []ending{{1, 0xA0}, {2, 0x1000000B0}}) {
+		t.Errorf("the timelines end at %v", got)
+	}
+}
+
+func TestConfiguringKeepsTheAdministratorsSettings(t *testing.T) {
+	s := &server{dir: t.TempDir()}
+	path := s.path("postgresql.auto.conf")
+	if err := os.WriteFile(path, []byte("# Note\r\nwork_mem = '8MB'\n Primary_Conninfo = 'host=old'\nprimary_conninfo='host=older'"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.configure(settings{"primary_conninfo": `host='a\b'`}); err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := os.ReadFile(path); string(got) != "# Note\nwork_mem = '8MB'\n"+`primary_conninfo='host=\'a\\b\''`+"\n" {
+		t.Errorf("the file is now:\n%s", got)
+	}
+}

@@ -1,0 +1,305 @@
+//go:build linux && acceptance
+
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/database"
+	"tenure/verify/known"
+)
+
+const alone = "set synchronous_commit = local"
+
+func TestAcceptanceADemotedPrimaryGivesItsFinalPositionAndFollowsWithNoRebuild(t *testing.T) {
+	a, b, c := trio(t)
+	a.exec("insert into t values (1)")
+	before := a.position(false)
+	a.demote()
+	final := a.position(false)
+	if final.Epoch != 1 || final.Offset <= before.Offset || b.position(true) != final {
+		t.Fatalf("a led at %v and stopped at %v, and b is at %v", before, final, b.position(true))
+	}
+	if a.crash(); a.position(false) != final {
+		t.Errorf("a restart has moved a from %v to %v", final, a.position(false))
+	}
+	b.promote(2, a, c)
+	b.exec("insert into t values (2)")
+	a.awaitRows("1 2")
+	if position := a.position(false); position.Epoch != 2 {
+		t.Errorf("a follows at %v", position)
+	}
+	pid := a.server.postmaster()
+	if a.demote(); a.server.postmaster() != pid {
+		t.Error("a demotion has restarted a standby")
+	}
+}
+
+func TestAcceptanceAPrimaryThatSomethingElseRestartsIsAStandby(t *testing.T) {
+	a, b, c := trio(t)
+	a.crash()
+	a.retry(func() error { return a.command(a.ctx, "/bin/sh", "-c", a.server.startCommand).Run() })
+	a.await("pg_is_in_recovery()")
+
+	a.promote(2, b, c) // After a backend's crash it is the postmaster that restarts the rest.
+	a.check(syscall.Kill(int(a.connect().PgConn().PID()), syscall.SIGKILL))
+	a.await("pg_is_in_recovery()")
+	if a.Check(a.ctx) == nil {
+		t.Error("a standby passes the check")
+	}
+}
+
+func TestAcceptanceNoWriteIsConfirmedBeforeAStandbyHasTheToken(t *testing.T) {
+	a, b, c := trio(t)
+	a.crash()
+	ctx, cancel := context.WithCancel(b.ctx)
+	p, promoted := b.promotion(2, client.Quorum{Copies: 2, Members: []string{"a", "b"}}), make(chan error, 1)
+	c.position(true)
+	go func() { promoted <- b.Promote(ctx, p) }()
+	b.await("(select token from tenure.epoch) = 2")
+	c.check(c.follow(b)) // It is not a member.
+	conn, written := b.connect(), make(chan error, 1)
+	go func() { written <- second(conn.Exec(b.ctx, "insert into t values (1)")) }()
+	b.await("exists (select from pg_stat_activity where wait_event = 'SyncRep')")
+	if cancel(); <-promoted == nil {
+		t.Error("the promotion has succeeded with no member following")
+	}
+	if b.demote(); <-written == nil {
+		t.Error("the demotion has confirmed the write")
+	}
+}
+
+func TestAcceptanceAStandbyThatHasLostWritesSinceItsOfferIsNotPromoted(t *testing.T) {
+	a, b, c := trio(t)
+	b.run(bin+"pg_basebackup", "-h", a.host, "-p", "15432", "-U", "postgres", "-D", "old", "-c", "fast")
+	a.exec("insert into t values (1)")
+	b.awaitRows("1")
+	p := b.promotion(2, twoOfThree)
+	b.crash()
+	b.run("sh", "-c", "rm -r data && mv old data")
+	b.position(true)
+	if err := b.Promote(b.ctx, p); !errors.Is(err, database.ErrBehind) {
+		t.Errorf("an old copy's promotion gave %v", err)
+	}
+	b.await("pg_is_in_recovery()")
+
+	p = c.promotion(2, twoOfThree)
+	p.Held = func() error { return os.ErrDeadlineExceeded }
+	if err := c.Promote(c.ctx, p); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a promotion with no lease gave %v", err)
+	}
+}
+
+func TestAcceptanceAVacancyCountsWhatIsNotYetReplayedAndEndsTheStream(t *testing.T) {
+	a, b, c := trio(t, "max_standby_streaming_delay = -1")
+	a.exec("create table read (id int)", "alter role all set default_transaction_isolation = serializable")
+	b.exec("begin isolation level read committed; select pg_wal_replay_pause(); commit")
+	c.await("to_regclass('public.read') is not null")
+	c.check(second(c.connect().Exec(c.ctx, "begin isolation level repeatable read; select from read")))
+	a.exec("drop table read", "insert into t values (1)")
+	led := a.position(false)
+	for _, standby := range []*replica{b, c} {
+		standby.await(fmt.Sprint("pg_last_wal_receive_lsn() - '0/0' >= ", led.Offset))
+		if position := standby.position(true); position.Offset < led.Offset {
+			t.Errorf("%s is at %v, and has received %v", standby.node, position, led)
+		}
+	}
+	a.await("not exists (select from pg_stat_replication)")
+	if err := a.Check(a.ctx); err != nil {
+		t.Errorf("the check fails for want of standbys: %v", err)
+	}
+}
+
+func TestAcceptanceAForkHasTheLowerEpochAndIsRewound(t *testing.T) {
+	a, b, c := trio(t)
+	a.exec("insert into t values (1)", "checkpoint")
+	a.position(false)
+	b.position(true)
+	c.position(true)
+	a.exec(alone, "insert into t select 9 from generate_series(1, 10000)")
+	a.crash()
+	b, c = furthestFirst(b, c)
+	b.promote(2, c)
+	b.exec("insert into t values (2)")
+	if fork, holder := a.position(false), b.position(false); fork.Epoch != 1 || fork.Offset < holder.Offset {
+		t.Fatalf("the fork is at %v, and the holder at %v", fork, holder)
+	}
+	if err := a.follow(b); !errors.Is(err, database.ErrNeedsRebuild) {
+		t.Fatalf("the fork's following gave %v", err)
+	}
+	a.crash() // It has fetched a history that does not include its own WAL, and must start all the same.
+	if a.rebuild(b) {
+		t.Error("it was copied, and not rewound")
+	}
+	a.awaitRows("1 2")
+}
+
+func furthestFirst(a, b *replica) (first, second *replica) {
+	if a.position(true).Offset < b.position(true).Offset {
+		return b, a
+	}
+	return a, b
+}
+
+func TestAcceptanceTwoReignsOnOneTimelineAreToldApart(t *testing.T) {
+	a, b, c := trio(t)
+	a.demote()
+	a.position(false)
+	c.position(true)
+	b.check(b.Promote(b.ctx, b.promotion(2, client.Quorum{})))
+	b.exec("insert into t values (2)")
+	b.demote()
+	c.promote(3, a)
+	c.exec("insert into t values (3)")
+	ours, theirs := must(b.server.history(3)).endings(), must(c.server.history(3)).endings()
+	if ours[1] != theirs[1] {
+		t.Fatalf("the timelines begin at %v and %v, so the test shows nothing", ours, theirs)
+	}
+	b.position(false)
+	if !b.rebuild(c) {
+		t.Error("pg_rewind was believed")
+	}
+	b.awaitRows("3")
+}
+
+func TestAcceptanceAStandbyWhoseWALIsGoneOrThatIsEmptyIsCopied(t *testing.T) {
+	a, b, c := trio(t, "wal_keep_size = 0")
+	b.position(true)
+	for range 3 {
+		a.exec("insert into t values (1)", "select pg_switch_wal()", "checkpoint")
+	}
+	b.rebuild(a)
+	b.awaitRows("1 1 1")
+	c.crash()
+	c.run("rm", "-r", "data")
+	c.demote()
+	c.rebuild(a)
+	c.awaitRows("1 1 1")
+}
+
+func TestAcceptanceAStandbyThatMissesTwoFailoversUnderAnArchiveIsNotStranded(t *testing.T) {
+	a, b, c := trio(t, "archive_mode = on", "archive_command = 'true'")
+	c.position(true)
+	a.demote()
+	b.promote(2, a)
+	b.demote()
+	a.promote(3, b)
+	a.exec("insert into t values (1)")
+	if c.follow(a) != nil {
+		c.rebuild(a)
+	}
+	c.awaitRows("1")
+}
+
+// Such a standby takes no session until it has been sent more WAL.
+func TestAcceptanceAStandbyThatTakesNoSessionStillFollows(t *testing.T) {
+	a, b, c := trio(t)
+	a.check(second(a.connect().Exec(a.ctx, "begin;"+strings.Repeat("savepoint s; insert into t values (9);", 70))))
+	a.exec("checkpoint", "insert into t values (1)")
+	a.position(false)
+	b, c = furthestFirst(b, c)
+	a.crash()
+	b.promote(2, c)
+	b.exec("checkpoint")
+	if a.follow(b) != nil { // It may have had a record more.
+		a.rebuild(b)
+	}
+	a.awaitRows("1")
+}
+
+func TestAcceptanceAnotherDatabaseIsNeitherFollowedNorCopied(t *testing.T) {
+	a, b, _ := trio(t)
+	b.crash()
+	b.run("rm", "-r", "data")
+	b.initdb()
+	b.position(false)
+	if err := b.Follow(b.ctx, a.holder()); err == nil || errors.Is(err, database.ErrNeedsRebuild) || !strings.Contains(err.Error(), "another database") {
+		t.Errorf("following a stranger gave %v", err)
+	}
+}
+
+func TestAcceptanceADemotionEndsAFrozenPrimaryAndIsNotFooledByRenamedData(t *testing.T) {
+	a, b, c := trio(t)
+	a.run("mv", "data", "renamed")
+	if a.Demote(a.ctx) == nil {
+		t.Error("a primary whose data has been renamed passes for demoted")
+	}
+	a.run("mv", "renamed", "data")
+	pids := must(a.Processes(a.ctx))
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, syscall.SIGSTOP) // It may have ended.
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, 4*time.Second)
+	defer cancel()
+	a.check(a.Demote(ctx))
+	for _, pid := range pids {
+		if a.server.owns(pid) {
+			t.Errorf("process %d has outlived the demotion", pid)
+		}
+	}
+	a.promote(2, b, c)
+}
+
+func TestAcceptanceTheQuorumIsKeptInStep(t *testing.T) {
+	a, b, c := trio(t)
+	a.await(`current_setting('synchronous_standby_names') = 'ANY 1 ("b", "c")'`)
+	b.position(true)
+	c.position(true)
+	a.check(a.SetQuorum(a.ctx, client.Quorum{}))
+	a.exec("insert into t values (1)")
+	a.check(a.SetQuorum(a.ctx, twoOfThree))
+	conn, written := a.connect(), make(chan error, 1)
+	go func() { written <- second(conn.Exec(a.ctx, "insert into t values (2)")) }()
+	a.await("exists (select from pg_stat_activity where wait_event = 'SyncRep')")
+	b.check(b.follow(a))
+	a.check(<-written)
+
+	a.exec("alter system set synchronous_standby_names = ''", "select pg_reload_conf()")
+	a.await("current_setting('synchronous_standby_names') = ''")
+	if a.Check(a.ctx) == nil {
+		t.Error("a primary that waits for nobody passes the check")
+	}
+	for setting, value := range map[string]string{"synchronous_commit": "local", "fsync": "off"} {
+		c.exec("alter system set "+setting+" = "+value, "select pg_reload_conf()")
+		c.await("current_setting('" + setting + "') = '" + value + "'")
+		if err := c.Verify(c.ctx, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), setting) {
+			t.Errorf("with %s = %s, Verify gave %v", setting, value, err)
+		}
+		c.exec("alter system reset "+setting, "select pg_reload_conf()")
+	}
+}
+
+func TestAcceptanceAPrimaryWhoseConnectionsAreAllTakenPassesItsCheck(t *testing.T) {
+	a, _, _ := trio(t)
+	for {
+		conn, err := must(a.login.pool()).Acquire(a.ctx)
+		if sqlState(err) == "53300" {
+			break
+		}
+		a.check(err)
+		defer conn.Hijack().Close(a.ctx)
+	}
+	a.check(a.Check(a.ctx))
+}
+
+func TestAcceptanceAStandbyIsReadThoughTheDeadPrimaryHadALock(t *testing.T) {
+	bug := known.Bug(t, "pg-locked-catalog")
+	a, b, _ := trio(t)
+	a.check(second(a.connect().Exec(a.ctx, "begin; lock tenure.epoch")))
+	a.exec("insert into t values (1)")
+	b.awaitRows("1")
+	a.crash()
+	ctx, cancel := context.WithTimeout(b.ctx, 3*time.Second)
+	defer cancel()
+	if _, err := b.Position(ctx, true); err != nil {
+		bug.Errorf("the standby gives no position: %v", err)
+	}
+}

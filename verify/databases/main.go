@@ -28,7 +28,8 @@ import (
 )
 
 var engines = map[string]engine{
-	"redis": redisEngine{},
+	"redis":    redisEngine{},
+	"postgres": postgresEngine{},
 }
 
 // An engine is all that the rig knows of one kind of database.

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// writeEvery is the pause between a writer's attempts, and so the benchmark's resolution.
+// writeEvery is the pause between a writer's attempts.
 const writeEvery = 5 * time.Millisecond
 
 // An application tries to insert rows at every node, all the time.
@@ -31,7 +31,7 @@ type commit struct {
 }
 
 // startApplication returns once it is committing.
-func startApplication(ctx context.Context, nodes []*node, ballastMB int) (*application, error) {
+func startApplication(ctx context.Context, nodes []*node) (*application, error) {
 	var primary int
 	err := eventually(ctx, "a primary", func() bool {
 		primary = slices.IndexFunc(nodes, func(n *node) bool { return n.hasTwoStandbys(ctx) })
@@ -40,7 +40,7 @@ func startApplication(ctx context.Context, nodes []*node, ballastMB int) (*appli
 	if err != nil {
 		return nil, err
 	}
-	if err := nodes[primary].createTables(ctx, ballastMB); err != nil {
+	if err := nodes[primary].createTable(ctx); err != nil {
 		return nil, err
 	}
 	writing, cancel := context.WithCancel(ctx)
@@ -56,17 +56,13 @@ func startApplication(ctx context.Context, nodes []*node, ballastMB int) (*appli
 	return a, nil
 }
 
-func (n *node) createTables(ctx context.Context, ballastMB int) error {
+func (n *node) createTable(ctx context.Context) error {
 	conn, err := n.connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
-	statements := []string{"create table writes (id bigint primary key)", "create table ballast (filler text)"}
-	for range ballastMB {
-		statements = append(statements, "insert into ballast select repeat('x', 980) from generate_series(1, 1024)")
-	}
-	for _, statement := range append(statements, "vacuum ballast", "checkpoint") {
+	for _, statement := range []string{"create table writes (id bigint primary key)", "checkpoint"} {
 		if _, err := conn.Exec(ctx, statement); err != nil {
 			return err
 		}

@@ -107,7 +107,7 @@ func (o *fleetFlags) run(ctx context.Context, onEtcd bool, times patroniTimes, s
 			return err
 		}
 	}
-	if f.app, err = startApplication(ctx, s.nodes, 0); err != nil {
+	if f.app, err = startApplication(ctx, s.nodes); err != nil {
 		return err
 	}
 	defer f.app.stop()

@@ -14,14 +14,8 @@ import (
 	"strings"
 )
 
-// patroniTimes are in seconds. The defaults are the least that Patroni 4 accepts. Debian 12's 3.0 takes less, and
-// works down to a ttl of 5 and a retry_timeout of 2.
-type patroniTimes struct {
-	TTL          int `default:"20" help:"Patroni's ttl."`
-	LoopWait     int `default:"1" help:"Its loop_wait."`
-	RetryTimeout int `default:"3" help:"Its retry_timeout."`
-	StartTimeout int `default:"300" help:"Its primary_start_timeout. With 0 it fails over after a crash, and does not restart."`
-}
+// patroniTimes are in seconds.
+type patroniTimes struct{ TTL, LoopWait, RetryTimeout, StartTimeout int }
 
 // patroni is Patroni on etcd. Unless its nodes are asynchronous, it is in its strict synchronous mode, which loses no committed row either.
 type patroni struct {
@@ -100,12 +94,6 @@ func (p *patroni) configure(n *node, noFailover bool) error {
 	config := strings.NewReplacer("{name}", n.name, "{host}", n.host, "{dir}", n.dir, "{bin}", postgresBin,
 		"{store}", p.store, "{times}", times, "{nofailover}", fmt.Sprint(noFailover), "{synchronous}", fmt.Sprint(!n.asynchronous)).Replace(patroniConfig)
 	return os.WriteFile(filepath.Join(n.dir, "patroni.yml"), []byte(config), 0o644)
-}
-
-// switchOver goes to the API, which spares the time that patronictl takes to start.
-func (p *patroni) switchOver(ctx context.Context, from, to *node) error {
-	_, err := callPatroni(ctx, from, "POST", "/switchover", fmt.Sprintf(`{"leader": %q, "candidate": %q}`, from.name, to.name))
-	return err
 }
 
 // ready waits until etcd names a synchronous standby, since no other may be promoted.

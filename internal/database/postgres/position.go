@@ -10,12 +10,9 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"tenure/client"
+	"tenure/internal/core/timing"
 	"tenure/internal/database"
 )
-
-// localCommit is a table with one row, whose lsn is the end of an empty WAL record. Its statement flushes that, and waits for no standby.
-// A standby's position is always the end of a record, so a primary's must be too: how far it has flushed may be the middle of one.
-const localCommit = "set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'tenure', '') lsn"
 
 // Position waits for a server that is starting, since it may have been demoted and have the last writes. It does not for a vacancy,
 // when the other replicas would have to wait too.
@@ -42,7 +39,7 @@ func (d *driver) read(ctx context.Context, conn session, vacant bool) (position 
 	case !standby && vacant:
 		return position, errors.New("the server is a primary, and has no lease")
 	case !standby:
-		position.Offset, err = commitWith(ctx, conn, d.confirmers(*cmp.Or(d.quorum.Load(), new(client.Quorum))))
+		position.Offset, err = commitWith(ctx, conn, d.confirmers(*d.quorum.Load()))
 	case vacant:
 		position.Offset, err = d.seal(ctx, conn)
 	case receives:
@@ -64,10 +61,13 @@ func epoch(ctx context.Context, conn session) (token uint64, err error) {
 	return token, err
 }
 
-// commitWith returns an offset that covers every commit so far, once one of the standbys has it, if any are named.
-// No failover has to wait, then, for a position that only a dead primary had. It polls, since a synchronous commit cannot be given up.
+// commitWith flushes an empty record, and returns where that ends once one of the standbys has it, if any are named.
+//
+// A standby's position is always the end of a record, so a primary's must be too: how far it has flushed may be the middle of one.
+// The wait spares a failover a position that only the dead primary had. It polls, since a synchronous commit cannot be given up.
 func commitWith(ctx context.Context, conn session, standbys []string) (offset uint64, err error) {
-	if err := conn.QueryRow(ctx, "select lsn - '0/0' from "+localCommit).Scan(&offset); err != nil || len(standbys) == 0 {
+	err = conn.QueryRow(ctx, "select set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'tenure', '') - '0/0'").Scan(nil, &offset)
+	if err != nil || len(standbys) == 0 {
 		return offset, err
 	}
 	err = await(ctx, conn, "select exists (select from pg_stat_replication where application_name = any($1) and flush_lsn - '0/0' >= $2)", standbys, offset)
@@ -150,40 +150,48 @@ func awaitRecovery(ctx context.Context, conn session, condition string) error {
 	})
 }
 
-// Promote returns once the quorum has the token, so it needs a standby to follow.
+// Promote waits for a standby to take the token, so that a proxy sends nobody to read rows that are on one disk alone. It does not wait
+// for long, since a standby that needs a rebuild gets none until then. Commits go on waiting, and Check finishes the work.
 func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
-	d.quorum.Store(nil)
-	return d.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		present, err := d.read(ctx, conn, true)
-		if err == nil {
-			err = p.Admit(present)
-		}
-		if err == nil {
-			err = d.signNextTimeline(ctx, p.Token)
-		}
-		if err != nil {
-			return err
-		}
-		if err := leaveRecovery(ctx, conn); err != nil {
-			d.server.killAll() // It would pass for a standby until the promotion took effect.
-			return err
-		}
-		if err := d.server.pin(); err != nil {
-			return err
-		}
-		_, err = conn.Exec(ctx, `set local synchronous_commit = local;
-			create schema if not exists tenure;
-			create table if not exists tenure.epoch (token bigint not null) with (vacuum_truncate = off);
-			delete from tenure.epoch;
-			insert into tenure.epoch values ($1)`, p.Token)
-		if err != nil {
-			return fmt.Errorf("store the token: %w", err)
-		}
-		if _, err := commitWith(ctx, conn, d.confirmers(p.Quorum)); err != nil {
-			return err
-		}
-		return d.setQuorum(ctx, conn, p.Quorum)
-	})
+	if _, err := d.standbyNames(p.Quorum); err != nil {
+		return err
+	}
+	d.quorum.Store(&p.Quorum)
+	if err := d.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return d.takeOver(ctx, conn, p) }); err != nil {
+		return err
+	}
+	awhile, cancel := context.WithTimeout(ctx, timing.ReplicaWait)
+	defer cancel()
+	if err := d.SetQuorum(awhile, p.Quorum); awhile.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (d *driver) takeOver(ctx context.Context, conn session, p database.Promotion) error {
+	present, err := d.read(ctx, conn, true)
+	if err != nil {
+		return err
+	}
+	if err := p.Admit(present); err != nil {
+		return err
+	}
+	if err := d.signNextTimeline(ctx, p.Token); err != nil {
+		return err
+	}
+	if err := leaveRecovery(ctx, conn); err != nil {
+		d.server.killAll() // It would pass for a standby until the promotion took effect.
+		return err
+	}
+	if err := d.server.pin(); err != nil {
+		return err
+	}
+	_, err = conn.Exec(ctx, `set local synchronous_commit = local;
+		create schema if not exists tenure;
+		create table if not exists tenure.epoch (token bigint not null) with (vacuum_truncate = off);
+		delete from tenure.epoch;
+		insert into tenure.epoch values ($1)`, p.Token)
+	return err
 }
 
 // leaveRecovery does its own waiting, since pg_promote looks only ten times a second.

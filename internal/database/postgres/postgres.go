@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -32,20 +33,22 @@ type driver struct {
 	login  login
 	pool   *pgxpool.Pool
 	server *server
-	// quorum is the one that the leader has been given. It is nil before that, and while it changes.
-	quorum atomic.Pointer[client.Quorum]
+	// quorum is the one that the leader has been given, and is never nil. changing is held while the server is being told of it.
+	quorum   atomic.Pointer[client.Quorum]
+	changing sync.Mutex
 }
 
 // Open takes a URL such as postgres:///postgres?host=/run/postgresql&data-dir=DIR&start=COMMAND.
 func Open(c database.Config) (database.Database, error) {
 	query := c.URL.Query()
-	s, err := newServer(query.Get("data-dir"), query.Get("start"), c.Log.With("shard", c.Shard))
+	s, err := newServer(query.Get("data-dir"), query.Get("start"), c.Log)
 	if err != nil {
 		return nil, err
 	}
 	query.Del("data-dir")
 	query.Del("start")
 	d := &driver{node: c.Node, server: s}
+	d.quorum.Store(new(client.Quorum))
 	if d.login, err = loginOf(c.URL, query); err != nil {
 		return nil, err
 	}
@@ -125,46 +128,60 @@ func (d *driver) standbyNames(quorum client.Quorum) (string, error) {
 }
 
 func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
-	return d.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return d.setQuorum(ctx, conn, quorum) })
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	return d.setQuorum(ctx, quorum)
 }
 
-func (d *driver) setQuorum(ctx context.Context, conn session, quorum client.Quorum) error {
+func (d *driver) setQuorum(ctx context.Context, quorum client.Quorum) error {
 	names, err := d.standbyNames(quorum)
 	if err != nil {
 		return err
 	}
 	var before string
-	if err := conn.QueryRow(ctx, "show synchronous_standby_names").Scan(&before); err != nil {
+	if err := d.pool.QueryRow(ctx, "show synchronous_standby_names").Scan(&before); err != nil {
 		return err
 	}
-	d.quorum.Store(nil)
+	if before == nobody { // No write may be confirmed until the quorum has the token.
+		if _, err := commitWith(ctx, d.pool, d.confirmers(quorum)); err != nil {
+			return err
+		}
+	}
+	d.quorum.Store(&quorum)
 	if err := d.server.configure(settings{"synchronous_standby_names": names}); err != nil {
 		return err
 	}
 	// Each process reloads by itself, and a standby counts for as long as its sender thinks so.
-	err = await(ctx, conn, `select current_setting('synchronous_standby_names') = $1 and not exists (select from pg_stat_replication
+	err = await(ctx, d.pool, `select current_setting('synchronous_standby_names') = $1 and not exists (select from pg_stat_replication
 		where sync_priority > 0 and strpos(lower($1), '"' || lower(application_name) || '"') = 0 and state = 'streaming')`, names)
 	if err == nil && before == "" && names != "" { // Commits begin to wait only when the checkpointer has reloaded, as it does before a checkpoint.
-		_, err = conn.Exec(ctx, "checkpoint")
-	}
-	if err == nil {
-		d.quorum.Store(&quorum)
+		_, err = d.pool.Exec(ctx, "checkpoint")
 	}
 	return err
 }
 
-// Check writes, so that it notices a disk that has hung.
+// Check writes, so that it notices a disk that has hung. It also lets commits through once a standby follows, if none did in the promotion.
 func (d *driver) Check(ctx context.Context) error {
-	quorum := d.quorum.Load()
-	var names string
-	if err := d.pool.QueryRow(ctx, "select current_setting('synchronous_standby_names') from "+localCommit).Scan(&names); err != nil {
+	if _, err := commitWith(ctx, d.pool, nil); err != nil || !d.changing.TryLock() {
 		return err
 	}
-	if quorum == nil || quorum != d.quorum.Load() {
-		return nil
+	defer d.changing.Unlock()
+	quorum := *d.quorum.Load()
+	wanted, err := d.standbyNames(quorum)
+	if err != nil {
+		return err
 	}
-	if wanted, _ := d.standbyNames(*quorum); names != wanted { // setQuorum has had the error.
+	var names string
+	var followed bool
+	err = d.pool.QueryRow(ctx, `select current_setting('synchronous_standby_names'),
+		exists (select from pg_stat_replication where application_name = any($1) and state = 'streaming')`, d.confirmers(quorum)).Scan(&names, &followed)
+	switch {
+	case err != nil || names == wanted:
+		return err
+	case names != nobody:
 		return errors.New("synchronous_standby_names has been changed, and no longer keeps the quorum; leave it to tenure hold")
+	case followed || wanted == "":
+		return d.setQuorum(ctx, quorum)
 	}
 	return nil
 }

@@ -57,23 +57,47 @@ func TestAcceptanceAPrimaryThatSomethingElseRestartsIsAStandby(t *testing.T) {
 	}
 }
 
-func TestAcceptanceNoWriteIsConfirmedBeforeAStandbyHasTheToken(t *testing.T) {
+func TestAcceptanceNoWriteIsConfirmedBeforeAMemberHasTheToken(t *testing.T) {
 	a, b, c := trio(t)
-	a.crash()
-	ctx, cancel := context.WithCancel(b.ctx)
-	p, promoted := b.promotion(2, client.Quorum{Copies: 2, Members: []string{"a", "b"}}), make(chan error, 1)
+	a.demote()
+	a.position(false)
 	c.position(true)
-	go func() { promoted <- b.Promote(ctx, p) }()
-	b.await("(select token from tenure.epoch) = 2")
+	b.check(b.Promote(b.ctx, b.promotion(2, client.Quorum{Copies: 2, Members: []string{"a", "b"}})))
 	c.check(c.follow(b)) // It is not a member.
 	conn, written := b.connect(), make(chan error, 1)
 	go func() { written <- second(conn.Exec(b.ctx, "insert into t values (1)")) }()
 	b.await("exists (select from pg_stat_activity where wait_event = 'SyncRep')")
-	if cancel(); <-promoted == nil {
-		t.Error("the promotion has succeeded with no member following")
-	}
+	b.check(b.Check(b.ctx))
+	b.await("current_setting('synchronous_standby_names') = '" + nobody + "'")
+	a.check(a.follow(b))
+	b.check(until(b.ctx, func() (bool, error) { return len(written) > 0, b.Check(b.ctx) }))
+	b.check(<-written)
+
+	a.position(true)
+	go func() { written <- second(conn.Exec(b.ctx, "insert into t values (2)")) }()
+	b.await("exists (select from pg_stat_activity where wait_event = 'SyncRep')")
 	if b.demote(); <-written == nil {
-		t.Error("the demotion has confirmed the write")
+		t.Error("the demotion has confirmed a write that was waiting")
+	}
+}
+
+// These are the steps of docs/use/postgresql.md.
+func TestAcceptanceALimitIsLoweredOnThePrimaryFirst(t *testing.T) {
+	a, b, c := trio(t)
+	const lower = "alter system set max_connections = 50"
+	a.exec(lower)
+	a.check(a.server.stopUnlessStandby(a.ctx))
+	a.run("rm", "data/standby.signal")
+	a.run("/bin/sh", "-c", a.server.startCommand)
+	a.demote()
+	a.promote(2, b, c)
+	a.exec("insert into t values (1)")
+	b.awaitRows("1")
+	b.exec(lower)
+	b.run(bin+"pg_ctl", "stop", "-D", "data")
+	b.check(b.follow(a))
+	for _, r := range []*replica{a, b} {
+		r.await("current_setting('max_connections') = '50'")
 	}
 }
 

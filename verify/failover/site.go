@@ -134,15 +134,6 @@ func (s *site) spawn(name, dir string, args ...string) error {
 	return nil
 }
 
-func (n *node) postmaster() (int, error) {
-	text, err := os.ReadFile(filepath.Join(n.dir, "data/postmaster.pid"))
-	if err != nil {
-		return 0, err
-	}
-	line, _, _ := strings.Cut(string(text), "\n")
-	return strconv.Atoi(line)
-}
-
 func (n *node) processes() []int { return processesIn(n.dir) }
 func (n *node) kill()            { killAllIn(n.dir) }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -45,7 +46,7 @@ func (d *driver) read(ctx context.Context, conn session, vacant bool) (position 
 	case receives:
 		position.Offset, err = replayReceived(ctx, conn)
 	default:
-		position.Offset, err = drain(ctx, conn)
+		position.Offset, err = d.drain(ctx, conn)
 	}
 	if err == nil { // The epoch comes second, or an old one could be paired with the offset of a later reign.
 		position.Epoch, err = epoch(ctx, conn)
@@ -101,29 +102,44 @@ func (d *driver) seal(ctx context.Context, conn session) (offset uint64, err err
 	if err := await(ctx, conn, "select current_setting('primary_conninfo') = '' and current_setting('synchronous_standby_names') = $1", nobody); err != nil {
 		return 0, err
 	}
-	return drain(ctx, conn)
+	return d.drain(ctx, conn)
 }
 
 // drain returns the end of the WAL of a standby that has no primary_conninfo.
 //
 // Recovery may wait once, just after it has lost its receiver, with WAL on disk that it has not read. Between two waits it always looks
 // there. A pause, which recovery must acknowledge, proves that the second wait that we see is not the first.
-func drain(ctx context.Context, conn session) (offset uint64, err error) {
+func (d *driver) drain(ctx context.Context, conn session) (offset uint64, err error) {
+	select {
+	case d.pausing <- struct{}{}:
+		defer func() { <-d.pausing }()
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
 	err = until(ctx, func() (bool, error) {
 		before, err := awaitStarvation(ctx, conn)
 		if err != nil {
 			return false, err
 		}
-		if _, err := conn.Exec(ctx, "select pg_wal_replay_pause()"); err != nil {
-			return false, err
-		}
-		if err := awaitRecovery(ctx, conn, "pg_get_wal_replay_pause_state() = 'paused'"); err != nil {
+		if err := pauseBriefly(ctx, conn); err != nil {
 			return false, err
 		}
 		offset, err = awaitStarvation(ctx, conn)
 		return offset == before, err
 	})
 	return offset, err
+}
+
+// pauseBriefly goes on for a moment after ctx has ended, so as not to leave a standby paused that is about to follow.
+func pauseBriefly(ctx context.Context, conn session) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	if _, err := conn.Exec(ctx, "select pg_wal_replay_pause()"); err != nil {
+		return err
+	}
+	paused := awaitRecovery(ctx, conn, "pg_get_wal_replay_pause_state() = 'paused'")
+	_, err := conn.Exec(ctx, "select pg_wal_replay_resume()")
+	return cmp.Or(paused, err)
 }
 
 func awaitStarvation(ctx context.Context, conn session) (replayed uint64, err error) {
@@ -140,9 +156,12 @@ func awaitStarvation(ctx context.Context, conn session) (replayed uint64, err er
 // awaitRecovery ends the readers' transactions if recovery is waiting for one, which by default it would for 30 s.
 func awaitRecovery(ctx context.Context, conn session, condition string) error {
 	return until(ctx, func() (done bool, err error) {
-		var blocked bool
+		var blocked, receives bool
 		err = conn.QueryRow(ctx, "select exists (select from "+recovery+" and "+condition+"), exists (select from "+recovery+
-			" and (wait_event_type in ('Lock', 'BufferPin') or wait_event like 'RecoveryConflict%'))").Scan(&done, &blocked)
+			" and (wait_event_type in ('Lock', 'BufferPin') or wait_event like 'RecoveryConflict%')), current_setting('primary_conninfo') <> ''").Scan(&done, &blocked, &receives)
+		if receives {
+			return false, errors.New("the standby has begun to follow")
+		}
 		if blocked {
 			_, err = conn.Exec(ctx, "select pg_terminate_backend(pid) from pg_stat_activity where backend_type = 'client backend' and xact_start is not null and pid <> pg_backend_pid()")
 		}

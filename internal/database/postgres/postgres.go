@@ -36,6 +36,7 @@ type driver struct {
 	// quorum is the one that the leader has been given, and is never nil. changing is held while the server is being told of it.
 	quorum   atomic.Pointer[client.Quorum]
 	changing sync.Mutex
+	pausing  chan struct{} // It is full while a reading may pause recovery, which another would resume.
 }
 
 // Open takes a URL such as postgres:///postgres?host=/run/postgresql&data-dir=DIR&start=COMMAND.
@@ -47,7 +48,7 @@ func Open(c database.Config) (database.Database, error) {
 	}
 	query.Del("data-dir")
 	query.Del("start")
-	d := &driver{node: c.Node, server: s}
+	d := &driver{node: c.Node, server: s, pausing: make(chan struct{}, 1)}
 	d.quorum.Store(new(client.Quorum))
 	if d.login, err = loginOf(c.URL, query); err != nil {
 		return nil, err

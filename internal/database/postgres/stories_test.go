@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -31,6 +32,15 @@ func TestAcceptanceADemotedPrimaryGivesItsFinalPositionAndFollowsWithNoRebuild(t
 	if a.crash(); a.position(false) != final {
 		t.Errorf("a restart has moved a from %v to %v", final, a.position(false))
 	}
+	var readings sync.WaitGroup // These must not get in one another's way.
+	for range 20 {
+		readings.Go(func() {
+			if position, err := a.Position(a.ctx, false); position != final {
+				t.Errorf("one of many readings gave %v and %v", position, err)
+			}
+		})
+	}
+	readings.Wait()
 	b.promote(2, a, c)
 	b.exec("insert into t values (2)")
 	a.awaitRows("1 2")

@@ -54,7 +54,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
-| [postgres](postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | stands | restarts and clones, `ad15999` |
+| [postgres](postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | replaced by postgres-driver | restarts and clones, `ad15999` |
+| [postgres-driver](postgres-driver.md) | PostgreSQL always starts as a standby, confirms nothing before the quorum has the token, and signs its timelines | stands | `examples/postgres`, `1a45d445` |
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
 | [one-hold-for-a-machine](one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands |  |
 | [strays](strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
@@ -176,7 +177,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
 | [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | fixed |
-| [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | open |
+| [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | ended with the example |
 | [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | fixed |
 | [late-retire-of-the-same-date](bug-late-retire-of-the-same-date.md) | a delayed retirement undoes a `--keep-metadata` that follows it at once | fixed |
 | [lease-never-ends](bug-lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
@@ -216,7 +217,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | partly fixed |
-| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
+| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | ended with the example |
+| [pg-locked-catalog](bug-pg-locked-catalog.md) | no PostgreSQL standby gives a position if the dead primary had a catalog locked | open |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [calm-returns-late](bug-calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
@@ -711,10 +713,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [vouch-for-an-earlier-copy](bug-vouch-for-an-earlier-copy.md) | the documented move, typed a second time, vouched for the first copy and deleted the original | fixed |
 | [vouched-servers-wait](bug-vouched-servers-wait.md) | the status promised that a bare majority of vouched servers carries on | fixed |
 | [old-server-captures-a-node](bug-old-server-captures-a-node.md) | after a restore, a client with no id stays with an old server that answers first | partly fixed |
-| [pg-failover-in-an-upgrade](bug-pg-failover-in-an-upgrade.md) | a PostgreSQL standby of an earlier version does not follow one that was upgraded and then promoted | open |
+| [pg-failover-in-an-upgrade](bug-pg-failover-in-an-upgrade.md) | a PostgreSQL standby of an earlier version does not follow one that was upgraded and then promoted | ended with the example |
 | [pg-backup-excuses](bug-pg-backup-excuses.md) | while a backup ran, a PostgreSQL primary that could not commit never gave way | fixed |
 | [pg-stuck-replay](bug-pg-stuck-replay.md) | a PostgreSQL standby whose replay was stuck won the lease, and kept it for a minute | fixed |
-| [pg-reboot-beside-an-empty-node](bug-pg-reboot-beside-an-empty-node.md) | after a reboot, no PostgreSQL node is promoted while another is empty | open |
+| [pg-reboot-beside-an-empty-node](bug-pg-reboot-beside-an-empty-node.md) | after a reboot, no PostgreSQL node is promoted while another is empty | ended with the example |
 | [pg-replaced-while-running](bug-pg-replaced-while-running.md) | the upgrade's steps let `tenure-postgres` be replaced while it ran, and the next failover left no primary | fixed |
 | [vouch-for-a-link](bug-vouch-for-a-link.md) | `vouch` said to delete the original, of which only a symbolic link had been copied | fixed |
 | [kubectl-deletes-backups](bug-kubectl-deletes-backups.md) | `kubectl delete -k` deleted the claim that had the backups | fixed |
@@ -756,7 +758,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [failed-promotions-leave-a-doubt](bug-failed-promotions-leave-a-doubt.md) | the only replica with every commit was kept out, though nobody had led since | fixed with epochs |
 | [failed-promotion-vouches-for-a-fork](bug-failed-promotion-vouches-for-a-fork.md) | any node's failed promotion let a former primary beat its successor | fixed |
 | [few-pauses-excuse-a-hung-disk](bug-few-pauses-excuse-a-hung-disk.md) | a leader that had been paused a few times stayed for seconds with a hung disk | fixed |
-| [pg-slow-gate-fills-up](bug-pg-slow-gate-fills-up.md) | under many connections a former primary still keeps libpq from its successor | open |
+| [pg-slow-gate-fills-up](bug-pg-slow-gate-fills-up.md) | under many connections a former primary still keeps libpq from its successor | ended with the example |
 | [will-keeps-a-dead-forwarded-port](bug-will-keeps-a-dead-forwarded-port.md) | a coroner knew only one of its node's forwarded ports | fixed |
 | [hold-refuses-roots-tmux](bug-hold-refuses-roots-tmux.md) | another user's tmux or flock was taken for the database | fixed |
 | [log-reader-is-the-database](bug-log-reader-is-the-database.md) | a shell loop in the pipeline of `hold`'s output was left off the fuse | fixed |

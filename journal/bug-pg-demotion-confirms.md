@@ -6,7 +6,7 @@
 the retry succeeded, with no warning, and the row was then on no node: in 8 of 12 partitions. `kill -9` of the postmaster did the same.
 
 **The cause.** A backend gives up its wait, and shows its row, when it is sent SIGTERM or sees that the postmaster has died. A fast shutdown signals the backends one by one, so the others were still answering.
-[The gate](../examples/postgres/gate.go) covered the start of a reign, and nothing covered its end.
+The gate covered the start of a reign, and nothing covered its end.
 
 **The fix** (`waiters.go`).
 

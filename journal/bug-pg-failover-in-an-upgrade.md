@@ -1,5 +1,7 @@
 # pg-failover-in-an-upgrade: a standby of an earlier version does not follow one that was upgraded and then promoted
 
+**Ended with [the example](postgres.md).** What follows was written before that.
+
 **Open.** Found by a tester who had not written the code, with the real programs of `ea29f3c` and `e249da6`. No row is lost.
 
 **How it showed.** One standby had been upgraded, and the primary was killed while the other was half a second behind. The upgraded one was promoted. Nothing committed until the lost machine had returned.

@@ -1,5 +1,7 @@
 # pg-reboot-beside-an-empty-node: after a reboot, nothing is promoted while another node is empty
 
+**Ended with [the example](postgres.md).** What follows was written before that.
+
 **Open.** Found by a tester who had not written the code. No row is lost.
 
 **How it showed.** One standby was given an empty directory. Before it had cloned, the primary's machine rebooted. All three ran, and nothing committed in 46 s. Commits resumed 3 s after `doubt` was removed.

@@ -1,5 +1,7 @@
 # pg-slow-gate-fills-up: under many connections a former primary still keeps libpq from its successor
 
+**Ended with [the example](postgres.md).** What follows was written before that.
+
 **Open.** Found by a model that tested the fix of [pg-gated-standby-blocks-the-url](bug-pg-gated-standby-blocks-the-url.md). `6091f358` does not have it.
 
 **How it shows.** The URL's first host led, and was cut off from all but the application. At 46 connections a second, 223 of 698 failed while its successor committed. At 12 a second none did.

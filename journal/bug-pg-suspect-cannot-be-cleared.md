@@ -1,5 +1,7 @@
 # pg-suspect-cannot-be-cleared: a sound primary is condemned if its server cannot say that a new file is unused
 
+**Ended with [the example](postgres.md).** What follows was written before that.
+
 **Open.** It is what is left of [pg-sound-primary-is-condemned](bug-pg-sound-primary-is-condemned.md), and was found by the model that fixed that. It loses no row. It costs a clone, or leaves no primary until an operator acts if another node has lost its data too.
 
 A power cut meets `CREATE INDEX` or a rewrite, and one of these holds:

@@ -22,7 +22,7 @@ row was committed by the primary that had its `hold` and watchdog frozen.
 
 Tenure could wait for every candidate, but then one dead replica would keep a shard unled, and only the database knows how many it needs.
 So the canvass is a hint, and the promote hook runs a view change with the token as its number
-([examples/postgres](../examples/postgres/README.md)).
+(`examples/postgres`).
 
 PostgreSQL's timeline numbers look as if they would do for that. They do not: two nodes that are promoted without hearing of each other pick the
 same one. That is why the example at first copied its standbys afresh. It now keeps [a history of its own](postgres.md).

@@ -1,5 +1,7 @@
 # A PostgreSQL failover with no restart and no clone
 
+This is about `examples/postgres`, which [a driver](postgres-driver.md) has replaced. The last commit that has it is 1a45d445. The entries named `bug-pg-*` are about it too, except [pg-locked-catalog](bug-pg-locked-catalog.md).
+
 ## The problem
 
 The [first example](hold.md) was safe, and nobody would have run it. It found a dead primary by three failed checks, half a second apart. Each
@@ -140,7 +142,7 @@ One switchover, from the logs, on a busy machine:
 | PostgreSQL promotes | 31 |
 | the standbys connect, and are streaming the new timeline | 23 |
 
-They stream from the start of the WAL segment, up to 16 MB, before they can acknowledge anything new. A lost machine adds what is left of the ttl. The medians are in the [README](../examples/postgres/README.md#how-long-commits-stop):
+They stream from the start of the WAL segment, up to 16 MB, before they can acknowledge anything new. A lost machine adds what is left of the ttl. The medians are in the example's README:
 1.16 s for a lost machine, 0.19 s for a killed postmaster, and 0.23 s for a switchover, against Patroni's 8.4, 2.9 and 3.8 s at best. With 2 GB of rows they were within 0.07 s of those. That is with little written since the last checkpoint.
 On a busy machine, the first switchover after loading those rows took 0.97 s. The benchmark's light writes seldom leave an old primary ahead, so it does not time a rewind, which no commit waits for.
 

@@ -203,6 +203,7 @@ func (s *server) start() error {
 func (s *server) runStartCommand() {
 	s.log.Info("starting PostgreSQL as a standby")
 	cmd := exec.Command("/bin/sh", "-c", s.startCommand)
+	cmd.Env = append(os.Environ(), "PGDATA="+s.dir)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cmd.WaitDelay = time.Second // The server may have inherited its output.
 	printed, err := cmd.CombinedOutput()

@@ -54,7 +54,7 @@ RUNS ?= 3
 bench: build drivers
 	go run ./verify/lab/bench --runs $(RUNS) $(ROW)
 
-# From a fault to PostgreSQL's first commit, under examples/postgres and under Patroni: as root, about ten minutes.
+# One story of Patroni on Tenure, such as FLAGS=patroni-swap: as root, for some minutes. `database-compare` times Patroni beside the driver.
 FAILOVER_PACKAGES := postgresql-15 iproute2 nftables patroni python3-etcd python3-idna etcd-server
 failover:
 	$(call need,$(FAILOVER_PACKAGES))
@@ -63,7 +63,7 @@ failover:
 # A driver of `tenure hold` on real databases, as root: beside the database's usual manager, under 200 random faults, and at rest.
 # Each takes up to half an hour. DATABASE is a name in verify/databases/main.go.
 DATABASE ?= redis
-DATABASE_PACKAGES := haproxy iproute2 nftables redis-server
+DATABASE_PACKAGES := haproxy iproute2 nftables redis-server postgresql-15 patroni python3-etcd python3-idna etcd-server etcd-client
 .PHONY: database-compare database-faults database-rest
 database-compare: build
 	$(call need,$(DATABASE_PACKAGES))
@@ -175,16 +175,16 @@ scenarios: build next
 
 # The expected failures that are too slow for CI, with what each shows. The full-size one runs only as root on 32 cores.
 known: build
-	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|StartsOnNarrowLinks|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom|FormerPrimaryInAStorm' ./client ./verify/e2e
+	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|StartsOnNarrowLinks|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom' ./client ./verify/e2e
 
-# Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
+# Other people's software against ours, as root.
 ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
 	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd \
 	haproxy iproute2 redis-server
 
 acceptance: tools
 	$(call need,$(ACCEPTANCE_PACKAGES))
-	$(GO_TEST) -tags acceptance -count 1 -run Acceptance -v ./verify/e2e
+	$(GO_TEST) -tags acceptance -count 1 -run Acceptance -v -p 1 ./verify/e2e ./internal/database/postgres
 
 # All that .ci/run needs.
 packages:
@@ -217,5 +217,5 @@ tools:
 # Fills Go's cache with what the tests are linked from.
 compiled:
 	go list -export -deps -test ./... >/dev/null
-	go list -export -deps -test -tags acceptance ./verify/e2e >/dev/null
+	go list -export -deps -test -tags acceptance ./verify/e2e ./internal/database/postgres >/dev/null
 	CGO_ENABLED=1 go list -export -deps -test -race $(TIMED) >/dev/null

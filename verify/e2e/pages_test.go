@@ -27,8 +27,9 @@ const retrying = `expect() {
 
 // followPage types a page's commands into one shell, in a checkout that has only what they need, and namespaces of its own.
 // Each command that shows its output must come to print that, but for the numbers that stand alone.
+// The reader is the user nobody, since PostgreSQL refuses root.
 func followPage(t *testing.T, page string) {
-	script := "set -e\nip link set lo up\n" + retrying
+	script := "set -e\n" + retrying
 	quote := func(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 	text := string(must(os.ReadFile(filepath.Join(root, page))))
 	for _, block := range regexp.MustCompile("(?s)```(sh|console)\n(.*?)```").FindAllStringSubmatch(text, -1) {
@@ -47,11 +48,12 @@ func followPage(t *testing.T, page string) {
 			}
 		}
 	}
-	checkout := t.TempDir()
-	check(t, os.Mkdir(filepath.Join(checkout, "bin"), 0o755))
-	check(t, os.Symlink(must(os.Executable()), filepath.Join(checkout, "bin/tenure")))
-	check(t, os.Symlink(filepath.Join(root, "deploy"), filepath.Join(checkout, "deploy")))
-	cmd := exec.Command("unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", script)
+	checkout := must(os.MkdirTemp("", "tenure-page-"))
+	t.Cleanup(func() { check(t, os.RemoveAll(checkout)) })
+	const prepare = `mkdir bin; cp "$1" bin/tenure; cp -r "$2/deploy" .; chown -R nobody .; ip link set lo up; mount -t tmpfs none /dev/shm
+		setpriv --reuid nobody --regid nogroup --clear-groups bash -c "$3"; exit` // This shell reaps the orphans.
+	cmd := exec.Command("unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc",
+		"sh", "-ec", prepare, "sh", must(os.Executable()), root, script)
 	cmd.Dir, cmd.Env = checkout, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + checkout, "TMPDIR=" + checkout, asTenure + "=1"}
 	if !start(t, cmd).Wait().Success() {
 		t.Errorf("%s does not work as it is written", page)
@@ -61,4 +63,9 @@ func followPage(t *testing.T, page string) {
 func TestAcceptanceRedisPage(t *testing.T) {
 	t.Parallel()
 	followPage(t, "docs/use/redis.md")
+}
+
+func TestAcceptancePostgresPage(t *testing.T) {
+	t.Parallel()
+	followPage(t, "docs/use/postgresql.md")
 }

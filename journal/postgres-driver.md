@@ -1,0 +1,39 @@
+# A driver for PostgreSQL, in place of the example
+
+## The problem
+
+[The example](postgres.md) cloned, rewound, proxied every answer and wrote into the server's memory. It had 6,300 lines and seven open bugs, and answered at a fifth of PostgreSQL's speed. Its last commit is 1a45d445.
+[Epochs and quorums](epochs-and-quorums.md) now do in the servers what its seals and promises did, so a driver has only to keep the contract of `internal/database`.
+
+## Decisions
+
+| question | chosen | not chosen |
+|---|---|---|
+| How does a primary that restarts by itself stay harmless? | `standby.signal` is put back just after the promotion. PostgreSQL reads it only at a start, also after a backend's crash. | `default_transaction_read_only`, which any session can override. The example's link in place of `postmaster.opts` kept Debian's tools from starting the server. |
+| What keeps a write from being confirmed before the token? | `synchronous_standby_names` names nobody until a member has flushed the token. That also covers a crash before `standby.signal` is back. | To wait only until the token is stored locally. A standby could then confirm an earlier write, lack the token, and lose to the old primary's tail. |
+| What is a primary's offset? | The end of an empty record that it writes, once a standby has that. | `pg_current_wal_flush_lsn()`, which can be in the middle of a record. No standby would ever reach such a known position. |
+| When has a standby replayed all that it has? | When recovery has waited twice at one offset, with an acknowledged pause between. | Two samples 0.1 s apart prove nothing on a starved machine. The example's `restore_command` displaces the user's. |
+| How are two promotions to one timeline told apart? | A comment with the token in the history file, as in the example. | PostgreSQL's own check sees the same number and offset, and so does `pg_rewind`. A test makes that happen. |
+| How are settings changed? | By rewriting `postgresql.auto.conf`. | `ALTER SYSTEM`. A standby with an overflowed snapshot takes no session until it has more WAL, so it could never be told where to get that. |
+| Who starts the server? | A command in the URL, or else the service manager. | `postmaster.opts`, which a copy lacks, and which says nothing of the log. |
+| More than two copies? | Refused. | `ANY 2` [counts a standby that has reconnected twice](bug-pg-standby-counts-twice.md). Slots would cure that, and can fill the disk. |
+
+The driver has about 1,100 lines, where 500 were planned. PostgreSQL cannot be demoted, read or told to follow by SQL alone, so a third of that is files and processes.
+
+## Wrong guesses
+
+- **That a promotion can wait for a standby for as long as it takes.** `hold` rebuilds a replica only once the holder leads, so a holder whose one live standby had forked would have waited for ever. It now waits 5 s, and the check finishes the work.
+- **That readings come one at a time.** After a demotion two ran at once, one resumed the other's pause, and a drain found no successor for 15 s.
+- **That a server can be moved aside and then stopped.** Its shutdown opens `pg_control` by the full path, and panics, so each rewind became a copy.
+
+## The example's stories
+
+| story | under the driver |
+|---|---|
+| old-copy, renamed-data, former-primary, archive-mode, lower-setting, full-house, outsider (as another database), and sealing-needs-sql (a reader, a pause, savepoints, serializable) | a test in `internal/database/postgres` |
+| sealing-needs-sql (a locked catalog) | [open](bug-pg-locked-catalog.md) |
+| confirms-an-unsafe-row | narrowed to what PostgreSQL does anyway: HAProxy sends nobody to a new primary until a standby has its token, or for 5 s |
+| primary-cannot-commit | The check writes, so a hung disk should fail it; that was not tried. A primary that is cut off from its standbys alone keeps its lease. |
+| half-rewound, drained-standby | The servers' rule decides. A replica that is being rebuilt counts as down. |
+| group-writable | Not handled: PostgreSQL refuses to start, and the log says so. |
+| rediscovery, renewed certificates, slow look-ups, url-hangs, leaks-dev-shm, pause-in-promotion, the charter's and the pause's | They were in the example's own code, or belong to `hold`. |

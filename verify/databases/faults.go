@@ -71,7 +71,7 @@ var faults = map[string]func(blow) error{
 		})
 	},
 	"wipe-primary": func(b blow) error {
-		return inOrder(func() error { return b.kill(b.primary) }, func() error { return os.RemoveAll(b.primary.dir) },
+		return inOrder(func() error { return b.kill(b.primary) }, b.primary.wipe,
 			func() error { return b.engine.rebuild(b.ctx, b.primary) }, b.primary.machine.boot)
 	},
 	"old-disk-primary": blow.putOldDiskBack,
@@ -87,6 +87,11 @@ func (b blow) kill(replicas ...*replica) (err error) {
 	}
 	end(syscall.SIGKILL, processes...)
 	return err
+}
+
+// wipe takes the directory away in one step, as a lost disk goes, since a driver may be writing there.
+func (r *replica) wipe() error {
+	return errors.Join(os.Rename(r.dir, r.dir+".wiped"), os.RemoveAll(r.dir+".wiped"))
 }
 
 // withThirdBehind has only the primary and one standby hold the last writes, when the fault comes. The third then reaches the coordinators
@@ -111,7 +116,7 @@ func (b blow) putOldDiskBack() error {
 		func() error { return rig.Run(exec.Command("cp", "-a", r.dir, r.dir+".old")) },
 		func() error { return r.signal(syscall.SIGCONT) },
 		func() error { time.Sleep(2 * time.Second); return b.kill(r) },
-		func() error { return os.RemoveAll(r.dir) },
+		r.wipe,
 		func() error { return os.Rename(r.dir+".old", r.dir) },
 		r.machine.boot,
 	)

@@ -8,8 +8,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
@@ -47,12 +46,15 @@ func (postgresEngine) holdFlags(m *machine) []string {
 	return []string{"--rebuild", m.site.dir + "/postgresql-rebuild $PWD/$TENURE_SHARD $(cat $TENURE_SHARD.port)"}
 }
 
+// pids includes whatever is starting or rebuilding the server.
 func (postgresEngine) pids(r *replica) (pids []int, _ error) {
 	if r.process().Running() {
 		pids = append(pids, r.process().Pid())
 	}
 	for _, pid := range r.machine.pids() {
-		if cwd, _ := os.Readlink(filepath.Join("/proc", strconv.Itoa(pid), "cwd")); cwd == r.dir {
+		cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)) // It may have ended.
+		command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		if cwd == r.dir || strings.Contains(string(command), r.dir) {
 			pids = append(pids, pid)
 		}
 	}

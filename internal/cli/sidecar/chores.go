@@ -230,7 +230,7 @@ func (k *keeper) follow(era context.Context, holder client.Route, patience time.
 func (k *keeper) rebuild(era context.Context, holder client.Route) error {
 	answer, err := k.node.Do(era, pb.CallOf(&pb.GetLeaseRequest{Shard: k.db.Shard, Explain: true, AskHolder: true}))
 	if lease := answer.GetLease(); err != nil || lease.Token != holder.Token || lease.Promoting {
-		return cmp.Or(err, errors.New("the holder does not lead yet"))
+		return cmp.Or(err, errPromoting)
 	}
 	if err := k.tellRestart(era); err != nil {
 		return err

@@ -23,7 +23,10 @@ const (
 	rebuild
 )
 
-var errRebuilding = errors.New("the database is being rebuilt")
+var (
+	errRebuilding = errors.New("the database is being rebuilt")
+	errPromoting  = errors.New("the holder does not lead yet")
+)
 
 // A standby decides what is done about a shard between its leases. It has no clock, and does nothing itself: see keeper.tend.
 //
@@ -145,7 +148,7 @@ func (s *standby) end(now client.Instant, e ending) {
 	// The wait adds at most a quarter to the time that the trouble takes to pass.
 	s.failingSince = cmp.Or(s.failingSince, now)
 	wait := min(max(now.Sub(s.failingSince)/4, s.soonest), checkEvery)
-	if e.chore == rebuild && e.err != nil || s.lost && !s.rebuilds && !s.unexamined {
+	if e.chore == rebuild && e.err != nil && e.err != errPromoting || s.lost && !s.rebuilds && !s.unexamined {
 		wait = settleTime
 	}
 	s.retryAt = now.Add(wait)

@@ -234,3 +234,12 @@ func TestTheQuorumBetweenTwoIsKeptByEither(t *testing.T) {
 		}
 	}
 }
+
+// A holder whose commits wait for this standby would otherwise wait seconds longer.
+func TestARebuildThatOnlyWaitsForThePromotionIsSoonTriedAgain(t *testing.T) {
+	s, now := standby{follows: true, rebuilds: true}, client.Instant(1)
+	s.end(now, ending{chore: rebuild, holder: client.Route{Token: 1}, err: errPromoting})
+	if wait := s.retryAt.Sub(now); wait > checkEvery {
+		t.Errorf("it waits for %v", wait)
+	}
+}

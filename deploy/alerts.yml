@@ -95,7 +95,14 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} shards are led, and could not fail over. `tenure lease list --at-risk` says why."
+          summary: "{{ $value }} shards would be stopped by one more failure. `tenure lease list --at-risk` says why."
+
+      - alert: TenureStandbysBad
+        expr: max by (job, condition) (max_over_time(tenure_bad_standbys[1m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} standbys are in the condition {{ $labels.condition }}. `tenure lease list --degraded` names them."
 
       - alert: TenureFillingSlowly
         expr: max by (job) (max_over_time(tenure_granting_saturated_seconds[10m])) > 10

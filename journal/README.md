@@ -47,6 +47,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
 | [handovers](handovers.md) | planned work queues at the holders, and releases share calls | stands | unpaced yields, `6f57596e` |
+| [seeing-replicas](seeing-replicas.md) | nodes report their standbys, a failover has a line with its reason, and a forbidden zone waits | stands |  |
 | [rebalancing](rebalancing.md) | even out by chains of moves, each a request to yield | stands | two levellings, `4ef5ed0` |
 | [lost-zone](lost-zone.md) | a failover of 667,000 shards keeps its four messages, and is made cheap by batching and by the layout of memory | stands |  |
 | [full-size-runs](full-size-runs.md) | one sweep of the largest workloads and the scenarios, in which five missed their limits | stands |  |

@@ -97,8 +97,8 @@ func statusSummary(s *pb.StatusResponse) string {
 	for _, warning := range s.Warnings {
 		summary += "warning: " + warning + "\n"
 	}
-	if s.Risks.GetShards() > 0 {
-		summary += "warning: " + problems.AtRisk(s.Risks) + "\n"
+	for _, risk := range problems.Among(s.Risks) {
+		summary += "warning: " + risk + "\n"
 	}
 	summary += describeFleet(s)
 	for _, unled := range s.SomeUnled {

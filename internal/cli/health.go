@@ -16,6 +16,9 @@ type health struct {
 	// Strict gains an exit code for "all is well"; there is nothing to measure. It is off because a cluster that serves is not down. Turn it
 	// on before stopping a server. See journal/packages.md.
 	Strict bool `help:"Fail also if the cluster serves but is degraded. If this succeeds, any one server may be stopped."`
+	// OnlyServers gains a check that a large fleet can pass, where some standby is always down. It is off so that "healthy" covers the
+	// databases too. Turn it on in a script that restarts Tenure's own servers. See journal/seeing-replicas.md.
+	OnlyServers bool `help:"Leave out the shards and their replicas."`
 }
 
 // A verdict is what health prints.
@@ -37,6 +40,9 @@ func (v verdict) String() string {
 func (c *health) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	v := verdict{Health: healthy}
 	status, err := examine(ctx, p, o)
+	if err == nil && c.OnlyServers {
+		status.Unled, status.Risks = 0, nil
+	}
 	if err != nil {
 		v = verdict{unavailable, []string{explain(err)}}
 	} else if found := problems.In(status); found != nil {
@@ -49,7 +55,7 @@ func (c *health) Run(ctx context.Context, p *program, o *operator.Operator) erro
 }
 
 // examine asks for the status, which a leader gives only once a majority has confirmed that it leads. A certificate for some prefixes
-// is not told the totals, so its own shards that are unled or at risk are sought.
+// is not told the totals, so its own shards that need attention are sought.
 func examine(ctx context.Context, p *program, o *operator.Operator) (*pb.StatusResponse, error) {
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
@@ -72,13 +78,19 @@ func examine(ctx context.Context, p *program, o *operator.Operator) (*pb.StatusR
 			status.Unled++
 			status.SomeUnled = append(status.SomeUnled, &pb.StatusResponse_Unled{Shard: l.Shard, Why: l.WhyUnled})
 		}
-		atRisk, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: prefix, AtRisk: true})
-		if err != nil && wire.RulesAt(status.Version) >= wire.RulesOf10 { // Before that, the leader's build may not know the question.
-			return nil, err
-		}
-		for _, l := range atRisk {
-			status.Risks.Shards++
-			status.Risks.Some = append(status.Risks.Some, &pb.Risks_Shard{Shard: l.Shard, Why: l.WhyAtRisk})
+		for _, question := range []*pb.FindLeasesRequest{{Prefix: prefix, AtRisk: true}, {Prefix: prefix, Degraded: true}} {
+			found, err := findLeases(ctx, p, o, question)
+			if err != nil && wire.RulesAt(status.Version) >= wire.RulesOf10 { // Before that, the leader's build may not know the question.
+				return nil, err
+			}
+			count, some := &status.Risks.Shards, &status.Risks.Some
+			if question.Degraded {
+				count, some = &status.Risks.Degraded, &status.Risks.SomeDegraded
+			}
+			for _, l := range found {
+				*count++
+				*some = append(*some, &pb.Risks_Shard{Shard: l.Shard, Why: l.WhyAtRisk + l.WhyDegraded})
+			}
 		}
 	}
 	return status, nil

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,7 +38,7 @@ type leaseCommands struct {
 	Rebalance leaseRebalance `cmd:"" help:"Even out the leases, and give shards to the candidates that rank highest."`
 
 	Quorum     leaseQuorum     `cmd:"" help:"Say on how many replicas each confirmed write is, so that a failover loses none."`
-	Policy     leasePolicy     `cmd:"" help:"Say that a prefix's bare numbers never fork, or list what has been said."`
+	Policy     leasePolicy     `cmd:"" help:"Prefer or forbid zones for a prefix, say that its bare numbers never fork, or list the policies."`
 	AcceptLoss leaseAcceptLoss `cmd:"" help:"Give each shard that waits to its best live replica, and lose the writes that this lacks."`
 }
 
@@ -46,7 +48,7 @@ type leaseGet struct {
 }
 
 func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard, Explain: true})
+	lease, err := c.withPositions(ctx, o)
 	if err != nil {
 		return err
 	}
@@ -65,12 +67,39 @@ func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) er
 	return p.print(lease, append(lines, why...)...)
 }
 
+// withPositions gives the replicas a second to answer.
+func (c *leaseGet) withPositions(ctx context.Context, o *operator.Operator) (*pb.Lease, error) {
+	request := &pb.GetLeaseRequest{Shard: c.Shard, Explain: true, AskPositions: true}
+	for began := time.Now(); ; request.AskPositions = false {
+		lease, err := o.Leases.Get(ctx, request)
+		if err != nil || !slices.ContainsFunc(lease.Candidates, (*pb.Lease_Candidate).GetAsked) || time.Since(began) > time.Second {
+			return lease, err
+		}
+		if err := operator.Pause(ctx, pollEvery/5); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// candidateState is one word.
+func candidateState(c *pb.Lease_Candidate) string {
+	switch {
+	case !c.Live:
+		return "silent"
+	case c.Condition != 0:
+		return strings.ReplaceAll(words(c.Condition), " ", "-")
+	case c.Unfit:
+		return "unfit"
+	}
+	return "live"
+}
+
 func candidateTable(candidates []*pb.Lease_Candidate) *table {
 	t := newTable("CANDIDATE", "STATE", "POSITION", "FAILURES", "EPOCH", "PROVEN TO")
 	for _, c := range candidates {
-		state := "silent"
-		if c.Live {
-			state = "live"
+		state := candidateState(c)
+		if c.Forbidden {
+			state += ",forbidden"
 		}
 		if c.Restarted {
 			state += ",restarted"
@@ -93,9 +122,10 @@ type prefixFlag struct {
 
 type leaseList struct {
 	prefixFlag
-	Unled  bool   `xor:"which" help:"Only those that count as unled, each with the reason."`
-	AtRisk bool   `xor:"which" help:"Only those that are led and could not fail over, each with the reason."`
-	Node   string `xor:"which" placeholder:"NAME" help:"Only those that this node holds."`
+	Unled    bool   `xor:"which" help:"Only those that count as unled, each with the reason."`
+	AtRisk   bool   `xor:"which" help:"Only those that are led, and that one more failure would stop, each with the reason."`
+	Degraded bool   `xor:"which" help:"Only those that are led, and have a standby that is down, behind or in need of a rebuild."`
+	Node     string `xor:"which" placeholder:"NAME" help:"Only those that this node holds."`
 }
 
 // sayIfNarrowed keeps a team's part of the shards from passing for all of them.
@@ -111,7 +141,7 @@ func (p *program) sayIfNarrowed(prefix string) {
 // Run prints each page as it comes, so its memory does not grow with the list.
 func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	p.sayIfNarrowed(c.Prefix)
-	if c.Unled || c.AtRisk || c.Node != "" {
+	if c.Unled || c.AtRisk || c.Degraded || c.Node != "" {
 		return c.find(ctx, p, o)
 	}
 	out := &pagedOutput{program: p, field: "leases"}
@@ -264,6 +294,7 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 	var granted uint64  // ...under this token.
 	var outgoing uint64 // A token under the node's own name that has been revoked, or is an earlier process's.
 	progress := narrator{program: p}
+	ableAt := time.Now() // When the node was last seen in a state in which it might lead.
 	for began := time.Now(); ; {
 		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard, Explain: !c.NoWait, AskHolder: arrived})
 		longestTTL = max(longestTTL, lease.GetTtl().AsDuration())
@@ -273,6 +304,10 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		asked := arrived
 		arrived = lease.GetHolder() == c.Node && lease.Token != outgoing
 		overdue := time.Since(began) > longestTTL+p.Timeout+timing.ReplicaWait // A holder that has died is gone by now.
+		state := c.inability(lease)
+		if state == "" {
+			ableAt = time.Now()
+		}
 		switch {
 		case err != nil:
 			return err
@@ -288,6 +323,8 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		case lease.Successor != c.Node && (lease.Holder != "" || overdue):
 			return fmt.Errorf("%s is held by %s, and is no longer moving to %s: that is behind or is not live, or the holder has failed; see `tenure lease get %[1]s`%[4]s",
 				c.Shard, cmp.Or(lease.Holder, "nobody"), c.Node, atRisk(lease))
+		case time.Since(ableAt) > timing.ReplicaWait:
+			return c.callOff(ctx, o, lease, state)
 		case overdue:
 			return fmt.Errorf("%s has not reached %s yet. The move stands, but either that cannot lead, or the holder does not yield; "+
 				"see `tenure lease get %[1]s`. `tenure lease revoke %[1]s` takes the shard from its holder%[3]s", c.Shard, c.Node, atRisk(lease))
@@ -298,6 +335,37 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 			return fmt.Errorf("the move goes on without this command: %w", err)
 		}
 	}
+}
+
+// inability returns the target's state if the shard is still led by another, and that state keeps the holder from being asked to yield.
+func (c *leaseMove) inability(l *pb.Lease) string {
+	for _, each := range l.GetCandidates() {
+		unable := !each.Live || each.Unfit || each.Condition == pb.Replica_DOWN || each.Condition == pb.Replica_NEEDS_REBUILD && !c.AcceptLoss
+		if each.Node == c.Node && unable && l.Holder != "" && l.Holder != c.Node && !l.Revoked {
+			return candidateState(each)
+		}
+	}
+	return ""
+}
+
+// callOff moves the shard to its own holder. The call is dated, so it undoes no later move, and brings back no holder that has since lost the shard.
+func (c *leaseMove) callOff(ctx context.Context, o *operator.Operator, seen *pb.Lease, state string) error {
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	var lease *pb.Lease
+	if err == nil {
+		lease, err = o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
+	}
+	if err == nil && (lease.Token != seen.Token || lease.Successor != c.Node || lease.Revoked) {
+		err = errors.New("the shard has changed meanwhile")
+	}
+	if err == nil {
+		_, err = o.Leases.Move(ctx, &pb.MoveRequest{Shard: c.Shard, Node: seen.Holder, IfNoneSince: &status.Revision})
+	}
+	outcome := fmt.Sprintf("so the move is called off, and %s leads on", seen.Holder)
+	if err != nil {
+		outcome = fmt.Sprintf("and the move could not be called off (%s); see `tenure lease get %s`", explain(err), c.Shard)
+	}
+	return fmt.Errorf("%s cannot take %s: its state is %s, %s; mend that replica, or choose another%s", c.Node, c.Shard, state, outcome, atRisk(seen))
 }
 
 type leaseRevoke struct {

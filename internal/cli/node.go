@@ -15,6 +15,7 @@ import (
 type nodeCommands struct {
 	List    nodeList    `cmd:"" help:"List the database nodes."`
 	Drain   nodeDrain   `cmd:"" help:"Move every shard off a node or a zone, and grant it only those that no other takes."`
+	CanStop nodeCanStop `cmd:"" help:"Say whether some nodes or a zone may be switched off, and fail if that would stop a shard."`
 	Forget  nodeForget  `cmd:"" help:"Remove a node that has stopped for good, with its candidacies."`
 	Rebuilt nodeRebuilt `cmd:"" help:"Say that a node's replicas, which give bare numbers, follow their present holders and have no other writes."`
 }
@@ -46,6 +47,7 @@ type nodeDrain struct {
 	Node string `arg:"" optional:""`
 	Zone string `env:"TENURE_DRAIN_ZONE" help:"In place of a node: all that have registered in this zone."`
 	Undo bool   `help:"Let the node hold shards again."`
+	keepFlag
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the node may be switched off. Turn it on in
 	// a script that follows the outcome itself. There is no journal entry.
 	NoWait bool `help:"Return once the drain is logged."`
@@ -60,7 +62,7 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 		return err
 	}
 	if c.Zone != "" {
-		return c.drainZone(ctx, p, o, before.Revision)
+		return c.drainZone(ctx, p, o, before)
 	}
 	left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, Undo: c.Undo})
 	switch {
@@ -76,6 +78,9 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 	}
 	if left.Leases > 0 {
 		return c.explainStranded(ctx, p, o)
+	}
+	if err := c.requireSafeStop(ctx, p, o, before.Version); err != nil {
+		return err
 	}
 	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it or the others are behind; `tenure node drain %[1]s --undo` lets it again", c.Node))
 }

@@ -80,7 +80,7 @@ func (c *leaseRebalance) await(ctx context.Context, p *program, o *operator.Oper
 	case plan.Balance.Even():
 		return p.print(plan.Balance, describeBalance(plan.Balance))
 	case plan.Balance.Stuck > 0:
-		return fmt.Errorf("%s\nThe target is behind, declines or fails to lead, or the holder does not yield. `tenure lease rebalance --dry-run` names the shards", describeBalance(plan.Balance))
+		return fmt.Errorf("%s\n%s\nRun this again once that is mended", describeBalance(plan.Balance), moveTable(plan.Moves))
 	}
 	return errors.New(describeBalance(plan.Balance) + "\nThe run was stopped, or the fleet has changed since it ended; run this again")
 }
@@ -93,18 +93,31 @@ func dryRun(ctx context.Context, p *program, o *operator.Operator, request *pb.R
 	case len(plan.Moves) == 0:
 		return p.print(plan, describeBalance(plan.Balance), "nothing would move")
 	}
-	nodes, moves := newTable("NODE", "LEASES", "SHARE"), newTable("SHARD", "FROM", "TO")
+	nodes, moves := newTable("NODE", "LEASES", "SHARE"), moveTable(plan.Moves)
 	for _, n := range plan.Nodes {
 		nodes.add(n.Name, n.Leases, n.Share)
-	}
-	for _, m := range plan.Moves[:min(len(plan.Moves), movesShown)] {
-		moves.add(m.Shard, m.From, m.To)
 	}
 	summary := count(plan.Balance.Moves, "shard") + " would move"
 	if plan.Balance.Moves == 0 {
 		summary = count(plan.Balance.Stuck, "shard") + " would be tried again"
 	}
 	return p.print(plan, describeBalance(plan.Balance), "", nodes, "", moves, "", summary)
+}
+
+// moveTable takes moves that are planned, or else those that are stuck.
+func moveTable(moves []*pb.RebalanceResponse_Move) *table {
+	t, stuck := newTable("SHARD", "FROM", "TO"), len(moves) > 0 && moves[0].Why != ""
+	if stuck {
+		t = newTable("SHARD", "FROM", "TO", "WHY ITS LAST MOVE FAILED")
+	}
+	for _, m := range moves[:min(len(moves), movesShown)] {
+		if stuck {
+			t.add(m.Shard, m.From, m.To, m.Why)
+		} else {
+			t.add(m.Shard, m.From, m.To)
+		}
+	}
+	return t
 }
 
 // freshPlan returns a plan that the leader began after this was called.

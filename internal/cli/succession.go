@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 )
@@ -128,40 +130,76 @@ func (done *lossAccepted) print(p *program) error {
 }
 
 type leasePolicy struct {
-	Prefix  *string `arg:"" optional:"" help:"How the shards' names begin. An empty one is for all shards."`
-	Ordered *bool   `env:"-" help:"Their bare numbers never fork: a replica with a higher one has every write that is worth keeping. --ordered=false exempts them from a shorter prefix's policy."`
-	Remove  bool    `env:"-" help:"Remove the policy of just this prefix."`
+	Prefix     *string  `arg:"" optional:"" help:"How the shards' names begin. An empty one is for all shards."`
+	PreferZone *string  `env:"-" placeholder:"ZONE" help:"Among candidates at the same position and priority, choose one in this zone. An empty name ends that."`
+	NeverZone  []string `env:"-" sep:"none" placeholder:"ZONE" help:"Choose no candidate in this zone, even if the shard must then wait. Repeat it for more zones. An empty name ends that."`
+	Ordered    *bool    `env:"-" help:"Their bare numbers never fork: a replica with a higher one has every write that is worth keeping. --ordered=false ends that."`
+	Remove     bool     `env:"-" help:"Remove the policy of just this prefix."`
+}
+
+func (c *leasePolicy) sets() bool {
+	return c.Ordered != nil || c.PreferZone != nil || c.NeverZone != nil
 }
 
 func (c *leasePolicy) Validate() error {
 	switch {
-	case c.Remove && c.Ordered != nil:
-		return errors.New("give --ordered or --remove, and not both")
-	case c.Prefix == nil && (c.Remove || c.Ordered != nil):
+	case c.Remove && c.sets():
+		return errors.New("give what the policy is to say or --remove, and not both")
+	case c.Prefix == nil && (c.Remove || c.sets()):
 		return errors.New(`name a prefix, or "" for all shards`)
 	}
 	return nil
 }
 
 func (c *leasePolicy) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	if c.Remove || c.Ordered != nil {
-		policy := &pb.Policy{Prefix: *c.Prefix, Ordered: c.Ordered != nil && *c.Ordered}
-		if _, err := o.Leases.Policy(ctx, &pb.PolicyRequest{Policy: policy, Remove: c.Remove}); err != nil {
-			return err
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err == nil && (c.Remove || c.sets()) {
+		if _, err = o.Leases.Policy(ctx, &pb.PolicyRequest{Policy: c.wanted(status.Policies), Remove: c.Remove, IfNoneSince: &status.Revision}); err == nil {
+			status, err = o.Cluster.Status(ctx, &pb.StatusRequest{})
 		}
 	}
-	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
 	}
-	t, shown := newTable("PREFIX", "ORDERED"), &pb.StatusResponse{}
+	c.warnOfUnknownZones(p, status.Fleet.GetZones())
+	t, shown := newTable("PREFIX", "ORDERED", "PREFER ZONE", "NEVER ZONES"), &pb.StatusResponse{}
 	for _, policy := range status.Policies {
 		if c.Prefix == nil || strings.HasPrefix(*c.Prefix, policy.Prefix) || strings.HasPrefix(policy.Prefix, *c.Prefix) {
 			shown.Policies = append(shown.Policies, policy)
-			t.add(cmp.Or(policy.Prefix, `""`), policy.Ordered)
+			t.add(cmp.Or(policy.Prefix, `""`), policy.Ordered, policy.PreferZone, strings.Join(policy.NeverZones, ","))
 		}
 	}
 	return p.print(shown, t)
+}
+
+// wanted changes only what the flags name, of the policy that has applied to the prefix so far.
+func (c *leasePolicy) wanted(inForce []*pb.Policy) *pb.Policy {
+	policy := &pb.Policy{}
+	for _, each := range inForce { // The longest prefix comes last.
+		if strings.HasPrefix(*c.Prefix, each.Prefix) && !c.Remove {
+			policy = proto.CloneOf(each)
+		}
+	}
+	policy.Prefix = *c.Prefix
+	if c.Ordered != nil {
+		policy.Ordered = *c.Ordered
+	}
+	if c.PreferZone != nil {
+		policy.PreferZone = *c.PreferZone
+	}
+	if c.NeverZone != nil {
+		policy.NeverZones = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.NeverZone))), func(zone string) bool { return zone == "" })
+	}
+	return policy
+}
+
+// warnOfUnknownZones does not refuse them, since a zone is best forbidden before its first node starts.
+func (c *leasePolicy) warnOfUnknownZones(p *program, known []*pb.Fleet_Zone) {
+	for _, zone := range append(slices.Clone(c.NeverZone), *cmp.Or(c.PreferZone, new(""))) {
+		if zone != "" && !slices.ContainsFunc(known, func(z *pb.Fleet_Zone) bool { return z.Name == zone }) {
+			p.say("warning: the status shows no node in zone %q; check the name with `tenure node list`", zone)
+		}
+	}
 }
 
 type nodeRebuilt struct {
@@ -194,6 +232,9 @@ func describeSuccession(l *pb.Lease) (lines []any) {
 	}
 	if l.Quorum != nil {
 		lines = append(lines, fmt.Sprintf("\nQuorum: each confirmed write is on %s.", describeQuorum(l.Quorum)))
+	}
+	if l.WhyDegraded != "" {
+		lines = append(lines, "\nDegraded: "+l.WhyDegraded+".")
 	}
 	if l.WhyAtRisk != "" {
 		lines = append(lines, atRisk(l))

@@ -37,16 +37,16 @@ func findLeases(ctx context.Context, p *program, o *operator.Operator, request *
 }
 
 func (c *leaseList) find(ctx context.Context, p *program, o *operator.Operator) error {
-	leases, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: c.Prefix, Unled: c.Unled, AtRisk: c.AtRisk, Node: c.Node})
+	leases, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: c.Prefix, Unled: c.Unled, AtRisk: c.AtRisk, Degraded: c.Degraded, Node: c.Node})
 	switch {
 	case err != nil:
 		return err
 	case p.JSON, c.Node != "":
 		return p.print(&pb.ListLeasesResponse{Leases: leases}, stringer(func() string { return leaseTable(leases...).String() }))
-	case c.AtRisk:
+	case c.AtRisk, c.Degraded:
 		t := newTable("SHARD", "HOLDER", "WHY")
 		for _, l := range leases {
-			t.add(l.Shard, l.Holder, l.WhyAtRisk)
+			t.add(l.Shard, l.Holder, l.WhyAtRisk+l.WhyDegraded)
 		}
 		return p.print(nil, t)
 	}
@@ -111,6 +111,7 @@ type leaseFailovers struct {
 	Shard   string `arg:"" optional:"" help:"Show this shard's failovers and handovers. Without one, each line is all that one node lost at once."`
 	Planned bool   `help:"With no shard, show the handovers instead."`
 	Limit   uint32 `default:"50" help:"Show the latest so many, up to 1,000."`
+	Follow  bool   `env:"-" help:"Print a line for each from now on, as it is granted, until interrupted. With --json each is one object."`
 }
 
 func (c *leaseFailovers) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -125,6 +126,9 @@ func (c *leaseFailovers) Run(ctx context.Context, p *program, o *operator.Operat
 		if err := requireShard(ctx, o, c.Shard); err != nil {
 			return err
 		}
+	}
+	if c.Follow {
+		return c.follow(ctx, p, o, response)
 	}
 	if !p.JSON && len(response.Failovers) == 0 && response.Since != nil {
 		p.say("the leader remembers none; its memory begins at %s", clockTime(response.Since))
@@ -149,19 +153,19 @@ func unknownShard(shard string) error {
 
 func failoverTable(failovers []*pb.Failover, ofOneShard bool) *table {
 	if ofOneShard {
-		t := newTable("ENDED", "CAUSE", "FROM", "TO", "TTL WAITED", "VACANT FOR")
+		t := newTable("ENDED", "CAUSE", "FROM", "TO", "TTL WAITED", "VACANT FOR", "WHY THAT ONE")
 		for _, f := range failovers {
 			to := f.To
 			if f.LedAgain == 0 {
 				to = "(vacant)"
 			}
-			t.add(clockTime(f.At), strings.ToLower(f.Cause.String()), f.From, to, span(f.Waited), span(f.Vacant))
+			t.add(clockTime(f.At), strings.ToLower(f.Cause.String()), f.From, to, span(f.Waited), span(f.Vacant), whyWon(f))
 		}
 		return t
 	}
-	t := newTable("ENDED", "CAUSE", "FROM", "ZONE", "FIRST SHARD", "SHARDS", "LED AGAIN", "TTL WAITED", "VACANT FOR")
+	t := newTable("ENDED", "CAUSE", "FROM", "ZONE", "FIRST SHARD", "SHARDS", "LED AGAIN", "TTL WAITED", "VACANT FOR", "FIRST TO", "WHY THAT ONE")
 	for _, f := range failovers {
-		t.add(clockTime(f.At), strings.ToLower(f.Cause.String()), f.From, f.Zone, f.Shard, f.Shards, f.LedAgain, span(f.Waited), span(f.Vacant))
+		t.add(clockTime(f.At), strings.ToLower(f.Cause.String()), f.From, f.Zone, f.Shard, f.Shards, f.LedAgain, span(f.Waited), span(f.Vacant), f.To, whyWon(f))
 	}
 	return t
 }

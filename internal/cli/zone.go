@@ -25,7 +25,8 @@ const (
 )
 
 // drainZone drains all of a zone's nodes in one step, so that none is given another's shards.
-func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Operator, began uint64) error {
+func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Operator, status *pb.StatusResponse) error {
+	began := status.Revision
 	request := &pb.DrainRequest{Zone: c.Zone, Undo: c.Undo, IfNoneSince: &began} // Dated, so that to repeat it changes nothing.
 	left, err := o.Nodes.Drain(ctx, request)
 	if err != nil {
@@ -64,6 +65,9 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 		case err != nil:
 			return err
 		case left.Leases == 0 && left.Vacant == 0:
+			if err := c.requireSafeStop(ctx, p, o, status.Version); err != nil {
+				return err
+			}
 			return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it or the others are behind; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))
 		case left.Promoting > 0:
 			promotingAt = time.Now()

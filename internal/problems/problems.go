@@ -3,6 +3,8 @@
 package problems
 
 import (
+	"fmt"
+
 	"github.com/dustin/go-humanize/english"
 
 	pb "tenure/api/tenure/v1"
@@ -43,19 +45,23 @@ func In(s *pb.StatusResponse) (problems []string) {
 		}
 		problems = append(problems, problem)
 	}
-	if s.Risks.GetShards() > 0 {
-		problems = append(problems, AtRisk(s.Risks))
-	}
-	return problems
+	return append(problems, Among(s.Risks)...)
 }
 
-// AtRisk tells of the shards that are led, and would wait if their holders died.
-func AtRisk(r *pb.Risks) string {
-	problem := english.Plural(int(r.Shards), "shard", "") + " could not fail over"
-	if len(r.Some) > 0 {
-		problem += " (" + r.Some[0].Shard + ": " + r.Some[0].Why + ")"
+// Among returns a sentence for the shards that one more failure would stop, and one for those that lack a standby.
+func Among(r *pb.Risks) (problems []string) {
+	add := func(count uint32, some []*pb.Risks_Shard, format, flag string) {
+		problem := fmt.Sprintf(format, english.Plural(int(count), "shard", ""))
+		if len(some) > 0 {
+			problem += " (" + some[0].Shard + ": " + some[0].Why + ")"
+		}
+		if count > 0 {
+			problems = append(problems, problem+"; see `tenure lease list "+flag+"`")
+		}
 	}
-	return problem + "; see `tenure lease list --at-risk`"
+	add(r.GetShards(), r.GetSome(), "one more failure would stop %s", "--at-risk")
+	add(r.GetDegraded(), r.GetSomeDegraded(), "a standby is down or behind in %s", "--degraded")
+	return problems
 }
 
 const DisksFull = "puts are refused, since no majority has room on its disks"

@@ -125,9 +125,11 @@ func TestAcceptanceStatusPageNamesShardsThatCouldNotFailOver(t *testing.T) {
 	_, _, d, token := c.threeUnderAQuorum()
 	c.dies(d)
 	b.do(chromedp.Navigate("http://" + c.servers[0].httpAddress() + "/"))
-	b.shows("#risks", `(?s)could not fail over.*orders\s+a failover needs 2`)
+	b.shows("#risks", `(?s)one more failure would stop.*orders\s+a failover needs 2`)
+	b.shows("#degraded", `(?s)down or behind.*orders\s+d is silent`)
 	c.goReplica("d", client.Position{Epoch: token, Offset: 100}, "orders")
 	b.shows("#risks", `^$`)
+	b.shows("#degraded", `^$`)
 }
 
 func TestAcceptanceStatusPageNamesWhatIsWrong(t *testing.T) {

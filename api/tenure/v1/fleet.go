@@ -2,7 +2,9 @@ package tenurev1
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -96,4 +98,22 @@ func (r *FailoversRequest) validate() *Refusal {
 		return Refuse(Reason_INVALID, "only the failovers of all shards can be followed")
 	}
 	return ValidName("shard", r.Shard)
+}
+
+// Positions lists the candidates in one line, such as "db-2 7:1000, db-3 7:990, db-1 (silent)". An epoch comes before its position.
+func (f *Failover) Positions() string {
+	var all []string
+	for _, c := range f.GetCandidates() {
+		text := c.Node
+		if c.Epoch != nil {
+			text += fmt.Sprintf(" %d:%d", *c.Epoch, c.GetPosition())
+		} else if c.Position != nil {
+			text += fmt.Sprintf(" %d", *c.Position)
+		}
+		if c.Note != "" {
+			text += " (" + c.Note + ")"
+		}
+		all = append(all, text)
+	}
+	return strings.Join(all, ", ")
 }

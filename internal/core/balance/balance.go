@@ -57,7 +57,7 @@ func New(now mono.Instant, office *lease.Office, chooser *placement.Chooser) *Ba
 func (b *Balancer) Tick(now mono.Instant, busy bool) {
 	if askedAt := b.office.Rebalancing().GetAskedAt(); askedAt != b.askedAt {
 		b.askedAt = askedAt
-		b.mover.forgive()
+		b.mover.forgive(now)
 		b.startOver(now)
 	}
 	b.mover.follow(now)

@@ -73,6 +73,7 @@ type move struct {
 	mark, position succession.Position
 	marked         bool
 	asked          int
+	why            string // Once it has failed.
 }
 
 type phase uint8
@@ -95,6 +96,7 @@ type mover struct {
 	nextAt   mono.Instant
 	rests    map[lease.ShardID]rest
 	laggards map[lease.NodeID]laggard
+	forgiven mono.Instant // Earlier failures to lead count against no target.
 
 	moved, abandoned, diverted uint64
 }
@@ -108,6 +110,7 @@ type rest struct {
 	token    lease.Token
 	until    mono.Instant
 	failures int
+	why      string
 }
 
 // A laggard is a node that has not caught up for its last few moves.
@@ -130,7 +133,8 @@ func newMover(office *lease.Office, chooser *placement.Chooser) mover {
 }
 
 // forgive ends every rest, for an operator who may have mended something.
-func (mv *mover) forgive() {
+func (mv *mover) forgive(now mono.Instant) {
+	mv.forgiven = now
 	mv.rests = map[lease.ShardID]rest{}
 	clear(mv.laggards)
 }
@@ -174,9 +178,12 @@ func (mv *mover) begin(now mono.Instant, rate int) {
 		s, cameBack := mv.office.Shard(next.shard), cameBackAt(mv.office.Node(next.to))
 		switch {
 		case !mv.stands(now, next), mv.byShard[next.shard] != nil:
-		case cameBack > p.adopted, mv.chooser.HasFailed(next.shard, next.to): // It may be in a crash loop, or fail at each promotion.
+		case cameBack > p.adopted: // It may be in a crash loop.
 			mv.abandoned++
-			mv.rest(now, next.shard, s.Token)
+			mv.rest(now, next.shard, s.Token, "the target had only just come back")
+		case mv.chooser.HasFailed(next.shard, next.to, mv.forgiven): // It may fail at each promotion.
+			mv.abandoned++
+			mv.rest(now, next.shard, s.Token, "the target had just failed to lead it")
 		case !mv.hasRoom(next):
 			p.putOff(next, idle)
 		case !mv.hasTime(next.from), !mv.hasTime(next.to), now.Sub(cameBack) < calmAfter:
@@ -206,7 +213,8 @@ func (mv *mover) stands(now mono.Instant, p planned) bool {
 // promotion is how far the target outranks the holder.
 func (mv *mover) promotion(p planned) int64 {
 	rankOf := func(n lease.NodeID) int64 {
-		return rank(mv.office.Shard(p.shard).Candidate(n), preferred(mv.office.Node(n), mv.plan.zone))
+		s := mv.office.Shard(p.shard)
+		return mv.chooser.Rank(s, s.Candidate(n), preferred(mv.office.Node(n), mv.plan.zone))
 	}
 	return rankOf(p.to) - rankOf(p.from)
 }
@@ -294,7 +302,7 @@ func (m *move) take(now mono.Instant, n lease.NodeID, position succession.Positi
 	m.owing = slices.DeleteFunc(m.owing, func(o lease.NodeID) bool { return o == n })
 	switch {
 	case n == m.to && !mayWin:
-		m.phase = failed
+		m.phase, m.why = failed, "the target declined, or its position could not be compared"
 	case n == m.to:
 		m.position = position
 		m.marked = m.marked || keepsNone // A replica that keeps no position cannot lag.
@@ -311,8 +319,10 @@ func (m *move) take(now mono.Instant, n lease.NodeID, position succession.Positi
 		m.phase, m.again, m.until = yielding, now, now.Add(yieldWithin)
 	case m.marked && m.asked < timesAsked:
 		m.owing, m.again = append(m.owing, m.to), now.Add(askEvery)
+	case m.marked:
+		m.phase, m.why = failed, "the target was behind"
 	default:
-		m.phase = failed
+		m.phase, m.why = failed, "the holder gave no position"
 	}
 }
 
@@ -327,12 +337,24 @@ func (mv *mover) advance(now mono.Instant, m *move) (ended bool) {
 		return mv.awaitGrant(now, m, s)
 	case m.phase == failed, now > m.until, s.Token != m.token, m.phase == checking && !mv.stands(now, m.planned):
 		mv.abandoned++
-		mv.rest(now, m.shard, m.token)
+		mv.rest(now, m.shard, m.token, mv.whyAbandoned(now, m))
 		return true
 	case now >= m.again && mv.stands(now, m.planned): // Otherwise it is asked no more, though it may yield all the same.
 		mv.notify(now, m)
 	}
 	return false
+}
+
+func (mv *mover) whyAbandoned(now mono.Instant, m *move) string {
+	switch {
+	case m.phase == failed:
+		return m.why
+	case now <= m.until:
+		return "the shard or its candidates changed meanwhile"
+	case len(m.owing) > 0:
+		return mv.office.Node(m.owing[0]).Name + " did not answer"
+	}
+	return "the holder did not yield"
 }
 
 // awaitGrant follows a shard that its holder has given up.
@@ -344,14 +366,14 @@ func (mv *mover) awaitGrant(now mono.Instant, m *move, s *lease.Shard) (ended bo
 		return false
 	default:
 		mv.diverted++
-		mv.rest(now, m.shard, s.Token)
+		mv.rest(now, m.shard, s.Token, "the holder yielded, but the target lacked its last writes or did not take it")
 	}
 	return true
 }
 
-func (mv *mover) rest(now mono.Instant, id lease.ShardID, token lease.Token) {
+func (mv *mover) rest(now mono.Instant, id lease.ShardID, token lease.Token, why string) {
 	failures := mv.rests[id].failures
-	mv.rests[id] = rest{token, now.Add(firstRest << min(failures, maxDoublings)), failures + 1}
+	mv.rests[id] = rest{token, now.Add(firstRest << min(failures, maxDoublings)), failures + 1, why}
 }
 
 func (mv *mover) endThose(ended func(*move) bool) {

@@ -108,14 +108,6 @@ func available(now mono.Instant, office *lease.Office, n *lease.Node) bool {
 
 func preferred(n *lease.Node, zone string) bool { return zone != "" && n.Zone == zone }
 
-// rank is the rule that priority comes before the preferred zone, and both before the load.
-func rank(c *lease.Candidate, preferred bool) int64 {
-	if preferred {
-		return 2*int64(c.Priority) + 1
-	}
-	return 2 * int64(c.Priority)
-}
-
 // wasAvailable is false for a node that has registered since the survey began.
 func (s *survey) wasAvailable(id lease.NodeID) bool {
 	return int(id) < len(s.tallies) && s.tallies[id].available
@@ -181,7 +173,7 @@ func (s *survey) optionsOf(now mono.Instant, sh *lease.Shard) []lease.NodeID {
 		if !s.wasAvailable(c.Node) || !s.mover.chooser.Eligible(now, sh, c) {
 			continue
 		}
-		switch r := rank(c, s.tallies[c.Node].preferred); {
+		switch r := s.mover.chooser.Rank(sh, c, s.tallies[c.Node].preferred); {
 		case r > highest:
 			highest = r
 			s.options = append(s.options[:0], c.Node)
@@ -202,7 +194,7 @@ func (s *survey) readResting(now mono.Instant, p planned, outranked bool) {
 		return
 	}
 	s.report.response.Balance.Stuck++
-	s.stuck = s.named(s.stuck, p)
+	s.stuck = s.named(s.stuck, p, s.mover.rests[p.shard].why)
 	if now >= s.mover.rests[p.shard].until {
 		s.retries = append(s.retries, p)
 	}
@@ -254,16 +246,16 @@ func (s *survey) list(mono.Instant) bool {
 		p := planned{shard: sh.id, from: sh.holder, to: sh.at}
 		s.plan.moves = append(s.plan.moves, p)
 		r.Balance.Moves++
-		r.Moves = s.named(r.Moves, p)
+		r.Moves = s.named(r.Moves, p, "")
 	})
 }
 
 // named adds a move to a list for the operator, unless that is full.
-func (s *survey) named(list []*pb.RebalanceResponse_Move, p planned) []*pb.RebalanceResponse_Move {
+func (s *survey) named(list []*pb.RebalanceResponse_Move, p planned, why string) []*pb.RebalanceResponse_Move {
 	if len(list) == pb.MaxPage {
 		return list
 	}
-	return append(list, &pb.RebalanceResponse_Move{Shard: s.office.Shard(p.shard).Name, From: s.office.Node(p.from).Name, To: s.office.Node(p.to).Name})
+	return append(list, &pb.RebalanceResponse_Move{Shard: s.office.Shard(p.shard).Name, From: s.office.Node(p.from).Name, To: s.office.Node(p.to).Name, Why: why})
 }
 
 func (r *report) add(name string, held, share uint32) {

@@ -49,6 +49,8 @@ type loss struct {
 	at               int64 // Like every time here, in milliseconds since 1970.
 	shards, ledAgain uint32
 	slowest          uint32
+	counted          uint32 // The shards that its lines stand for.
+	firstLine        int
 }
 
 // A grant ends one shard's failover.
@@ -64,6 +66,7 @@ type journal struct {
 	losses ring[loss]
 	grants ring[grant]
 	tags   ring[uint32] // One for each grant. A search reads only these.
+	lines  ring[Line]
 }
 
 // A History belongs to one table of leases.
@@ -76,6 +79,8 @@ type History struct {
 	forgottenAt map[int32]int64
 	departed    [2]map[uint64]Ref // By the hash of the name; the newer first.
 	totals      Totals
+	choices     ring[Choice] // One for each line of a failure, up to the number that has been explained.
+	explained   int
 }
 
 func New() *History {
@@ -84,9 +89,11 @@ func New() *History {
 		j := &h.journals[which]
 		j.last = Ref(which)
 		j.losses.size = keptLosses / share
+		j.lines.size = keptLosses / share
 		j.grants.size = keptGrants / share
 		j.tags.size = keptGrants / share
 	}
+	h.choices.size = keptLosses
 	return h
 }
 
@@ -162,7 +169,11 @@ func (h *History) Granted(shard string, ref Ref, to int32, token uint64) {
 	l.slowest = vacant
 	hash, j := maphash.String(h.seed, shard), &h.journals[ref.journal()]
 	j.tags.push(uint32(hash))
-	j.grants.push(grant{uint32(hash >> 32), ref, to, vacant})
+	g := grant{uint32(hash >> 32), ref, to, vacant}
+	j.grants.push(g)
+	if l.ledAgain > l.counted {
+		j.addLine(l, Line{Shard: shard, Token: token, grant: g})
+	}
 	if ref.journal() == failed {
 		h.totals.add(vacant)
 	}

@@ -43,8 +43,8 @@ func TestWhatANodeLosesAtOnceIsOneLoss(t *testing.T) {
 	h.Advance(7) // The next leader's clock is wrong.
 	h.Granted("a", h.Ended(End{Shard: "a", Node: 2, Name: "n2", Cause: pb.Failover_HANDED_OVER}), 1, 0)
 
-	expect(t, h.Losses(false, 9), "c n1> 0/1 at 1100 for 0s; other n2> 0/1 at 1000 for 0s; a n1> 2/2 at 1000 for 300ms")
-	expect(t, h.Losses(true, 9), "a n2> 1/1 at 1300 for 0s")
+	expect(t, h.Losses(false, 9, nameOf), "c n1> 0/1 at 1100 for 0s; other n2> 0/1 at 1000 for 0s; a n1>n2 2/2 at 1000 for 300ms")
+	expect(t, h.Losses(true, 9, nameOf), "a n2>n1 1/1 at 1300 for 0s")
 	expect(t, h.Of("a", 9, nameOf), "a n2>n1 1/1 at 1300 for 0s; a n1>n2 1/1 at 1000 for 100ms")
 	expect(t, h.Of("a", 1, nameOf), "a n2>n1 1/1 at 1300 for 0s")
 	expect(t, h.Of("c", 9, nameOf), "")
@@ -81,7 +81,7 @@ func TestTheOldestAreOverwrittenButNoFailureByAHandover(t *testing.T) {
 	expect(t, h.Of("early", 9, nameOf), "")
 	expect(t, h.Of("vacant", 9, nameOf), "")
 	expect(t, h.Of("failed", 9, nameOf), "failed n1>n2 1/1 at 1 for 0s")
-	if losses, busy := h.Losses(true, keptLosses), h.Of("busy", keptLosses, nameOf); len(losses) != keptLosses/plannedShare || len(busy) != len(losses) {
+	if losses, busy := h.Losses(true, keptLosses, nameOf), h.Of("busy", keptLosses, nameOf); len(losses) != keptLosses/plannedShare || len(busy) != len(losses) {
 		t.Errorf("%d losses are kept, and %d handovers of their shard", len(losses), len(busy))
 	}
 }
@@ -115,6 +115,36 @@ func zone() (ends []End, refs []Ref) {
 		ends = append(ends, expired(fmt.Sprintf("orders/%03d/shard-%d", i%1000, i), int32(i/100)))
 	}
 	return ends, make([]Ref, len(ends))
+}
+
+func TestEachFailoverIsCountedInOneLine(t *testing.T) {
+	h, token := New(), uint64(0)
+	h.Advance(1000)
+	for node, shards := range []int{1: 2, 2: fewShards + 1, 3: 1} {
+		var ref Ref
+		for i := range shards {
+			if ref = h.EndedToo(int32(node), pb.Failover_EXPIRED); ref == 0 {
+				ref = h.Ended(expired(fmt.Sprint("s", i), int32(node)))
+			}
+		}
+		for i := range shards {
+			token++
+			h.Granted(fmt.Sprint(node, "/", i), ref, 9, token)
+		}
+	}
+	expect(t, h.After(0, false, 3, nameOf), "1/0 n1>n9 1/1 at 1000 for 0s; 1/1 n1>n9 1/1 at 1000 for 0s; 2/0 n2>n9 9/9 at 1000 for 0s")
+	expect(t, h.After(3, false, 9, nameOf), "3/0 n3>n9 1/1 at 1000 for 0s")
+	expect(t, h.After(token, false, 9, nameOf), "")
+	expect(t, h.After(0, true, 9, nameOf), "")
+
+	for line, choice := range h.Unexplained {
+		choice.Why = "because of " + line.Shard
+	}
+	for shard, why := range map[string]string{"1/1": "because of 1/1", "2/0": "because of 2/0", "2/1": ""} {
+		if got := h.Of(shard, 1, nameOf)[0].Why; got != why {
+			t.Errorf("the reason for %s is %q", shard, got)
+		}
+	}
 }
 
 func TestALostZoneAllocatesOnlyBlocks(t *testing.T) {

@@ -44,14 +44,19 @@ func milliseconds(n uint32) *durationpb.Duration {
 }
 
 // Losses returns the latest failures or handovers, one for each node and moment, the newest first.
-func (h *History) Losses(handovers bool, limit int) (all []*pb.Failover) {
+func (h *History) Losses(handovers bool, limit int, nameOf func(node int32) string) (all []*pb.Failover) {
 	ref := h.journals[failed].last
 	if handovers {
 		ref = h.journals[planned].last
 	}
 	for ; len(all) < limit && h.loss(ref) != nil; ref -= 2 {
-		l := h.loss(ref)
+		l, j := h.loss(ref), &h.journals[ref.journal()]
 		f := l.describe(l.Shard)
+		if l.counted > 0 && l.firstLine >= j.lines.oldest() {
+			line := j.lines.at(l.firstLine)
+			f = h.describeGrant(l, line.Shard, &line.grant, nameOf)
+			h.explain(f, j, l.firstLine)
+		}
 		f.Shards = l.shards
 		f.LedAgain = l.ledAgain
 		if l.ledAgain > 0 {
@@ -66,6 +71,16 @@ func (l *loss) describe(shard string) *pb.Failover {
 	f := &pb.Failover{At: timestamp(l.at), Cause: l.Cause, From: l.Name, Zone: l.Zone, Shard: shard, Shards: 1}
 	if l.Waited > 0 {
 		f.Waited = durationpb.New(l.Waited)
+	}
+	return f
+}
+
+func (h *History) describeGrant(l *loss, shard string, g *grant, nameOf func(node int32) string) *pb.Failover {
+	f := l.describe(shard)
+	f.LedAgain = 1
+	f.Vacant = milliseconds(g.vacant)
+	if at, forgotten := h.forgottenAt[g.to]; !forgotten || at < l.at+int64(g.vacant) {
+		f.To = nameOf(g.to)
 	}
 	return f
 }
@@ -86,11 +101,9 @@ func (h *History) Of(shard string, limit int, nameOf func(node int32) string) (a
 		search(&j.tags, uint32(hash), func(number int) bool {
 			g := j.grants.at(number)
 			if l := h.loss(g.loss); l != nil && g.check == uint32(hash>>32) {
-				f := l.describe(shard)
-				f.LedAgain = 1
-				f.Vacant = milliseconds(g.vacant)
-				if at, forgotten := h.forgottenAt[g.to]; !forgotten || at < l.at+int64(g.vacant) {
-					f.To = nameOf(g.to)
+				f := h.describeGrant(l, shard, g, nameOf)
+				if line := j.lineOf(l, shard); line >= 0 {
+					h.explain(f, j, line)
 				}
 				all = append(all, f)
 			}

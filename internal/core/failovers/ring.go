@@ -18,6 +18,9 @@ func (r *ring[T]) at(number int) *T {
 	return &r.blocks[i/blockSize][i%blockSize]
 }
 
+// oldest is the number of the first item that is still there.
+func (r *ring[T]) oldest() int { return max(0, r.count-r.size) }
+
 func (r *ring[T]) push(item T) {
 	*r.at(r.count) = item
 	r.count++
@@ -25,7 +28,7 @@ func (r *ring[T]) push(item T) {
 
 // search yields the number of each pushed item that is equal to one, the newest first.
 func search(r *ring[uint32], item uint32, yield func(number int) bool) {
-	for end, oldest := r.count, max(0, r.count-r.size); end > oldest; {
+	for end, oldest := r.count, r.oldest(); end > oldest; {
 		first := (end - 1) / blockSize * blockSize
 		from := max(first, oldest)
 		items := r.blocks[first&(r.size-1)/blockSize][from-first : end-first]

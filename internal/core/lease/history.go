@@ -60,15 +60,30 @@ func (t *Table) Known(shard string) bool {
 
 // Failovers answers with at most so many.
 func (t *Table) Failovers(r *pb.FailoversRequest, limit int) *pb.FailoversResponse {
-	response := &pb.FailoversResponse{Since: t.history.Since()}
-	if r.Shard == "" {
-		response.Failovers = t.history.Losses(r.Planned, limit)
+	response := &pb.FailoversResponse{Since: t.history.Since(), NextToken: t.Revision()}
+	switch {
+	case r.AfterToken != nil:
+		response.Failovers, response.NextToken = t.FailoversAfter(*r.AfterToken, r.Planned, limit)
+		return response
+	case r.Shard == "":
+		response.Failovers = t.history.Losses(r.Planned, limit, t.nameInHistory)
 		return response
 	}
 	if open := t.OpenFailover(r.Shard); open != nil {
 		response.Failovers = append(response.Failovers, open)
 		limit--
 	}
-	response.Failovers = append(response.Failovers, t.history.Of(r.Shard, limit, func(node int32) string { return t.name(NodeID(node)) })...)
+	response.Failovers = append(response.Failovers, t.history.Of(r.Shard, limit, t.nameInHistory)...)
 	return response
 }
+
+// FailoversAfter returns at most so many of those that were granted after a token, and the token to go on from.
+func (t *Table) FailoversAfter(token uint64, handovers bool, limit int) (_ []*pb.Failover, next uint64) {
+	all := t.history.After(token, handovers, limit, t.nameInHistory)
+	if len(all) == limit {
+		return all, all[limit-1].Token
+	}
+	return all, t.Revision()
+}
+
+func (t *Table) nameInHistory(node int32) string { return t.name(NodeID(node)) }

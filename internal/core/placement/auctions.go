@@ -29,6 +29,7 @@ type auction struct {
 	leader  *Offer // The call that has the highest offer, if one has.
 	shard   lease.ShardID
 	era     uint32
+	margin  margin // Over the next highest offer.
 
 	stage      auctionStage
 	kind       succession.Kind // Of the offers that count.
@@ -184,7 +185,7 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 	}
 	plan.awaited = uint8(len(all.offers))
 	plan.choice = plan.anyKind || all.Lag != nil
-	plan.probe = all.Lag != nil || record.Quorum.Set() && c.anyRestarted(s, record)
+	plan.probe = all.Lag != nil || c.inquiries[id] != nil || record.Quorum.Set() && c.anyRestarted(s, record)
 
 	if len(c.auctions.unused) == 0 {
 		c.auctions.unused = make([]auction, lease.Batch)
@@ -211,7 +212,7 @@ func (c *Chooser) uneventful(now mono.Instant, v *vacancy, s *lease.Shard, recor
 		return false
 	case record.Kind == succession.None && (!record.Known.IsZero() || record.Quorum.Set()):
 		return false
-	case c.trouble(v.shard) != nil, c.misfits[v.shard].node != 0, c.handovers.heirs[v.shard].heir != 0:
+	case c.trouble(v.shard) != nil, c.misfit(v.shard) != nil, c.handovers.heirs[v.shard].heir != 0:
 		return false
 	case s.Token != 0:
 		return true

@@ -130,11 +130,11 @@ func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
 	v.tries = 0
-	if c.office.PinnedTo(s) != 0 && v.in != &c.paused.vacancies {
+	if (c.office.PinnedTo(s) != 0 || len(c.office.PolicyOf(s).GetNeverZones()) > 0) && v.in != &c.paused.vacancies {
 		v.waitIn(&c.paused.vacancies, now)
 	}
 	for _, candidate := range s.Candidates {
-		if !candidate.Unfit && !c.office.PinnedElsewhere(s, candidate.Node) {
+		if !candidate.Unfit && !c.barred(s, candidate.Node) {
 			c.node(candidate.Node).missed = true
 		}
 	}
@@ -202,8 +202,12 @@ func (c *Chooser) takeNews(now mono.Instant, id lease.ShardID, v *vacancy, n *le
 	default:
 		c.noteRecovery(id, n.ID, answer)
 	}
-	if !answer.Decline && !predates(answer, s.LastToken()) {
-		c.takeReading(id, n, c.readingOf(id, answer), answer.CanvassedAt)
+	switch {
+	case predates(answer, s.LastToken()):
+	case answer.Decline:
+		c.takeDecline(now, id, n.ID)
+	default:
+		c.takeReading(now, id, n, c.readingOf(id, answer), answer.CanvassedAt)
 	}
 }
 

@@ -21,7 +21,7 @@ type offer struct {
 	failures int                 // Its recent ones, with this shard.
 	heldLast bool                // It has just given the shard up, or had it revoked.
 	favour   int                 // Above zero if the shard was yielded to this node, or by it for another's sake.
-	priority int32
+	priority int64
 	load     int
 }
 
@@ -104,6 +104,9 @@ func (c *Chooser) ballotOf(now mono.Instant, v *vacancy, bids []bid, invitee *bi
 			c.addOffer(now, all, v, s, b, t.by(b.node))
 		}
 	}
+	if t.waivesLag(all) {
+		all.Lag = nil
+	}
 	all.NeedsSecond = all.NeedsSecond && len(all.Offers) == 1 && all.Offers[0].Kind != succession.None && all.offers[0].node != s.Successor
 	for i := range all.offers {
 		all.offers[i].position = all.Sure(&all.Offers[i])
@@ -115,7 +118,7 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 	n, candidate := c.office.Glance(now, b.node), s.Candidate(b.node)
 	o := offer{
 		node: b.node, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
-		priority: candidate.Priority, load: c.load(now, c.node(b.node)), favour: c.favour(v.shard, b.node),
+		priority: c.Rank(s, candidate, false), load: c.load(now, c.node(b.node)), favour: c.favour(v.shard, b.node),
 	}
 	switch {
 	case b.node == s.Successor && !n.Drained:
@@ -136,7 +139,7 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 	switch {
 	case candidate.Unfit:
 		ruled.Role = succession.Unfit
-	case c.office.PinnedElsewhere(s, b.node):
+	case c.barred(s, b.node):
 		ruled.Role = succession.Excluded
 	case o.standing == spent:
 		ruled.Role = succession.Spent
@@ -222,7 +225,7 @@ func (c *Chooser) Heir(now mono.Instant, id lease.ShardID) string {
 		return ""
 	}
 	s := c.office.Shard(id)
-	live := slices.DeleteFunc(slices.Clone(*v.lastBids), func(b bid) bool { return !c.hasSay(now, s, s.Candidate(b.node)) })
+	live := slices.DeleteFunc(slices.Clone(*v.lastBids), func(b bid) bool { return !c.hasSay(now, s, s.Candidate(b.node)) || c.forbidden(s, b.node) })
 	all := c.ballotOf(now, v, live, nil)
 	for i, heir := 0, all.Heir(); i < len(all.Offers); i++ {
 		if heir == &all.Offers[i] {

@@ -10,7 +10,7 @@ import (
 
 // Eligible reports whether a candidate may be the shard's next holder, if its position allows. The candidate may be nil.
 func (c *Chooser) Eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
-	if !c.hasSay(now, s, candidate) || c.office.PinnedElsewhere(s, candidate.Node) {
+	if !c.hasSay(now, s, candidate) || c.barred(s, candidate.Node) {
 		return false
 	}
 	return !c.office.Glance(now, candidate.Node).Drained || s.Token == 0 && s.Heir() == candidate.Node || c.lastResort(now, s)
@@ -113,7 +113,7 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	v := c.vacancies.at(shard)
 	s := c.office.Shard(shard)
 	switch {
-	case c.office.PinnedElsewhere(s, node), len(s.Candidates) > 0 && c.office.Moving(s.Name):
+	case c.barred(s, node), len(s.Candidates) > 0 && c.office.Moving(s.Name):
 		return false
 	case c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s) && node != s.Heir():
 		return false

@@ -18,6 +18,9 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	id := c.office.ShardNamed(r.Shard)
 	s, l, why := c.office.Shard(id), c.office.Lease(r.Shard), c.whyUnled(now, id)
 	l.Promoting = r.AskHolder && s.Token != 0 && c.askReign(now, id, 0) != led
+	if r.Explain && r.AskPositions {
+		c.inquire(now, id)
+	}
 	if !r.Explain && (why == "" || len(s.Candidates) == 0) {
 		return l
 	}
@@ -34,24 +37,33 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 		l.MaxLag = new(*lag)
 	}
 	l.KnownEpoch, l.KnownPosition, l.Quorum = record.Known.Epoch, record.Known.Offset, lease.DescribeQuorum(record.Quorum)
-	if risk := c.riskOf(now, id); risk != nil {
-		l.WhyAtRisk = risk()
-	}
+	l.WhyAtRisk = c.WhyAtRisk(now, id)
+	l.WhyDegraded = c.WhyDegraded(now, id)
 	for _, candidate := range slices.SortedFunc(slices.Values(s.Candidates), c.office.ByName) {
-		l.Candidates = append(l.Candidates, c.describe(now, id, c.office.Node(candidate.Node)))
+		l.Candidates = append(l.Candidates, c.describe(now, id, candidate))
 	}
 	return l
 }
 
-func (c *Chooser) describe(now mono.Instant, id lease.ShardID, n *lease.Node) *pb.Lease_Candidate {
-	s, record := c.office.Shard(id), c.office.Record(id)
+func (c *Chooser) describe(now mono.Instant, id lease.ShardID, candidate lease.Candidate) *pb.Lease_Candidate {
+	s, record, n := c.office.Shard(id), c.office.Record(id), c.office.Node(candidate.Node)
 	described := &pb.Lease_Candidate{
 		Node: n.Name, Live: c.office.Glance(now, n.ID).Live, Failures: uint32(c.trouble(id).by(n.ID).count),
 		Restarted: record.Quorum.Has(n.Name) && c.office.RestartedSinceRead(record, n),
+		Unfit:     candidate.Unfit, Forbidden: c.forbidden(s, n.ID),
+	}
+	if described.Live {
+		described.Condition = c.conditionOf(now, id, candidate)
 	}
 	reading := c.vacancies.at(id).reading(n.ID)
 	if n.ID == s.Holder && c.measuredByLag(id) && !record.Known.IsZero() {
 		reading = succession.Reading{Position: record.Known, Kind: max(record.Kind, succession.Bare)}
+	}
+	if last := c.inquiries[id].answer(n.ID); last != nil && s.Token != 0 {
+		described.Asked = last.awaited
+		if last.reading.Kind != succession.None && !last.reading.Below(reading.Position) {
+			reading = last.reading
+		}
 	}
 	if reading.Kind != succession.None {
 		described.Position = &reading.Offset
@@ -158,6 +170,8 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return "the leader is new, and has yet to look at it"
 	case c.halted(v):
 		return c.office.Halted(s.Name)
+	case !c.hasOther(now, s) && slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool { return c.forbidden(s, each.Node) }):
+		return "every candidate is silent, late, unfit or in a zone that its policy forbids; start another, or name one with `tenure lease move`"
 	case !c.hasOther(now, s):
 		return "every candidate is silent, late or unfit"
 	case v.obstacle == ruledOut:
@@ -189,6 +203,20 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 
 const beingAsked = "its candidates are being asked how far they have got"
 
+// WhyReserved ends a sentence about a vacant shard that a node has asked for, and may not have.
+func (c *Chooser) WhyReserved(now mono.Instant, id lease.ShardID, n lease.NodeID) string {
+	switch s, record := c.office.Shard(id), c.office.Record(id); {
+	case c.forbidden(s, n):
+		return "has a policy that forbids this node's zone"
+	case c.hasOther(now, s):
+		return "has live candidates; stand for it and wait to be invited"
+	case record.Quorum.Set():
+		return fmt.Sprintf("has a quorum, so it goes only to a candidate that its members %s show to have every confirmed write; "+
+			"start those, stand for it and wait to be invited", strings.Join(record.Quorum.Members, ", "))
+	}
+	return "goes only to a candidate that has given its position; stand for it and wait to be invited"
+}
+
 // whyRuledOut puts the rule's verdict into words.
 func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
 	const orAccept = ", or accept the loss with `tenure lease move --accept-loss`"
@@ -206,6 +234,9 @@ func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
 		return fmt.Sprintf("%s is the furthest ahead, but perhaps by writes that an earlier failover gave up, which a bare number cannot show; "+
 			"run `tenure node rebuilt %[1]s` if it has followed the last holder, and otherwise stop it%s", node, orAccept)
 	case succession.Outrun:
+		if n := c.office.NodeNamed(node); n != nil && c.forbidden(s, n.ID) {
+			return fmt.Sprintf("%s has writes that the others lack, and its policy forbids zone %s; `tenure lease move %s %[1]s` gives it the shard all the same", node, n.Zone, s.Name)
+		}
 		if c.office.PinnedTo(s) != 0 {
 			return fmt.Sprintf("it is paused, and its last holder is behind %s; let that catch up, or run `tenure lease resume`", node)
 		}
@@ -253,6 +284,6 @@ func describePosition(p succession.Position) string {
 }
 
 func (t *trouble) String() string {
-	return fmt.Sprintf("it keeps changing hands: its holders have given it up or lost it %d times in a row; see their logs. "+
-		"A replica that is behind gets it only within a max_lag, with a quorum of the others, or by `tenure lease move --accept-loss`", t.total)
+	return fmt.Sprintf("it keeps changing hands: its holders have given it up or lost it %d times in a row; see their logs, "+
+		"and if many shards do so, suspect the check. A replica that is behind gets it only if that is safe, or by `tenure lease move --accept-loss`", t.total)
 }

@@ -69,6 +69,7 @@ type failures struct {
 	first, last    mono.Instant
 	down           bool // The last was a release, and the candidate has made no offer since.
 	mayPass        bool // The last was a release that did not say that the replica is down.
+	runs           bool // The last gave no reason, though the node tells of its promotions. So the replica has led, and has not died.
 	// If its latest promotions have all failed, this is what it offered for the first of them.
 	offered *succession.Position
 	idle    [2]lease.Token // The last of those, and the one before that whose token it had stored, if any.
@@ -127,6 +128,12 @@ func (f failures) pausedUntil() mono.Instant {
 	return f.last.Add(min(minPause<<min(f.count-2, 8), maxPause))
 }
 
+// waivesLag reports whether a replica offers all that is known, and has only failed its checks. A wrong check fails every replica of every shard
+// alike, so a max_lag would lose writes all over the fleet and mend nothing. Its standbys can fetch those writes, and may win once they have.
+func (t *trouble) waivesLag(all *ballot) bool {
+	return slices.ContainsFunc(t.all(), func(f failures) bool { return f.runs && all.of(f.node) != nil && all.Reaches(all.of(f.node)) })
+}
+
 // excuses reports whether a candidate that makes no offer is not waited for: an operator has just revoked
 // its lease, or it has given the shard up because it failed, and has had its time to recover.
 func (t *trouble) excuses(now mono.Instant, s *lease.Shard, n lease.NodeID) bool {
@@ -160,7 +167,7 @@ func (c *Chooser) askTheDown(now mono.Instant, id lease.ShardID) (some bool) {
 	for _, f := range t.all() {
 		if f.down && f.node != s.Holder && c.hasSay(now, s, s.Candidate(f.node)) {
 			some = true
-			if due && s.Token != 0 {
+			if due && s.Token != 0 && c.inquiries[id].answer(f.node) == nil { // Otherwise it is being asked already.
 				t.askedAt = now
 				c.AskPosition(now, f.node, s.Name)
 			}
@@ -292,6 +299,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 		f.idle, f.offered = [2]lease.Token{token}, &offered
 	}
 	f.last = s.VacatedAt()
+	f.runs = s.Ending == lease.Released && c.node(f.node).tells && s.Candidate(f.node) != nil
 	f.mayPass = s.Ending == lease.Released || t.neverLed
 	f.down = f.mayPass || s.Ending == lease.ReplicaDown
 	t.failures = append(t.without(f.node), f)

@@ -186,6 +186,9 @@ func (c *Chooser) HandOver(now mono.Instant, id lease.ShardID, heir lease.NodeID
 		h.heirs = map[lease.ShardID]bequest{}
 	}
 	h.heirs[id] = b
+	if t := c.trouble(id); t != nil { // The caller has forgiven the heir's failures, which would send the shard back.
+		t.failures = t.without(heir)
+	}
 	c.openHandover(now, id)
 }
 
@@ -200,9 +203,10 @@ func (c *Chooser) favour(id lease.ShardID, n lease.NodeID) int {
 	return 0
 }
 
-// HasFailed reports whether a candidate has lately failed to lead a shard.
-func (c *Chooser) HasFailed(id lease.ShardID, n lease.NodeID) bool {
-	return c.trouble(id).by(n).count > 0
+// HasFailed reports whether a candidate has failed to lead a shard lately, and since an instant.
+func (c *Chooser) HasFailed(id lease.ShardID, n lease.NodeID, since mono.Instant) bool {
+	f := c.trouble(id).by(n)
+	return f.count > 0 && f.last >= since
 }
 
 // Disinherit ends what HandOver began. A request to yield cannot be taken back.

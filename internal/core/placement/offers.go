@@ -121,6 +121,7 @@ func (c *Chooser) takeLot(now mono.Instant, o *Offer, l lot, reading succession.
 		c.dissolve(now, a)
 		return
 	}
+	a.noteMargin(reading.Position, again)
 	if ahead := reading.Compare(a.best); again || ahead > 0 || ahead == 0 && c.outranks(now, o, l.rank, a) {
 		c.release(a)
 		a.best, a.leader, a.rank = reading.Position, o, l.rank

@@ -4,10 +4,9 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
-	"tenure/internal/core/wire"
 )
 
-// paused has the vacancies that wait for their last holders, and cost nothing meanwhile. All are looked at again whenever a pause begins or ends.
+// paused has the vacancies that a pause or a policy keeps from a candidate, and that cost nothing meanwhile. All are looked at again whenever one of those changes.
 type paused struct {
 	vacancies queue[wait]
 	changedAt mono.Instant
@@ -16,8 +15,11 @@ type paused struct {
 	revision uint64
 }
 
-func (p *paused) note(now mono.Instant, record *wire.Pauses) {
-	if record != nil && (len(record.Pauses) != p.count || record.Revision != p.revision) {
+func (p *paused) note(now mono.Instant, changes lease.Changes) {
+	if changes.Policies != nil {
+		p.changedAt = now
+	}
+	if record := changes.Pauses; record != nil && (len(record.Pauses) != p.count || record.Revision != p.revision) {
 		p.changedAt = now
 		p.count = len(record.Pauses)
 		p.revision = record.Revision

@@ -6,7 +6,7 @@
 // the invitation passes on.
 //
 // Package succession has the rule that says which offers may win (choice.go). What it goes by is gathered while the shard is led
-// (reports.go, probes.go, quorums.go), and an operator is told in advance where it would wait (risks.go). The choice is put off while
+// (reports.go, probes.go, quorums.go), and an operator is told in advance where it would wait (risks.go, standbys.go). The choice is put off while
 // a candidate that may be further has not answered (waiting.go) or is coming back (returning.go), and failures are paced (failures.go).
 // Who may have a shard at all is asked again when the node accepts (eligible.go).
 //
@@ -83,7 +83,7 @@ type Chooser struct {
 	probes     probes
 	wishes     map[lease.ShardID]*wish
 	orders     queue[*order] // Those of the wishes, oldest first.
-	misfits    map[lease.ShardID]misfit
+	inquiries  map[lease.ShardID]*inquiry
 	risks      risks
 	promotions promotions
 	news       *wire.Reported // Empty between calls.
@@ -102,10 +102,11 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
 		reports: map[lease.ShardID]report{}, soundings: map[lease.ShardID]sounding{},
 		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
-		probes:   probes{of: map[lease.ShardID]probe{}}, wishes: map[lease.ShardID]*wish{}, misfits: map[lease.ShardID]misfit{}, news: &wire.Reported{},
+		probes:   probes{of: map[lease.ShardID]probe{}}, wishes: map[lease.ShardID]*wish{}, inquiries: map[lease.ShardID]*inquiry{}, news: &wire.Reported{},
 		offered:    map[lease.ShardID]succession.Position{},
 		promotions: promotions{since: map[lease.ShardID]mono.Instant{}, overdue: map[lease.ShardID]bool{}},
 	}
+	office.History().SkipUnexplained()
 	for _, n := range office.Nodes() {
 		if n.Positioned {
 			c.node(n.ID).positioned = true
@@ -116,7 +117,8 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
-	c.paused.note(now, changes.Pauses)
+	c.explainGrants(now)
+	c.paused.note(now, changes)
 	c.noteTerms(changes.Policies != nil)
 	for _, record := range changes.Nodes {
 		if n := c.office.NodeNamed(record.Name); n != nil {
@@ -169,7 +171,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 	}
 	if s.Token == 0 && len(s.Candidates) == 0 {
 		delete(c.respites, id) // Its id may be given to another shard.
-		delete(c.misfits, id)
+		delete(c.inquiries, id)
 	}
 	if !vacant(s) {
 		c.forgetEarlierLeases(id, s.Token)

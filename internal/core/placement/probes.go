@@ -33,6 +33,7 @@ type probe struct {
 	token  lease.Token
 	open   bool // The holder has yet to answer. It cannot fill the log with answers that nobody asked for.
 	missed int  // How many in a row it has declined or ignored.
+	rounds int
 }
 
 // noteProbes takes a led shard that has changed. It asks at once if the shard has only now come to need that, or has a new holder.
@@ -74,6 +75,7 @@ func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
 		p = probe{token: s.Token}
 	}
 	p.open = holder
+	p.rounds++
 	c.probes.of[id] = p
 	if holder {
 		c.askHolder(now, s)
@@ -92,28 +94,6 @@ func (c *Chooser) needsFreshReading(s *lease.Shard, record *succession.Record) b
 		n := c.office.Node(each.Node)
 		return c.office.RestartedSinceRead(record, n) && record.Quorum.Has(n.Name)
 	})
-}
-
-// askStandbys asks those that did not fit, and those that are marked unless they are known to give only bare numbers.
-func (c *Chooser) askStandbys(now mono.Instant, id lease.ShardID, s *lease.Shard, record *succession.Record) (some bool) {
-	misfit := c.misfits[id].node
-	if misfit != 0 && (s.Candidate(misfit) == nil || misfit == s.Holder) {
-		delete(c.misfits, id)
-	}
-	if misfit == 0 && !record.Marked() {
-		return false
-	}
-	for i, each := range s.Candidates {
-		n := c.office.Node(each.Node)
-		mayEndMark := record.HasMark(n.Name) && (c.node(n.ID).givesAs != n.Incarnation || c.node(n.ID).gives >= succession.Ordered)
-		if each.Node != s.Holder && (mayEndMark || each.Node == misfit) {
-			some = true
-			if c.hasSay(now, s, &s.Candidates[i]) {
-				c.AskPosition(now, each.Node, s.Name)
-			}
-		}
-	}
-	return some
 }
 
 // askHolder gives up if the holder's turn is so slow in coming that questions are piling up.
@@ -168,24 +148,5 @@ func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID) {
 	running := now.Sub(c.office.Node(s.Holder).LastHeard()) <= 2*probeEvery // A dead node passes for live for two heartbeats, which may be many probes.
 	if p.missed >= maxMissed && running && c.office.Record(id).Unmeasured == "" {
 		c.log(id, s.Token, wire.Reported_Shard_UNMEASURED, succession.Reading{})
-	}
-}
-
-// A misfit is a replica whose last answer could not be compared with the others'.
-type misfit struct {
-	node    lease.NodeID
-	reading succession.Reading
-}
-
-// takeReading takes any bid that has a position, and is not the holder's.
-func (c *Chooser) takeReading(id lease.ShardID, n *lease.Node, reading succession.Reading, canvassedAt uint64) {
-	s, record := c.office.Shard(id), c.office.Record(id)
-	switch fits := record.Fits(reading, c.ceiling(s)); {
-	case !fits && s.Candidate(n.ID) != nil:
-		c.misfits[id] = misfit{n.ID, reading}
-	case len(c.misfits) > 0 && c.misfits[id].node == n.ID:
-		delete(c.misfits, id)
-	case fits && s.Token != 0 && canvassedAt >= record.MarkedAt && record.HasMark(n.Name) && record.Disproves(reading):
-		c.news.Proven = append(c.news.Proven, s.Name)
 	}
 }

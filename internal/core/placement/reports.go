@@ -79,6 +79,7 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidR
 		}
 	}
 	c.reports[id] = r
+	c.keepAnswer(now, id, s.Holder, r.reading, 0)
 	c.takeMeasurement(now, id, answer)
 }
 

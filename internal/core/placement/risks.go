@@ -22,7 +22,7 @@ const (
 	few, barePrefixes = 5, 16
 )
 
-// risks counts the shards that could not fail over, a few at a time.
+// risks counts the shards that are at risk or degraded, a few at a time.
 type risks struct {
 	last, next *pb.Risks // The last is never changed.
 	counted    lease.ShardID
@@ -42,11 +42,7 @@ func (c *Chooser) countRisks(now mono.Instant) {
 	}
 	for end := min(r.counted+risksPerTick, c.office.LastShard()); r.counted < end; {
 		r.counted++
-		if risk := c.riskOf(now, r.counted); risk != nil {
-			if r.next.Shards++; len(r.next.Some) < few {
-				r.next.Some = append(r.next.Some, &pb.Risks_Shard{Shard: c.office.Shard(r.counted).Name, Why: risk()})
-			}
-		}
+		c.countRisksOf(now, r.counted, r.next)
 		if prefix := c.barePrefix(r.counted); prefix != "" && len(r.next.BarePrefixes) < barePrefixes && !slices.Contains(r.next.BarePrefixes, prefix) {
 			r.next.BarePrefixes = append(r.next.BarePrefixes, prefix)
 		}
@@ -54,6 +50,31 @@ func (c *Chooser) countRisks(now mono.Instant) {
 	if r.counted == c.office.LastShard() {
 		slices.Sort(r.next.BarePrefixes)
 		*r = risks{last: r.next, restUntil: now.Add(risksRest)}
+	}
+}
+
+func (c *Chooser) countRisksOf(now mono.Instant, id lease.ShardID, sum *pb.Risks) {
+	if risk := c.riskOf(now, id); risk != nil {
+		if sum.Shards++; len(sum.Some) < few {
+			sum.Some = append(sum.Some, &pb.Risks_Shard{Shard: c.office.Shard(id).Name, Why: risk()})
+		}
+	}
+	degraded := false
+	c.ailing(now, id, func(_ lease.NodeID, condition pb.Replica_Condition) {
+		degraded = true
+		switch condition {
+		case pb.Replica_DOWN:
+			sum.Down++
+		case pb.Replica_NEEDS_REBUILD:
+			sum.NeedsRebuild++
+		default:
+			sum.Behind++
+		}
+	})
+	if degraded {
+		if sum.Degraded++; len(sum.SomeDegraded) < few {
+			sum.SomeDegraded = append(sum.SomeDegraded, &pb.Risks_Shard{Shard: c.office.Shard(id).Name, Why: c.WhyDegraded(now, id)})
+		}
 	}
 }
 
@@ -73,28 +94,121 @@ func (c *Chooser) barePrefix(id lease.ShardID) string {
 	return s.Name
 }
 
-// AtRisk describes a shard that has the prefix and could not fail over, and returns nil for any other.
-func (c *Chooser) AtRisk(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
-	risk, s := c.riskOf(now, id), c.office.Shard(id)
-	if risk == nil || !strings.HasPrefix(s.Name, prefix) {
-		return nil
-	}
-	l := c.office.Lease(s.Name)
-	l.WhyAtRisk = risk()
-	return l
+var conditions = [...]string{pb.Replica_DOWN: "down", pb.Replica_NEEDS_REBUILD: "in need of a rebuild", pb.Replica_BEHIND: "behind"}
+
+// WhyDegraded names a led shard's standbys that are in a bad condition, if it has any.
+func (c *Chooser) WhyDegraded(now mono.Instant, id lease.ShardID) string {
+	return strings.Join(c.describeAiling(now, id), ", ")
 }
 
-// riskOf returns nil unless the shard is led, and might wait if its holder died. The result puts the reason into words.
+func (c *Chooser) describeAiling(now mono.Instant, id lease.ShardID) (all []string) {
+	c.ailing(now, id, func(n lease.NodeID, condition pb.Replica_Condition) {
+		state := conditions[condition]
+		if !c.office.Live(now, c.office.Node(n)) {
+			state = "silent"
+		}
+		all = append(all, c.office.Node(n).Name+" is "+state)
+	})
+	slices.Sort(all)
+	return all
+}
+
+// WhyAtRisk says why one more failure would stop a led shard, if it would.
+func (c *Chooser) WhyAtRisk(now mono.Instant, id lease.ShardID) string {
+	if risk := c.riskOf(now, id); risk != nil {
+		return risk()
+	}
+	return ""
+}
+
+// A muster counts the replicas that a shard can rely on.
+type muster struct {
+	sound   int // With the holder, if that is live.
+	members int // Those of them that are in the quorum.
+	heirs   int // Those of them that could take over from the holder.
+	voters  int // The members that would count in the choice of its successor.
+}
+
+// muster leaves out the nodes that are gone.
+func (c *Chooser) muster(now mono.Instant, id lease.ShardID, gone func(lease.NodeID) bool) (m muster) {
+	s, record := c.office.Shard(id), c.office.Record(id)
+	count := func(each lease.Candidate) {
+		if gone(each.Node) {
+			return
+		}
+		n, condition := c.office.Node(each.Node), c.conditionOf(now, id, each)
+		member := record.Quorum.Set() && record.Quorum.Has(n.Name)
+		if member && each.Node != s.Holder && condition != pb.Replica_DOWN && !c.office.RestartedSinceRead(record, n) {
+			m.voters++
+		}
+		if condition != 0 {
+			return
+		}
+		m.sound++
+		if member {
+			m.members++
+		}
+		if each.Node != s.Holder && !each.Unfit && !c.forbidden(s, each.Node) {
+			m.heirs++
+		}
+	}
+	for _, each := range s.Candidates {
+		count(each)
+	}
+	if s.Token != 0 && s.Candidate(s.Holder) == nil {
+		count(lease.Candidate{Node: s.Holder})
+	}
+	return m
+}
+
+// riskOf returns nil unless the shard is led, and one more failure might stop it. The result puts the reason into words. A shard that
+// was given only one replica, or a quorum of all, is as its owner wants it.
 func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
 	s, record := c.office.Shard(id), c.office.Record(id)
-	if s.Token == 0 || record.Kind == succession.None && record.Unmeasured == "" {
+	if s.Token == 0 || s.Retired {
 		return nil
 	}
-	if m, found := c.misfits[id]; found && s.Candidate(m.node) != nil {
+	if risk := c.riskToChoice(now, id); risk != nil {
+		return risk
+	}
+	m, quorum := c.muster(now, id, func(lease.NodeID) bool { return false }), &record.Quorum
+	standbys := len(s.Candidates) + len(s.Kept())
+	if s.Has(s.Holder) {
+		standbys--
+	}
+	switch members, voters := m.members, m.voters; {
+	case quorum.Set() && members < quorum.Copies:
+		return func() string {
+			return fmt.Sprintf("it may confirm no write, since that takes %d of its members %s, and it has %d", quorum.Copies, strings.Join(quorum.Members, ", "), members)
+		}
+	case quorum.Set() && voters < quorum.Needs():
+		return func() string {
+			return fmt.Sprintf("a failover needs %d of its members %s, and besides the holder only %d are live and have been compared with it since they started",
+				quorum.Needs(), strings.Join(quorum.Members, ", "), voters)
+		}
+	case members == quorum.Copies && members < len(quorum.Members):
+		return func() string {
+			return fmt.Sprintf("a write needs %d of its members %s, and it has none to spare", quorum.Copies, strings.Join(quorum.Members, ", "))
+		}
+	case m.heirs == 0 && standbys > 0:
+		return func() string {
+			return "no standby is ready to take over: each is down, behind, stopped, unfit or in a forbidden zone"
+		}
+	}
+	return nil
+}
+
+// riskToChoice is riskOf for what would make the rule wait, though the standbys are there.
+func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID) func() string {
+	s, record := c.office.Shard(id), c.office.Record(id)
+	if record.Kind == succession.None && record.Unmeasured == "" {
+		return nil
+	}
+	if m := c.misfit(id); m != nil {
 		return func() string { return c.describeMisfit(id, c.office.Node(m.node).Name, m.reading) }
 	}
 	if record.Quorum.Set() {
-		return c.riskToQuorum(now, s, record)
+		return nil
 	}
 	if record.Unmeasured != "" {
 		return func() string {
@@ -107,7 +221,7 @@ func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
 	for i, each := range s.Candidates {
 		n, known := c.office.Node(each.Node), c.node(each.Node)
 		keepsNone := known.givesAs == n.Incarnation && known.gives == succession.None
-		if n.ID != s.Holder && record.HasMark(n.Name) && c.hasSay(now, s, &s.Candidates[i]) && !keepsNone {
+		if n.ID != s.Holder && record.HasMark(n.Name) && c.hasSay(now, s, &s.Candidates[i]) && !keepsNone && c.conditionOf(now, id, each) != pb.Replica_DOWN {
 			return func() string {
 				return fmt.Sprintf("%s missed a failover, and its bare number cannot show that it follows beyond position %d; "+
 					"once it does, run `tenure node rebuilt %[1]s`", n.Name, record.ProvenTo(n.Name))
@@ -115,17 +229,6 @@ func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
 		}
 	}
 	return nil
-}
-
-func (c *Chooser) riskToQuorum(now mono.Instant, s *lease.Shard, record *succession.Record) func() string {
-	sound, _ := c.liveMembers(now, s, record)
-	if sound >= record.Quorum.Needs() {
-		return nil
-	}
-	return func() string {
-		return fmt.Sprintf("a failover needs %d of its members %s, and besides the holder only %d are live and have been compared with it since they started",
-			record.Quorum.Needs(), strings.Join(record.Quorum.Members, ", "), sound)
-	}
 }
 
 func (c *Chooser) describeMisfit(id lease.ShardID, node string, r succession.Reading) string {

@@ -16,6 +16,7 @@ import (
 type sounding struct {
 	token          lease.Token
 	target         lease.NodeID // Of a move.
+	drained        bool         // The holder was, so all of the others are asked.
 	since, askedAt mono.Instant
 	willing        bool
 }
@@ -29,11 +30,11 @@ func (c *Chooser) canLag(id lease.ShardID) bool {
 // soundOut reports whether somebody would take a shard that is held. Until then it goes on asking.
 func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 	s, found := c.office.Shard(id), c.soundings[id]
-	switch {
+	switch drained := c.office.Node(s.Holder).Drained; {
 	case found.token != s.Token && !c.canLag(id):
 		return true
-	case found.token != s.Token:
-		found = sounding{token: s.Token, target: s.Successor, since: now}
+	case found.token != s.Token, found.drained != drained && !found.willing:
+		found = sounding{token: s.Token, target: s.Successor, drained: drained, since: now}
 		c.askHolder(now, s) // It may give no position once it has been demoted.
 	case found.willing, now.Sub(found.askedAt) < probeEvery:
 		return found.willing
@@ -75,5 +76,5 @@ func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeI
 func (c *Chooser) unwanted(now mono.Instant, id lease.ShardID, token lease.Token) (soFar, forLong bool) {
 	found, asked := c.soundings[id]
 	soFar = asked && found.token == token && !found.willing
-	return soFar, soFar && now.Sub(found.since) >= timing.ReplicaWait
+	return soFar, soFar && found.drained && now.Sub(found.since) >= timing.ReplicaWait
 }

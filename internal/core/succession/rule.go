@@ -21,7 +21,7 @@ type Role uint8
 const (
 	Willing  Role = iota
 	Spent         // It has had its tries. It may have another, if no other replica can have the shard.
-	Excluded      // A pause keeps the shard for another.
+	Excluded      // A pause or a policy keeps the shard for another.
 	Unfit         // It only answers for the quorum.
 )
 

@@ -28,7 +28,11 @@ func (s scrape) failovers(t failovers.Totals) {
 
 func (s scrape) fleet(c *pb.StatusResponse) {
 	s.gauge("paused_prefixes", "Pauses in force. Their shards do not fail over.", float64(len(c.Pauses)))
-	s.gauge("at_risk_shards", "Shards that are led, and could not fail over if their holders died now.", float64(c.Risks.GetShards()))
+	s.gauge("at_risk_shards", "Shards that are led, and that one more failure would stop.", float64(c.Risks.GetShards()))
+	s.gauge("degraded_shards", "Shards that are led, and have a standby in a bad condition.", float64(c.Risks.GetDegraded()))
+	for condition, count := range map[string]uint32{"down": c.Risks.GetDown(), "needs_rebuild": c.Risks.GetNeedsRebuild(), "behind": c.Risks.GetBehind()} {
+		s.gauge("bad_standbys", "Standbys of led shards that are in a bad condition.", float64(count), "condition", condition)
+	}
 	for _, z := range c.Fleet.GetZones() {
 		s.gauge("zone_nodes", "Registered nodes, by the zone that they name.", float64(z.Nodes), "zone", z.Name)
 		s.gauge("zone_silent_nodes", "Nodes that the leader has not heard from lately, or whose answers come too late.", float64(z.Silent), "zone", z.Name)

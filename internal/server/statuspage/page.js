@@ -78,11 +78,12 @@ function drawUnled({ unled, some_unled: some = [] }) {
     some.length && table(["Shard", "Why"], some.map((u) => [u.shard, u.why])));
 }
 
-function drawRisks({ risks: { shards, some = [] } = {} }) {
-  if (!shards) return show("#risks");
-  show("#risks",
-    el("h2.warn", "Shards that could not fail over", el("small", someOf(some.length, shards, "tenure lease list --at-risk"))),
-    some.length && table(["Shard", "Why"], some.map((r) => [r.shard, r.why])));
+function drawRisks({ risks = {} }) {
+  const draw = (section, title, flag, count, some = []) => count ? show(section,
+    el("h2.warn", title, el("small", someOf(some.length, count, `tenure lease list ${flag}`))),
+    some.length && table(["Shard", "Why"], some.map((r) => [r.shard, r.why]))) : show(section);
+  draw("#risks", "Shards that one more failure would stop", "--at-risk", risks.shards, risks.some);
+  draw("#degraded", "Shards with a standby that is down or behind", "--degraded", risks.degraded, risks.some_degraded);
 }
 
 function drawZones({ fleet: { zones = [] } = {} }) {
@@ -106,11 +107,11 @@ function drawFailovers({ failovers }) {
   const span = (text) => text && duration(parseFloat(text));
   show("#failovers",
     heading("Recent failovers", "one line for all that a node lost at once · `tenure lease failovers` has more"),
-    table(["Ended", "Node", "Zone", "Cause", "Shards", "Led again", "TTL waited", "Vacant for"], failovers.map((f) => [
+    table(["Ended", "Node", "Zone", "Cause", "Shards", "Led again", "TTL waited", "Vacant for", "Chosen"], failovers.map((f) => [
       f.at && new Date(f.at).toLocaleString("en-CA", { hour12: false }), f.from, f.zone, words(f.cause),
       [f.shard, f.shards > 1 && el("small", ` and ${number(f.shards - 1)} more`)],
       f.led_again === f.shards ? el("span.good", "all") : el("span.bad", `${number(f.led_again)} of ${number(f.shards)}`),
-      span(f.waited), span(f.vacant)])));
+      span(f.waited), span(f.vacant), [f.to, f.why && el("small", ` ${f.why}`)]])));
 }
 
 const byName = (servers) => servers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));

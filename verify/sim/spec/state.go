@@ -386,7 +386,7 @@ func (s *state) listNodes(r *pb.ListNodesRequest) *pb.ListNodesResponse {
 func withoutExplanation(l *pb.Lease) *pb.Lease {
 	if l = proto.CloneOf(l); l != nil {
 		l.Candidates, l.WhyUnled, l.MaxLag, l.KnownPosition = nil, "", nil, 0
-		l.KnownEpoch, l.Quorum, l.WhyAtRisk = 0, nil, ""
+		l.KnownEpoch, l.Quorum, l.WhyAtRisk, l.WhyDegraded = 0, nil, "", ""
 		l.LastHolder, l.Failover, l.Unknown = "", nil, false
 		l.Promoting, l.HolderExpected, l.RestoredAgo = false, false, nil
 	}

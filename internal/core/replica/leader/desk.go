@@ -44,6 +44,7 @@ type desk struct {
 	unblock    bool
 	contenders []contender
 	remindedAt mono.Instant
+	loggedTo   uint64     // The token up to which failovers have been logged.
 	answer     codec.Room // Of renewAtOnce.
 }
 
@@ -55,6 +56,7 @@ func newDesk(t *Term) *desk {
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
 	d.chooser.UseRosters(d.now(), d.Env.Rand.Uint64())
+	d.loggedTo = d.office.Revision()
 	d.pauser = lease.NewPauser(d.office)
 	d.keeper = d.State.Keyspace.TakeOffice(d.now())
 	d.admit()
@@ -78,6 +80,7 @@ func (d *desk) tick(slowLog bool) {
 	d.office.SetParted(d.Peers.PartedSince(d.office.LossAcceptedAt()))
 	d.office.EndOverdue(d.now())
 	d.chooser.Tick(d.now())
+	d.logFailovers()
 	d.pauser.Tick(d.now(), slowLog)
 	d.tally.tick(d.now(), d.office)
 	d.balancer.Tick(d.now(), slowLog || d.Requests.Behind() > tooBusyToRebalance)
@@ -138,6 +141,8 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 		return c.Kind.Is(pb.Logged) && d.office.RefuseDeletion(c.Call) == nil && !d.office.Keeping(req.Retire)
 	case *pb.Call_Forget:
 		return d.office.RefuseDeletion(c.Call) == nil
+	case *pb.Call_Rebuilt:
+		return d.refuseRebuilt(req.Rebuilt) == nil
 	case *pb.Call_Move, *pb.Call_Revoke, *pb.Call_Quorum:
 		return false
 	}
@@ -382,6 +387,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.register(c, req.Register)
 	case *pb.Call_Forget:
 		d.proposeUnless(c, d.office.RefuseDeletion(c.Call))
+	case *pb.Call_Rebuilt:
+		d.proposeUnless(c, d.refuseRebuilt(req.Rebuilt))
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
 	case *pb.Call_Quorum:
@@ -477,7 +484,7 @@ func (d *desk) reserved(req *pb.AcquireRequest) *pb.Refusal {
 	if d.office.Draining(d.office.NodeNamed(req.Node)) {
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", req.Node)
 	}
-	return pb.Refuse(pb.Reason_RESERVED, "shard %s has live candidates; stand for it and wait to be invited", req.Shard)
+	return pb.Refuse(pb.Reason_RESERVED, "shard %s %s", req.Shard, d.chooser.WhyReserved(d.now(), d.office.ShardNamed(req.Shard), d.office.NodeNamed(req.Node).ID))
 }
 
 func (d *desk) recallOrPropose(c *requests.Call) {

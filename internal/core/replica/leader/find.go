@@ -27,8 +27,14 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 	}
 	page := &pb.FindLeasesResponse{}
 	switch n := d.office.NodeNamed(req.Node); {
-	case req.Unled, req.AtRisk:
+	case req.Unled:
 		page.Leases, after = d.unledAfter(after, req)
+	case req.AtRisk, req.Degraded, req.Stop != nil:
+		search, refusal := d.searchFor(c)
+		if refusal != nil {
+			return refusal.Answer()
+		}
+		page.Leases, after = d.riskyAfter(after, req, search)
 	case n == nil || !shows(c, n):
 		return d.office.NoSuchNode(req.Node).Answer()
 	default:
@@ -40,22 +46,19 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_FindLeases{FindLeases: page}}
 }
 
-// unledAfter finds the shards that are unled, or at risk. It also returns the last shard that it has looked at, or zero if no more are left.
+// unledAfter finds the shards that are unled. It also returns the last shard that it has looked at, or zero if no more are left.
 func (d *desk) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
 	now, size := d.now(), state.PageSize(req.Limit)
-	heldAreLed, describe, most := d.chooser.HeldAreLed(now), d.chooser.Unled, searchedInPage
-	if req.AtRisk { // Each shard takes a look at its nodes.
-		heldAreLed, describe, most = false, d.chooser.AtRisk, searchedInPage/8
-	}
+	heldAreLed := d.chooser.HeldAreLed(now)
 	for looked := 0; id < d.office.LastShard(); looked++ {
-		if looked == most || len(found) == size {
+		if looked == searchedInPage || len(found) == size {
 			return found, id
 		}
 		id++
 		if heldAreLed && d.office.Shard(id).Token != 0 {
 			continue
 		}
-		if l := describe(now, id, req.Prefix); l != nil {
+		if l := d.chooser.Unled(now, id, req.Prefix); l != nil {
 			found = append(found, l)
 		}
 	}
@@ -76,10 +79,6 @@ func (d *desk) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesR
 		}
 	}
 	return found, last
-}
-
-func (d *desk) failovers(req *pb.FailoversRequest) *pb.Answer {
-	return &pb.Answer{Response: &pb.Answer_Failovers{Failovers: d.office.Failovers(req, state.PageSize(req.Limit))}}
 }
 
 func (d *desk) getLease(req *pb.GetLeaseRequest) *pb.Answer {

@@ -19,6 +19,14 @@ func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 	return nil
 }
 
+// refuseRebuilt refuses a date from the future, with which a late copy would end the marks of failovers that were still to come.
+func (d *desk) refuseRebuilt(req *pb.RebuiltRequest) *pb.Refusal {
+	if date := req.GetIfNoneSince(); date > d.office.Revision() {
+		return pb.Refuse(pb.Reason_INVALID, "if_none_since is %d, and the cluster is only at revision %d", date, d.office.Revision())
+	}
+	return nil
+}
+
 // acceptingOnlyIfSaid returns a move as it should be logged. The table would take one that does not say to accept the loss of a vacant shard.
 func acceptingOnlyIfSaid(req *pb.MoveRequest) *pb.MoveRequest {
 	req = proto.CloneOf(req)

@@ -1,4 +1,4 @@
-package state
+package store
 
 import (
 	"context"
@@ -11,25 +11,28 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/state"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 	"tenure/internal/hugepages"
+	"tenure/internal/storage/disk/disktest"
 )
 
 const (
-	fleetShards, zoneNodes, zones = 2_000_000, 6667, 3
-	fleetTTL                      = 3 * time.Second
-	commandsInEntry               = 8
+	zoneNodes, zones = 6667, 3
+	fleetTTL         = 3 * time.Second
+	commandsInEntry  = 8
 )
 
 // BenchmarkLargeFleet starts 2 million shards, each with a quorum of three, and then loses a zone. A leader does that, and a follower
-// decodes and applies its log. Each figure is the loop's nanoseconds for a shard, but for those of the Storer, which runs beside the loop.
+// decodes and applies its log. Each figure is the loop's nanoseconds for a shard, but for the follower's store, which has a goroutine of its own in a server.
 // Use -benchtime 1x. A profile has a label for each phase.
 func BenchmarkLargeFleet(b *testing.B) {
 	hugepages.Use(3 << 30) // As a server does.
@@ -185,20 +188,26 @@ type phase struct {
 }
 
 type timedServer struct {
-	*Memory
+	*state.Memory
 	b          *testing.B
 	role       string
 	now        mono.Instant
-	storer     *Storer
+	store      *Store // Only the follower writes to it.
+	storer     *state.Storer
 	phases     []*phase
 	liveBefore [2]float64
 }
 
 func newTimedServer(b *testing.B, role string) *timedServer {
-	s := &timedServer{b: b, role: role, storer: NewStorer(), liveBefore: heapBytes()}
+	s := &timedServer{b: b, role: role, storer: state.NewStorer(), liveBefore: heapBytes()}
 	var err error
-	s.Memory, err = Load(founded(b))
-	must(b, err)
+	s.store, err = Create(disktest.On(vfs.Default), b.TempDir()+"/state")
+	disktest.Must(b, err)
+	b.Cleanup(func() { s.store.Close() })
+	first := &pb.Configuration{ClusterId: "ours", Number: 1, Version: wire.Version, Servers: []*pb.Server{{Id: 1, Role: pb.Voter}}}
+	disktest.Must(b, s.store.Update(func(w state.Writer) error { return state.Found(w, first) }))
+	s.Memory, err = state.Load(s.store)
+	disktest.Must(b, err)
 	return s
 }
 
@@ -234,7 +243,7 @@ func (s *timedServer) commit(office *lease.Office) {
 
 // apply takes the batch if this server has proposed it.
 func (s *timedServer) apply(e *raftpb.Entry, batch *wire.Batch) {
-	var u *Update
+	var u *state.Update
 	var err error
 	s.timed(&s.phase().loop, func() {
 		if batch != nil {
@@ -244,9 +253,15 @@ func (s *timedServer) apply(e *raftpb.Entry, batch *wire.Batch) {
 		}
 		u = s.TakeUpdate()
 	})
-	must(s.b, err)
-	s.timed(&s.phase().storer, func() { _, err = s.storer.Store(nowhere{}, u) })
-	must(s.b, err)
+	disktest.Must(s.b, err)
+	if batch == nil {
+		s.timed(&s.phase().storer, func() {
+			disktest.Must(s.b, s.store.Update(func(w state.Writer) error {
+				_, err := s.storer.Store(w, u)
+				return err
+			}))
+		})
+	}
 }
 
 func (s *timedServer) report() {
@@ -257,7 +272,7 @@ func (s *timedServer) report() {
 	for _, p := range s.phases[1:] {
 		s.b.ReportMetric(float64(p.loop)/float64(p.shards), p.name)
 		if s.role == "follower" {
-			s.b.ReportMetric(float64(p.storer)/float64(p.shards), "storer-"+p.name)
+			s.b.ReportMetric(float64(p.storer)/float64(p.shards), "store-"+p.name)
 		}
 	}
 	if after := heapBytes(); s.role == "follower" { // The leader's heap has the log too.
@@ -274,9 +289,3 @@ func heapBytes() [2]float64 {
 	metrics.Read(heap)
 	return [2]float64{float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64())}
 }
-
-// nowhere is a store that keeps nothing. Package store has the benchmark of a real one.
-type nowhere struct{ records }
-
-func (nowhere) Set(_, _ []byte) {}
-func (nowhere) Delete([]byte)   {}

@@ -214,3 +214,27 @@ These are their author's own account. [The reasons and runs](gate-in-two-phases.
 | the trial `abandoned-primary` | The fork's node is killed, and not drained, since a drain is no longer a proof |
 | the simulator's check that a shard with a candidate gets a holder | If the shard waits for a known position and none of its nodes gives positions any more, the operator accepts the loss. It must then be led within the same limit. At version 9, which refuses that, such a shard is excused (seed 9536) |
 | `TestTheTokensOfFailedPromotionsKeepNobodyOutUnderAMaxLag` | It needs a `max_lag`, and requires the wait without one |
+
+## A second reading of the changes since f716d47a
+
+A model that had written none of the three sections on names and dates, the gate, and epochs and quorums read their changes as diffs. It also ran the 55 tests that had been deleted from `placement` on the new code.
+
+| test | verdict |
+|---|---|
+| the deleted tests of `placement` | **Weaker,** and mended. Twelve still pass and had no successor by name, so they are back in `former_holders_test.go`. Of the rest, 22 no longer compile and were not judged one by one, 14 fail on the new rule's waits or on how an heir is asked, and 7 pass but are repeated elsewhere or test a mechanism that has gone |
+| `TestARestartOfEveryServerDoesNotBeginACountAgain` | **Weaker,** and mended. A superseded node now falls silent first, so that case repeated another. A new one ends an incarnation that has not been silent |
+| `TestADeadNodesShardIsFreedOnTime` | As strict in the simulator. For real servers only the audit bounds the wait, by the ttl and 2 s where this had the ttl and 1 s. That stays, since a busy machine misses the shorter limit |
+| the audit's decliner | Its limit is stricter, and its workload easier: no replica declines for the whole 5 s. The simulator's trials have that |
+| the audit's acceptors | They no longer register over an incarnation that has not ended. `verify/sim` does, and now drives both processes until one ends |
+| the simulator's check that a shard gets a holder | It excuses only a wait for a known position that no running node could reach. Shards with a quorum are left to `verify/sim/replicated` |
+| the trials and tests of pacing, `abandoned-primary`, `patroni-move`, `TestServersThatAreFrozenInTurnElect` | Stricter, or as strict about the new rule |
+| the other tests of names and dates, `TestWithNoMajorityEveryCallIsRefusedInTime`, `TestSeedsKeepThePromises` | As strict. The poll's 1.5 s is a real cost, and is pinned as exactly |
+
+These are that model's own changes, which nobody else has read.
+
+| test | change |
+|---|---|
+| `TestAMoveDoesNotWaitForADatabaseThatItsDemotionHasStopped`, and the failed reading in `TestCloseReleasesNoShardWithoutItsLastPosition` and `python_bids.py` | They asked for [a loss](bug-stopped-database-loses-its-tail.md), and now require the wait |
+| `TestAMajorityThatIsPutBackWithNoRebootIsNoticed` | It was expected to fail. [Tests of the real witness](bug-evidence-goes-unread.md) have taken its place |
+| `TestOnlyATestimonyOfThisIDAndSettingIsRecalled` | A file of another setting must now give its count, and vouch for nothing. A flipped bit in the numbers must still void it, but one in either checksum no longer does |
+| "a rollback, and a return to the disk before it" in `datadir` | The newer disk has no write more, since the older would now be refused before it could promise anything |

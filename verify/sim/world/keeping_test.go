@@ -181,7 +181,7 @@ func TestARunOfVeryShortTermsFindsTheDeadNodeInAFleet(t *testing.T) {
 func TestARestartOfEveryServerDoesNotBeginACountAgain(t *testing.T) {
 	t.Parallel()
 	const ttl = 10 * time.Second
-	for _, how := range []string{"silent", "revoked", "superseded"} {
+	for _, how := range []string{"silent", "revoked", "deregistered", "superseded"} {
 		s := newStory(t)
 		n, tokens := s.holding(holder.Config{TTL: ttl}, "orders")
 		began := s.Now()
@@ -190,6 +190,8 @@ func TestARestartOfEveryServerDoesNotBeginACountAgain(t *testing.T) {
 			n.Kill()
 		case "revoked":
 			s.ask(s.Leader(), pb.CallOf(&pb.RevokeRequest{Shard: "orders", Token: tokens[0]}))
+		case "deregistered": // Unlike one that is superseded, it has not been silent.
+			s.ask(s.Leader(), pb.CallOf(&pb.DeregisterRequest{Node: "n", Incarnation: n.Incarnation()}))
 		case "superseded":
 			n.Kill()
 			if r := s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n", IfNoneSince: new(uint64(math.MaxUint64))})).GetRefusal(); r != nil {

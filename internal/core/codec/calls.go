@@ -329,3 +329,14 @@ func Notice(f Fields) *pb.Notice {
 	}
 	return n
 }
+
+// Quorum parses into one that has no members.
+func Quorum(f Fields, q *pb.Quorum) {
+	for f.Next() {
+		if f.Tag == 1<<3|Sized {
+			q.Members = append(q.Members, f.Text())
+		} else {
+			f.Merge(q)
+		}
+	}
+}

@@ -43,6 +43,7 @@ type End struct {
 	Waited     time.Duration
 }
 
+// A loss is two cache lines, and the second has all that a grant reads.
 type loss struct {
 	End              // Of the first shard.
 	ref              Ref
@@ -51,6 +52,7 @@ type loss struct {
 	slowest          uint32
 	counted          uint32 // The shards that its lines stand for.
 	firstLine        int
+	_                [16]byte
 }
 
 // A grant ends one shard's failover.
@@ -150,12 +152,14 @@ func (h *History) loss(ref Ref) *loss {
 	return nil
 }
 
-// Prefetch reads what Granted will need, and returns a number that means nothing.
-func (h *History) Prefetch(ref Ref) int {
-	if ref.place() < 0 {
-		return 0
+// Prefetch reads what Granted will need for each of some losses, and returns a number that means nothing.
+func (h *History) Prefetch(refs []Ref) (sum int) {
+	for _, ref := range refs {
+		if losses := &h.journals[ref.journal()].losses; ref.place() >= 0 {
+			sum += int(losses.made(ref.place()).ledAgain)
+		}
 	}
-	return int(h.journals[ref.journal()].losses.at(ref.place()).ledAgain)
+	return sum
 }
 
 // Granted notes that a shard which was left with that Ref has a holder again.

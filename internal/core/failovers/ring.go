@@ -11,10 +11,15 @@ type ring[T any] struct {
 
 // at returns the place of the item with that number, which later ones share.
 func (r *ring[T]) at(number int) *T {
-	i := uint(number & (r.size - 1))
-	for int(i/blockSize) >= len(r.blocks) {
+	for number&(r.size-1)/blockSize >= len(r.blocks) {
 		r.blocks = append(r.blocks, make([]T, blockSize))
 	}
+	return r.made(number)
+}
+
+// made is at, for an item that has been there before.
+func (r *ring[T]) made(number int) *T {
+	i := uint(number & (r.size - 1))
 	return &r.blocks[i/blockSize][i%blockSize]
 }
 

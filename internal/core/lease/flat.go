@@ -91,7 +91,7 @@ func (rs *records) payer(id ShardID, in form) string {
 	return rs.roster.entries[rs.flats.at(id).payer].name
 }
 
-// write takes the shard's form and its next record, or nil, and returns the next form. The quorum's names may point into a message.
+// write takes the shard's form and its next record, or nil, and returns the next form. The names of the payer and the members may point into a message.
 func (rs *records) write(id ShardID, was form, next *stored) form {
 	if payer := rs.payer(id, was); payer != "" {
 		add(rs.paid, payer, -1)
@@ -109,7 +109,7 @@ func (rs *records) write(id ShardID, was form, next *stored) form {
 			in = flatSettled
 		}
 	default:
-		own := *next
+		own := stored{next.Record, strings.Clone(next.payer)}
 		own.Quorum.Members = slices.Clone(own.Quorum.Members)
 		for i, name := range own.Quorum.Members {
 			own.Quorum.Members[i] = strings.Clone(name)

@@ -2,8 +2,10 @@ package lease
 
 import (
 	"cmp"
+	"slices"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/failovers"
 	"tenure/internal/core/wire"
 )
 
@@ -51,13 +53,16 @@ func (t *Table) PrefetchHistories(ids []ShardID) {
 	t.prefetched = sum
 }
 
+// PrefetchMembers fetches what it takes to store records that have those names.
+func (t *Table) PrefetchMembers(names []string) { t.prefetched = t.records.roster.prefetch(names) }
+
 func (t *Table) prefetchMembers(batch []*wire.Reported_Shard) {
 	var names [Batch * len(members{})]string
 	all := names[:0]
 	for _, news := range batch {
 		all = append(all, news.Quorum.GetMembers()...)
 	}
-	t.prefetched = t.records.roster.prefetch(all)
+	t.PrefetchMembers(all)
 }
 
 func (x *shardIndex) prefetchNames(ids []ShardID) {
@@ -71,8 +76,12 @@ func (x *shardIndex) prefetchNames(ids []ShardID) {
 }
 
 func (t *Table) prefetchFailovers(ids []ShardID) {
-	for _, id := range ids {
-		t.prefetched += t.history.Prefetch(t.Shard(id).failover)
+	var refs [Batch]failovers.Ref
+	for batch := range slices.Chunk(ids, Batch) {
+		for i, id := range batch {
+			refs[i] = t.Shard(id).failover
+		}
+		t.prefetched += t.history.Prefetch(refs[:len(batch)])
 	}
 }
 

@@ -37,8 +37,8 @@ func (r *stored) encode(shard string, room *RecordRoom) *wire.History {
 	return h
 }
 
-func decodeRecord(h *wire.History) *stored {
-	r := &stored{payer: h.Payer, Record: succession.Record{
+func decodeRecord(h *wire.History) stored {
+	r := stored{payer: h.Payer, Record: succession.Record{
 		Kind: succession.Kind(h.Kind), Known: succession.Position{Epoch: h.KnownEpoch, Offset: h.KnownOffset}, Final: h.Final,
 		Leaving: succession.Position{Epoch: h.LeavingEpoch, Offset: h.LeavingOffset}, Unmeasured: h.Unmeasured,
 		Bounded: h.MaxLag != nil, MaxLag: h.GetMaxLag(),
@@ -110,7 +110,7 @@ func Outliving(s *wire.Shard, h *wire.History, holderIsPositioned bool) *wire.Hi
 	var r *stored
 	switch {
 	case h.Shard != "":
-		r = decodeRecord(h)
+		r = new(decodeRecord(h))
 	case s.Known != nil || s.Succession != nil:
 		r = migrate(s.Known, s.Succession, Token(s.Token), max(s.MovedAt, s.Token))
 	case holderIsPositioned:

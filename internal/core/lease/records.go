@@ -112,11 +112,12 @@ func (t *Table) place(id ShardID, next *stored) {
 	s.form = t.records.write(id, s.form, next)
 }
 
-// LoadRecord reports false if the table lacks the record's shard.
+// LoadRecord reports false if the table lacks the record's shard. It keeps no name of the shard, its payer or its quorum's members.
 func (t *Table) LoadRecord(h *wire.History) bool {
 	id := t.ShardNamed(h.Shard)
 	if id != 0 {
-		t.place(id, decodeRecord(h))
+		t.edited.record = decodeRecord(h)
+		t.place(id, &t.edited.record)
 	}
 	return id != 0
 }

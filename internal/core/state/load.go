@@ -13,32 +13,45 @@ import (
 // A start reads millions of shards and candidacies. They are parsed in place into records that are used again, so the
 // only objects that it makes are the table's own.
 
-func loadShards(r Reader, into *lease.Table) error {
-	batch := make([]wire.Shard, 0, lease.Batch)
+// loadInBatches parses the records with a prefix, a few at a time, so that their misses of the cache can overlap. load is given
+// each batch, and returns the name of a record that does not fit with those before, if there is one.
+func loadInBatches[T any](r Reader, prefix string, parse func(codec.Fields, *T), load func([]T) (misfit string, ok bool)) error {
+	batch := make([]T, 0, lease.Batch)
 	var encoded []byte // What the batch's strings point into.
 	var bad error
-	load := func() {
-		into.PrefetchRecords(batch)
-		for i := 0; i < len(batch) && bad == nil; i++ {
-			if !into.LoadShard(&batch[i]) {
-				bad = misfit(shardPrefix + batch[i].Name)
-			}
+	flush := func() {
+		if name, ok := load(batch); !ok {
+			bad = misfit(prefix + name)
 		}
 		clear(batch)
 		batch, encoded = batch[:0], encoded[:0]
 	}
 	fields := codec.FieldsOf(nil)
-	err := scanKeys(r, shardPrefix, "", func(key, value []byte) bool {
+	err := scanKeys(r, prefix, "", func(key, value []byte) bool {
 		batch, encoded = batch[:len(batch)+1], append(encoded, value...)
-		if parseShard(fields.Another(encoded[len(encoded)-len(value):]), &batch[len(batch)-1]); fields.Err() != nil {
+		if parse(fields.Another(encoded[len(encoded)-len(value):]), &batch[len(batch)-1]); fields.Err() != nil {
 			bad = misfit(string(key))
 		} else if len(batch) == cap(batch) {
-			load()
+			flush()
 		}
 		return bad == nil
 	})
-	load()
+	if bad == nil {
+		flush()
+	}
 	return errors.Join(err, bad)
+}
+
+func loadShards(r Reader, into *lease.Table) error {
+	return loadInBatches(r, shardPrefix, parseShard, func(batch []wire.Shard) (string, bool) {
+		into.PrefetchRecords(batch)
+		for i := range batch {
+			if !into.LoadShard(&batch[i]) {
+				return batch[i].Name, false
+			}
+		}
+		return "", true
+	})
 }
 
 func loadPages(r Reader, into *lease.Table) error {
@@ -53,6 +66,31 @@ func loadPages(r Reader, into *lease.Table) error {
 		return bad == nil
 	})
 	return errors.Join(err, bad)
+}
+
+// A parsedRecord has room for its quorum.
+type parsedRecord struct {
+	wire.History
+	quorum  pb.Quorum
+	members [3]string
+}
+
+func loadRecords(r Reader, into *lease.Table) error {
+	var shards, members []string
+	return loadInBatches(r, recordPrefix, parseRecord, func(batch []parsedRecord) (string, bool) {
+		shards, members = shards[:0], members[:0]
+		for i := range batch {
+			shards, members = append(shards, batch[i].Shard), append(members, batch[i].quorum.Members...)
+		}
+		into.ShardsNamed(shards)
+		into.PrefetchMembers(members)
+		for i := range batch {
+			if !into.LoadRecord(&batch[i].History) {
+				return batch[i].Shard, false
+			}
+		}
+		return "", true
+	})
 }
 
 func misfit(key string) error {
@@ -94,6 +132,22 @@ func parsePage(f codec.Fields, page *wire.CandidacyPage) {
 			codec.Candidacy(f.Inner(), c)
 		} else {
 			f.Merge(page)
+		}
+	}
+}
+
+func parseRecord(f codec.Fields, h *parsedRecord) {
+	for f.Next() {
+		switch f.Tag {
+		case 1<<3 | codec.Sized:
+			h.Shard = f.Text()
+		case 11<<3 | codec.Sized:
+			h.Quorum, h.quorum.Members = &h.quorum, h.members[:0]
+			codec.Quorum(f.Inner(), h.Quorum)
+		case 18<<3 | codec.Sized:
+			h.Payer = f.Text()
+		default:
+			f.Merge(&h.History)
 		}
 	}
 }

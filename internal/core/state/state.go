@@ -147,7 +147,7 @@ func Load(r Reader) (*Memory, error) {
 	if err := loadShards(r, m.Leases); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(loadPages(r, m.Leases), loadAll(r, recordPrefix, m.Leases.LoadRecord)); err != nil {
+	if err := errors.Join(loadPages(r, m.Leases), loadRecords(r, m.Leases)); err != nil {
 		return nil, err
 	}
 	return m, nil

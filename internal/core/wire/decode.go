@@ -163,18 +163,24 @@ func (s *Reported_Shard) parse(f codec.Fields) {
 		switch {
 		case f.Tag == 1<<3|codec.Sized:
 			s.Name = f.Text()
+		case f.Tag == 2<<3|codec.Varint:
+			s.Token = f.Number
+		case f.Tag == 3<<3|codec.Varint:
+			s.Occasion = Reported_Shard_Occasion(f.Number)
+		case f.Tag == 4<<3|codec.Varint:
+			s.Kind = PositionKind(f.Number)
+		case f.Tag == 5<<3|codec.Varint:
+			s.Epoch = f.Number
+		case f.Tag == 6<<3|codec.Varint:
+			s.Offset = f.Number
+		case f.Tag == 7<<3|codec.Varint:
+			s.ReadAt = f.Number
 		case f.Tag == 9<<3|codec.Varint:
 			room = &reportRoom{ifNoneSince: f.Number}
 			s.IfNoneSince = &room.ifNoneSince
 		case f.Tag == 10<<3|codec.Sized && room != nil && s.Quorum == nil:
 			s.Quorum, room.quorum.Members = &room.quorum, room.members[:0]
-			for inner := f.Inner(); inner.Next(); {
-				if inner.Tag == 1<<3|codec.Sized {
-					s.Quorum.Members = append(s.Quorum.Members, inner.Text())
-				} else {
-					inner.Merge(s.Quorum)
-				}
-			}
+			codec.Quorum(f.Inner(), s.Quorum)
 		default:
 			f.Merge(s)
 		}

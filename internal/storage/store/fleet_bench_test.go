@@ -32,7 +32,7 @@ const (
 )
 
 // BenchmarkLargeFleet starts 2 million shards, each with a quorum of three, and then loses a zone. A leader does that, and a follower
-// decodes and applies its log. Each figure is the loop's nanoseconds for a shard, but for the follower's store, which has a goroutine of its own in a server.
+// decodes and applies its log, and then restarts. Each figure is the loop's nanoseconds for a shard, but for the follower's store, which has a goroutine of its own in a server.
 // Use -benchtime 1x. A profile has a label for each phase.
 func BenchmarkLargeFleet(b *testing.B) {
 	hugepages.Use(3 << 30) // As a server does.
@@ -53,6 +53,14 @@ func BenchmarkLargeFleet(b *testing.B) {
 			}
 		}
 		s.report()
+		var restart time.Duration
+		s.begin("restart", fleetShards)
+		disktest.Must(b, s.store.Flush())
+		s.timed(&restart, func() {
+			_, err := state.Load(s.store.Bulk())
+			disktest.Must(b, err)
+		})
+		b.ReportMetric(float64(restart)/fleetShards, "restart")
 	})
 }
 

@@ -96,7 +96,7 @@ func (k *keeper) tend() {
 // describe returns what is worth logging. A holder that has only just been granted the shard is often not ready to be followed.
 func describe(e ending, after standby) string {
 	switch {
-	case e.era != after.era || !after.follows || e.holder.Token == 0:
+	case e.era != after.era || !after.follows || e.holder.Token == 0 || e.err == errPromoting:
 		return ""
 	case e.chore == rebuild && e.err == nil:
 		return "the database has been rebuilt"
@@ -229,8 +229,10 @@ func (k *keeper) follow(era context.Context, holder client.Route, patience time.
 // The hook has no limit, and is not interrupted for a failover.
 func (k *keeper) rebuild(era context.Context, holder client.Route) error {
 	answer, err := k.node.Do(era, pb.CallOf(&pb.GetLeaseRequest{Shard: k.db.Shard, Explain: true, AskHolder: true}))
-	if lease := answer.GetLease(); err != nil || lease.Token != holder.Token || lease.Promoting {
-		return cmp.Or(err, errPromoting)
+	if lease := answer.GetLease(); err != nil || lease.Token != holder.Token {
+		return cmp.Or(err, errNoHolder)
+	} else if lease.Promoting {
+		return errPromoting
 	}
 	if err := k.tellRestart(era); err != nil {
 		return err

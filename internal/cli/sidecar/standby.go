@@ -131,6 +131,10 @@ type ending struct {
 
 func (s *standby) end(now client.Instant, e ending) {
 	s.rebuilding = false
+	if e.err == errPromoting { // Nothing was done.
+		s.retryAt = now.Add(checkEvery)
+		return
+	}
 	if e.chore == rebuild { // Even one that has failed may have changed the data.
 		s.examined(now, e.err)
 		s.unexamined = true
@@ -148,7 +152,7 @@ func (s *standby) end(now client.Instant, e ending) {
 	// The wait adds at most a quarter to the time that the trouble takes to pass.
 	s.failingSince = cmp.Or(s.failingSince, now)
 	wait := min(max(now.Sub(s.failingSince)/4, s.soonest), checkEvery)
-	if e.chore == rebuild && e.err != nil && e.err != errPromoting || s.lost && !s.rebuilds && !s.unexamined {
+	if e.chore == rebuild && e.err != nil || s.lost && !s.rebuilds && !s.unexamined {
 		wait = settleTime
 	}
 	s.retryAt = now.Add(wait)

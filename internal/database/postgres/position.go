@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,7 +25,7 @@ func (d *driver) Position(ctx context.Context, vacant bool) (position client.Pos
 			position, err = d.read(ctx, conn, vacant)
 			return err
 		})
-		return vacant || !isAway(err), nil
+		return vacant || !isAway(err) || errors.Is(err, errNoStandby), nil
 	})
 	return position, cmp.Or(gaveUp, err)
 }
@@ -71,12 +70,17 @@ func commitWith(ctx context.Context, conn session, standbys []string) (offset ui
 	if err != nil || len(standbys) == 0 {
 		return offset, err
 	}
-	err = await(ctx, conn, "select exists (select from pg_stat_replication where application_name = any($1) and flush_lsn - '0/0' >= $2)", standbys, offset)
-	if err != nil {
-		return 0, fmt.Errorf("wait for one of the standbys %v: %w", standbys, err)
-	}
-	return offset, nil
+	return offset, until(ctx, func() (bool, error) {
+		var flushed *uint64
+		err := conn.QueryRow(ctx, "select max(flush_lsn) - '0/0' from pg_stat_replication where application_name = any($1) and state = 'streaming'", standbys).Scan(&flushed)
+		if flushed == nil {
+			return false, cmp.Or(err, errNoStandby)
+		}
+		return *flushed >= offset, nil
+	})
 }
+
+var errNoStandby = errors.New("no other member of the quorum follows")
 
 // recovery is the process that replays WAL, as a table. starved is true of it while it waits to ask for more.
 const recovery, starved = "pg_stat_activity where backend_type = 'startup'", "wait_event = 'RecoveryRetrieveRetryInterval'"
@@ -181,10 +185,16 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 	}
 	awhile, cancel := context.WithTimeout(ctx, timing.ReplicaWait)
 	defer cancel()
-	if err := d.SetQuorum(awhile, p.Quorum); awhile.Err() == nil {
-		return err
+	err := until(awhile, func() (bool, error) {
+		if err := d.SetQuorum(awhile, p.Quorum); !errors.Is(err, errNoStandby) {
+			return true, err
+		}
+		return false, nil
+	})
+	if awhile.Err() != nil {
+		return ctx.Err()
 	}
-	return ctx.Err()
+	return err
 }
 
 func (d *driver) takeOver(ctx context.Context, conn session, p database.Promotion) error {

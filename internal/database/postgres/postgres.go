@@ -173,16 +173,15 @@ func (d *driver) Check(ctx context.Context) error {
 		return err
 	}
 	var names string
-	var followed bool
-	err = d.pool.QueryRow(ctx, `select current_setting('synchronous_standby_names'),
-		exists (select from pg_stat_replication where application_name = any($1) and state = 'streaming')`, d.confirmers(quorum)).Scan(&names, &followed)
+	err = d.pool.QueryRow(ctx, "show synchronous_standby_names").Scan(&names)
 	switch {
 	case err != nil || names == wanted:
 		return err
 	case names != nobody:
 		return errors.New("synchronous_standby_names has been changed, and no longer keeps the quorum; leave it to tenure hold")
-	case followed || wanted == "":
-		return d.setQuorum(ctx, quorum)
+	}
+	if err := d.setQuorum(ctx, quorum); !errors.Is(err, errNoStandby) {
+		return err
 	}
 	return nil
 }

@@ -150,6 +150,9 @@ func TestAcceptanceAVacancyCountsWhatIsNotYetReplayedAndEndsTheStream(t *testing
 	if err := a.Check(a.ctx); err != nil {
 		t.Errorf("the check fails for want of standbys: %v", err)
 	}
+	if position, err := a.Position(a.ctx, false); !errors.Is(err, errNoStandby) {
+		t.Errorf("a primary that nobody follows gave %v and %v", position, err)
+	}
 }
 
 func TestAcceptanceAForkHasTheLowerEpochAndIsRewound(t *testing.T) {

@@ -90,12 +90,10 @@ const (
 // Main runs the program with the arguments after its name, and returns its exit code. If adjust is
 // not nil it has the last word on a server's options, so that tests can set those that have no flag.
 func Main(args []string, adjust func(*server.Options)) int {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP) // First of all, since a service manager may ask for a reload as soon as the process exists.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal kills.
-	p := &program{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, adjust: adjust, hangups: hangups}
+	p := &program{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, adjust: adjust}
 	return p.run(ctx, args)
 }
 
@@ -111,6 +109,8 @@ func (p *program) parser() *kong.Kong {
 }
 
 func (p *program) run(ctx context.Context, args []string) int {
+	p.hangups = make(chan os.Signal, 1)
+	signal.Notify(p.hangups, syscall.SIGHUP) // First of all, since a service manager may ask for a reload as soon as the process exists.
 	parser := p.parser()
 	kongplete.Complete(parser) // If a shell is asking, this answers it and exits.
 	if len(args) == 0 {

@@ -44,7 +44,7 @@ func (c *Call) Kind() Kind {
 	case *Call_Acquire: // A grant is logged. Asking again while holding is a renewal.
 		return Kind{Grants, 1, ByNode, withID(r.Acquire, Idempotent), Logged | Diskless}
 	case *Call_Accept:
-		return Kind{Grants, 1 + len(r.Accept.GetShards())/4 + len(r.Accept.GetOffer().GetReadings())/64, ByNode, withID(r.Accept, Unrepeatable), Logged}
+		return Kind{Grants, 1 + len(r.Accept.GetShards())/4 + len(r.Accept.GetOffer().GetReadings())/256, ByNode, withID(r.Accept, Unrepeatable), Logged}
 	case *Call_Release: // Its token does for a request id, since a lease ends only once.
 		return Kind{Grants, 1, ByNode, AtMostOnce, Logged}
 	case *Call_ReleaseMany:

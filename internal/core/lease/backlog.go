@@ -8,8 +8,9 @@ import (
 
 // A Backlog describes the expiries, and the calls about who holds what, that an Office has proposed, and has not seen applied.
 type Backlog struct {
-	Weight int  // By pb.Kind.Weight.
-	Grants bool // Some of them ask for shards.
+	Weight   int  // By pb.Kind.Weight.
+	Grants   bool // Some of them ask for shards.
+	Expiring bool // More leases have run out than one sweep could take.
 }
 
 type backlog struct {
@@ -50,7 +51,7 @@ func (b *backlog) count(call *pb.Call, by int) {
 
 // Backlog is what placement paces itself by.
 func (o *Office) Backlog() Backlog {
-	return Backlog{o.backlog.weight + o.expiringLeases/4, len(o.backlog.asking) > 0}
+	return Backlog{o.backlog.weight + o.expiringLeases/4, len(o.backlog.asking) > 0, o.sweeping}
 }
 
 // Accepting reports whether an accept or an acquire of the node's is on its way through the log.

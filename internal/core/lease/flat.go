@@ -141,6 +141,7 @@ type roster struct {
 	ids     *names
 	entries []rosterEntry
 	free    []nameID
+	changes uint32 // How often a name has been given a number, or has lost one.
 }
 
 // The nameID of the empty name is zero.
@@ -166,15 +167,21 @@ func (r *roster) replace(id *nameID, name string) {
 			r.ids.remove(old.name, ShardID(*id))
 			old.name = ""
 			r.free = append(r.free, *id)
+			r.changes++
 		}
 	}
 	if *id = 0; name == "" {
 		return
 	}
-	if *id = nameID(r.ids.find(r.ids.hash(name), func(id ShardID) bool { return r.entries[id].name == name })); *id == 0 {
+	if *id = r.find(name); *id == 0 {
 		*id = r.add(strings.Clone(name))
 	}
 	r.entries[*id].uses++
+}
+
+// find returns zero for a name that has no number.
+func (r *roster) find(name string) nameID {
+	return nameID(r.ids.find(r.ids.hash(name), func(id ShardID) bool { return r.entries[id].name == name }))
 }
 
 // prefetch reads what replace will need, and returns a number that means nothing.
@@ -199,6 +206,7 @@ func (r *roster) add(name string) nameID {
 	id := r.free[len(r.free)-1]
 	r.free = r.free[:len(r.free)-1]
 	r.entries[id].name = name
+	r.changes++
 	r.ids.add(name, ShardID(id))
 	return id
 }

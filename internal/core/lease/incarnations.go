@@ -104,6 +104,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		Generation:          r.Generation,
 		GenerationSince:     n.generationSince(r),
 	}
+	t.dataSince[n.ID] = n.dataSince()
 	t.noteKept(n)
 	n.tokenSum = 0
 	n.usable = 0

@@ -19,6 +19,7 @@ type nodeIndex struct {
 	spelt      spellings
 	dirtyNodes []NodeID
 	glances    []Glance // By id. Only an Office reads them.
+	dataSince  []uint64 // By id: each Node's, where a search of all shards finds it in the cache.
 	company    []uint8  // By id: the most candidates that any of the node's shards has had.
 
 	freeNodes []NodeID // The ids of those that were forgotten, oldest first.
@@ -38,7 +39,9 @@ func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
 		x.nodes = append(x.nodes, n)
 		x.glances = append(x.glances, Glance{})
 		x.company = append(x.company, 0)
+		x.dataSince = append(x.dataSince, 0)
 	}
+	x.dataSince[n.ID] = n.dataSince()
 	n.reach = reach{within: record.Prefixes}
 	x.nodeIDs[n.Name] = n.ID
 	x.spelt.count(n.Name, n.Zone, +1)

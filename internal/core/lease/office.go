@@ -55,10 +55,13 @@ type Office struct {
 	nodesAtFirst int
 	behind       time.Duration // See Behind.
 
+	memberIDs []memberID // By NodeID.
+
 	agenda agenda
 	// The expiries that are not yet applied, by node, and how many leases they name. The tokens of each are in order.
 	expiring       map[string][]*wire.Expire
 	expiringLeases int
+	sweeping       bool // The last sweep left more.
 }
 
 type process struct {

@@ -65,6 +65,13 @@ func (t *Table) prefetchMembers(batch []*wire.Reported_Shard) {
 	t.PrefetchMembers(all)
 }
 
+// PrefetchChoices fetches some shards, with their names and records.
+func (t *Table) PrefetchChoices(ids []ShardID) {
+	t.prefetch(ids)
+	t.PrefetchHistories(ids)
+	t.prefetchNames(ids)
+}
+
 func (x *shardIndex) prefetchNames(ids []ShardID) {
 	sum := 0
 	for _, id := range ids {

@@ -53,6 +53,18 @@ func (t *Table) Record(id ShardID) *succession.Record {
 	return &r
 }
 
+// A RecordCopy is room for a record, for a caller that keeps one and then another.
+type RecordCopy struct {
+	succession.Record
+	members members
+}
+
+// CopyRecord is Record, in the room given.
+func (t *Table) CopyRecord(id ShardID, room *RecordCopy) *succession.Record {
+	room.Record = t.readRecord(id, &room.members)
+	return &room.Record
+}
+
 func (t *Table) readRecord(id ShardID, room *members) succession.Record {
 	s := t.Shard(id)
 	if s.form == noRecord && s.format9 {
@@ -233,8 +245,8 @@ func (t *Table) noteReplicaRestart(id ShardID, n *Node) {
 
 // RestartedSinceRead reports whether a node's replica may have lost data since the shard's known position was read. After a restore
 // or an accepted loss every one may have, since the log has missed some restarts.
-func (o *Office) RestartedSinceRead(r *succession.Record, n *Node) bool {
-	return r.ReadAt < max(n.dataSince(), o.FirstRevision()) || r.RestartedSince(n.Name, r.ReadAt)
+func (o *Office) RestartedSinceRead(r *succession.Record, n NodeID) bool {
+	return r.ReadAt < max(o.dataSince[n], o.FirstRevision()) || len(r.Restarts) > 0 && r.RestartedSince(o.name(n), r.ReadAt)
 }
 
 // dataSince is the revision from which the node vouches that its replicas have lost nothing, except as its stands have said.

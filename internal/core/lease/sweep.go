@@ -112,6 +112,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 		}
 		o.agenda.move(n, max(now, o.onceHeard(now, n, n.nextVisit())))
 	}
+	o.sweeping = o.expiringLeases >= maxSwept/2 && o.agenda.due(now)
 }
 
 // longGone reports whether a node has nothing to lose by being suspected, and has been silent for longer than any lateness of ours.

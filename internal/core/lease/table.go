@@ -214,7 +214,7 @@ func NewTable(head *wire.Head) *Table {
 		retired:    retirements{erased: map[string]bool{}, begun: map[string]begun{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
 		departed:   departed{floor: head.GetRevision()},
 		history:    history{History: failovers.New()},
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), company: make([]uint8, 1), nodeIDs: map[string]NodeID{}, spelt: spellings{}, resting: restingIDs},
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), company: make([]uint8, 1), dataSince: make([]uint64, 1), nodeIDs: map[string]NodeID{}, spelt: spellings{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},
 		tokens:     newLiveTokens(),
 		records:    newRecords(),

@@ -1,19 +1,15 @@
 package placement
 
 import (
-	"slices"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/succession"
-	"tenure/internal/core/timing"
-	"tenure/internal/core/wire"
 )
 
 // Nearly every vacancy is plain: all of its live candidates answer, and the furthest wins. Such a one is an *auction*, which keeps
-// only the highest offer so far, and costs a tenth of a canvass. It has no rule of its own. The rule is asked beforehand what it would do
-// if every candidate offered just the known position. If it would grant the shard at once, it would also grant it to any higher offer.
+// only the highest offer so far, and costs a tenth of a canvass. It has no rule of its own. Whether a vacancy is plain is for
+// plans.go to say.
 //
 // That needs no answer from anybody, so the auctions of a suspected holder are prepared while its ttl runs down. Nobody is read until
 // the lease has ended. Candidates are then asked by rosters, and answer with offers (rosters.go, offers.go).
@@ -40,7 +36,8 @@ type auction struct {
 
 	anyKind bool // The shard has had no position, so the first offer sets the kind.
 	ordered bool // A policy says so of bare numbers.
-	choice  bool // The log may need a Choice with the grant.
+	choice  bool // The log needs a Choice with the grant, if that offer has a position...
+	bounded bool // ...or may need one for a max_lag.
 	probe   bool // The next holder may have to be probed.
 	ended   bool // The last lease ended in this term.
 	asked   bool // A roster has named it.
@@ -83,16 +80,6 @@ type preparation struct {
 	left *int
 }
 
-// A nodeStanding is what the log says of a node that bears on a choice.
-type nodeStanding struct {
-	incarnation                   uint64
-	givenUp, drained, unconfirmed bool
-}
-
-func standingOf(n *wire.Node) nodeStanding {
-	return nodeStanding{n.Incarnation, n.SuspectRemainingNs != 0 || n.Deregistered, n.Drained, n.Unconfirmed}
-}
-
 // noteTerms begins a new era if the terms have changed.
 func (c *Chooser) noteTerms(newPolicies bool) {
 	if now := (terms{c.office.FirstRevision(), c.office.Outage(), c.paused.changedAt}); now != c.auctions.terms || newPolicies {
@@ -108,6 +95,7 @@ func (c *Chooser) noteStanding(now mono.Instant, record *lease.Node) {
 		return
 	}
 	n.standing = standing
+	c.classify(now, n)
 	for _, shards := range [...][]lease.ShardID{record.Held, record.Stands, record.KeptStands()} {
 		for i := 0; i < len(shards) && c.auctions.count > 0; i++ {
 			if a := c.auctions.at(shards[i]); a != nil {
@@ -139,7 +127,7 @@ func (c *Chooser) prepareAhead(now mono.Instant) {
 
 // prepare gives a shard an auction if it is held by a node that the log has given up, and its vacancy would be plain.
 func (c *Chooser) prepare(now mono.Instant, id lease.ShardID) {
-	if s := c.office.Shard(id); s.Token != 0 && c.node(s.Holder).standing.givenUp && c.auctions.at(id) == nil {
+	if s := c.office.Shard(id); s.Token != 0 && c.classOf(s.Holder) == givenUp && c.auctions.at(id) == nil {
 		c.newAuction(now, id, 0)
 	}
 }
@@ -162,104 +150,29 @@ func (c *Chooser) auctionOff(now mono.Instant, v *vacancy) bool {
 
 // newAuction returns nil unless the shard's vacancy is plain. Otherwise it puts the shard in line for its candidates' rosters.
 func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Token) *auction {
-	s, record, v := c.office.Shard(id), c.office.Record(id), &c.scratch.vacancy
-	*v = vacancy{name: s.Name, shard: id, ended: ended}
-	plan := auction{
-		best: record.Known, ceiling: c.ceiling(s), shard: id, era: c.auctions.era, stage: prepared,
-		kind: record.Kind, candidates: uint8(len(s.Candidates)), ordered: c.office.PolicyOf(s).GetOrdered(),
-	}
-	switch record.Kind {
-	case succession.None: // Offers with positions are waited for in more cases than others.
-		plan.kind, plan.anyKind = succession.Paired, true
-	case succession.Ordered:
-		plan.best.Epoch = 0
-	}
-	if !c.uneventful(now, v, s, record) || !c.supposeOffers(now, v, s, succession.Reading{Position: plan.best, Kind: plan.kind}) {
+	s, plan := c.office.Shard(id), &c.scratch.plan
+	if !c.plan(now, id, ended, plan) {
 		return nil
 	}
-	all := c.ballotOf(now, v, v.bids, nil)
-	verdict := all.Choose()
-	best := pick(all.offers, verdict)
-	if why, _ := c.obstacleTo(now, v, all, verdict, best); why != noObstacle || !c.willing(now, s, best) {
-		return nil
-	}
-	plan.awaited = uint8(len(all.offers))
-	plan.choice = plan.anyKind || all.Lag != nil
-	plan.probe = all.Lag != nil || c.inquiries[id] != nil || record.Quorum.Set() && c.anyRestarted(s, record)
-
 	if len(c.auctions.unused) == 0 {
 		c.auctions.unused = make([]auction, lease.Batch)
 	}
 	a := &c.auctions.unused[0]
-	*a, c.auctions.unused = plan, c.auctions.unused[1:]
+	c.auctions.unused = c.auctions.unused[1:]
+	*a = auction{
+		best: plan.known.Position, ceiling: c.ceiling(s), shard: id, era: c.auctions.era, stage: prepared,
+		kind: plan.known.Kind, anyKind: plan.known.Kind == succession.None, ordered: c.office.PolicyOf(s).GetOrdered(),
+		awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), bounded: plan.bounded, probe: plan.probe,
+	}
+	a.choice = a.anyKind
+	if a.kind == succession.Ordered {
+		a.best.Epoch = 0
+	}
 	c.auctions.add(id, a)
-	for i := range all.offers {
-		o, r := &all.offers[i], rank(0)
-		if verdict.Wins(i) && c.willing(now, s, o) {
-			r = o.rankAmong(all.offers)
-		}
-		c.node(o.node).lots.add(lot{auction: a, rank: r}, s.Name)
+	for i, n := range plan.asked {
+		c.lots[n].add(lot{auction: a, rank: plan.ranks[i]}, s.Name)
 	}
 	return a
-}
-
-// uneventful reports whether nothing about a shard makes its choice depend on more than who is furthest.
-func (c *Chooser) uneventful(now mono.Instant, v *vacancy, s *lease.Shard, record *succession.Record) bool {
-	switch {
-	case !c.rosters.enabled, !c.office.HasEpochs(), s.Retired, s.Successor != 0, s.LeftBy != 0, c.office.Paused(s), c.office.Halted(s.Name) != "":
-		return false
-	case record.Kind == succession.Bare, len(record.Marks) > 0, record.Unmeasured != "":
-		return false
-	case record.Kind == succession.None && (!record.Known.IsZero() || record.Quorum.Set()):
-		return false
-	case c.trouble(v.shard) != nil, c.misfit(v.shard) != nil, c.handovers.heirs[v.shard].heir != 0:
-		return false
-	case s.Token != 0:
-		return true
-	case c.planned(now, v) && now.Sub(s.VacatedAt()) < timing.ReplicaWait: // It may be worth waiting for one that is behind.
-		return false
-	}
-	return !s.Continuous || !c.hasSay(now, s, s.Candidate(s.LastHolder)) // Otherwise that one's offer may say where the writes ended.
-}
-
-// supposeOffers gives a vacancy the same offer from each candidate that would be asked. It reports false if one of those
-// cannot answer a roster, or if one that is silent could come back without the log's knowing.
-func (c *Chooser) supposeOffers(now mono.Instant, v *vacancy, s *lease.Shard, reading succession.Reading) bool {
-	v.bids = c.scratch.bids[:0]
-	for i, candidate := range s.Candidates {
-		switch n := c.node(candidate.Node); {
-		case n.standing.givenUp:
-		case !c.office.Glance(now, n.id).Live:
-			return false
-		case !c.counts(now, v.shard, &s.Candidates[i]):
-		case candidate.Unfit, !c.takesRosters(now, n), n.gives == succession.Bare && !c.office.PolicyOf(s).GetOrdered():
-			return false
-		default:
-			v.bids = append(v.bids, bid{node: n.id, stage: offered, bidden: true, reading: reading})
-		}
-	}
-	c.scratch.bids = v.bids
-	return len(v.bids) > 0
-}
-
-// willing reports whether an offer is of a candidate that needs no more than to be the furthest.
-func (c *Chooser) willing(now mono.Instant, s *lease.Shard, o *offer) bool {
-	return o.standing == sound && c.Eligible(now, s, s.Candidate(o.node))
-}
-
-// rankAmong takes offers that are all at one position.
-func (o *offer) rankAmong(all []offer) rank {
-	r := rank(1)
-	for _, other := range all {
-		if other.load = o.load; o.beats(&other) {
-			r++
-		}
-	}
-	return r
-}
-
-func (c *Chooser) anyRestarted(s *lease.Shard, record *succession.Record) bool {
-	return slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool { return c.office.RestartedSinceRead(record, c.office.Node(each.Node)) })
 }
 
 // openAuction takes one whose shard is vacant.
@@ -267,8 +180,8 @@ func (c *Chooser) openAuction(now mono.Instant, a *auction) {
 	a.stage = open
 	c.auctions.vacant++
 	for _, candidate := range c.office.Shard(a.shard).Candidates {
-		if n := c.node(candidate.Node); len(n.lots.all) > 0 {
-			c.awaitRoster(now, n)
+		if c.classOf(candidate.Node) != givenUp {
+			c.awaitRoster(now, candidate.Node)
 		}
 	}
 }
@@ -306,7 +219,7 @@ func (c *Chooser) lapsedAsPrepared(now mono.Instant, a *auction, s *lease.Shard,
 // noteSold takes an auction whose shard has been granted, and reports whether there is nothing to ask of its holder.
 func (c *Chooser) noteSold(now mono.Instant, a *auction, s *lease.Shard) (quiet bool) {
 	asAwarded := a.stage == awarded && a.leader.node.id == s.Holder
-	if n := c.node(s.Holder); n.tells {
+	if c.node(s.Holder).tells {
 		if asAwarded && a.kind == succession.Paired {
 			c.offered[a.shard] = a.best
 		}

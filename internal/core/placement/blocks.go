@@ -64,6 +64,14 @@ func (b *byShard[T]) at(id lease.ShardID) *T {
 	return nil
 }
 
+// prefetch returns one if there is something for the shard. It is a load that nothing waits for.
+func (b *byShard[T]) prefetch(id lease.ShardID) (found int) {
+	if b.at(id) != nil {
+		found = 1
+	}
+	return found
+}
+
 func (b *byShard[T]) add(id lease.ShardID, item *T) {
 	block := int(id / blockSize)
 	for len(b.blocks) <= block {

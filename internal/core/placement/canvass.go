@@ -103,6 +103,7 @@ func (v *vacancy) waitIn(q *queue[wait], until mono.Instant) {
 func (c *Chooser) endWaits(now mono.Instant, q *queue[wait], next func(mono.Instant, *vacancy)) {
 	for budget := sliceSize; budget > 0 && q.len() > 0 && now >= q.first().until; budget -= lease.Batch {
 		c.scratch.shards = slices.AppendSeq(c.scratch.shards[:0], due(q, now, lease.Batch))
+		c.prefetchAuctions(c.scratch.shards)
 		c.prefetchCandidates(c.scratch.shards)
 		for _, v := range c.vacanciesOf(c.scratch.shards) {
 			if v != nil && v.in == q && now >= v.until {
@@ -161,6 +162,9 @@ func (c *Chooser) noteKind(n *lease.Node, kind succession.Kind) {
 		c.office.NotePositioned(n)
 	}
 	own.gives, own.givesAs, own.positioned = kind, n.Incarnation, kind != succession.None
+	if kind == succession.Bare && c.classOf(n.ID) == calm {
+		c.column(n.ID).class = unsettled
+	}
 }
 
 // takeBids logs what the bids say before it goes on with any canvass, so that no choice is made without that.

@@ -93,7 +93,7 @@ func (c *Chooser) ballotOf(now mono.Instant, v *vacancy, bids []bid, invitee *bi
 	s, t, all := c.office.Shard(v.shard), c.trouble(v.shard), &c.scratch.ballot
 	all.offers = all.offers[:0]
 	all.Vacancy = succession.Vacancy{
-		Record: c.office.Record(v.shard), Offers: all.Offers[:0], Ceiling: c.ceiling(s), Fresh: s.LastToken() == 0, Lag: c.office.MaxLag(v.shard),
+		Record: c.office.CopyRecord(v.shard, &c.scratch.record), Offers: all.Offers[:0], Ceiling: c.ceiling(s), Fresh: s.LastToken() == 0, Lag: c.office.MaxLag(v.shard),
 		NeedsSecond: c.office.PinnedTo(s) != 0 && !s.Continuous && len(s.Candidates)+len(s.Kept()) > 1,
 	}
 	if all.Lag != nil && c.planned(now, v) && c.hasSay(now, s, s.Candidate(s.LastHolder)) {
@@ -131,11 +131,8 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 		o.standing = ousted
 	}
 	ruled := succession.Offer{Reading: b.reading, Had: failed.had(b.reading)}
-	if b.positioned() || all.Kind != succession.None || !all.Known.IsZero() { // Shards with no positions are spared the cache miss.
-		record := c.office.Node(b.node)
-		ruled.Node, ruled.Restarted = record.Name, all.Quorum.Set() && c.office.RestartedSinceRead(all.Record, record)
-		ruled.Suspect = n.Drained && all.Fresh && c.office.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.
-	}
+	ruled.Node, ruled.Restarted = n.Name, all.Quorum.Set() && c.office.RestartedSinceRead(all.Record, b.node)
+	ruled.Suspect = n.Drained && all.Fresh && c.office.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.
 	switch {
 	case candidate.Unfit:
 		ruled.Role = succession.Unfit

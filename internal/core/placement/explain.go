@@ -49,7 +49,7 @@ func (c *Chooser) describe(now mono.Instant, id lease.ShardID, candidate lease.C
 	s, record, n := c.office.Shard(id), c.office.Record(id), c.office.Node(candidate.Node)
 	described := &pb.Lease_Candidate{
 		Node: n.Name, Live: c.office.Glance(now, n.ID).Live, Failures: uint32(c.trouble(id).by(n.ID).count),
-		Restarted: record.Quorum.Has(n.Name) && c.office.RestartedSinceRead(record, n),
+		Restarted: record.Quorum.Has(n.Name) && c.office.RestartedSinceRead(record, n.ID),
 		Unfit:     candidate.Unfit, Forbidden: c.forbidden(s, n.ID),
 	}
 	if described.Live {
@@ -262,7 +262,7 @@ func (c *Chooser) whyNoQuorum(v *vacancy, record *succession.Record) string {
 		answered := n != nil && v.lastBids != nil && slices.ContainsFunc(*v.lastBids, func(b bid) bool { return b.node == n.ID && b.stage == offered })
 		if !answered {
 			missing = append(missing, member)
-		} else if c.office.RestartedSinceRead(record, n) {
+		} else if c.office.RestartedSinceRead(record, n.ID) {
 			restarted = append(restarted, member)
 		}
 	}

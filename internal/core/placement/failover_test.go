@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,10 +152,12 @@ func (f *failover) turn() {
 func (f *failover) commit() {
 	commands := f.office.TakeProposals()
 	wire.Encode(&wire.Batch{Commands: commands})
-	for _, cmd := range commands {
-		f.office.Apply(f.now, cmd)
+	for entry := range slices.Chunk(commands, 16) {
+		for _, cmd := range entry {
+			f.office.Apply(f.now, cmd)
+		}
+		f.chooser.Changed(f.now, f.office.TakeChanges())
 	}
-	f.chooser.Changed(f.now, f.office.TakeChanges())
 }
 
 func (f *failover) serve(c *pb.Call) {

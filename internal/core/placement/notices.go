@@ -21,32 +21,30 @@ const (
 
 // A node is what the Chooser has to say to one, and expects of it.
 type node struct {
-	id      lease.NodeID
-	awaited int32 // Its bids that are asked or invited.
-	invited int32 // Of those, the invitations, which count as load.
-	bidding int32 // Its bids that are not out.
+	id       lease.NodeID
+	invited  int32 // Its invitations and the auctions that it has won, which count as load.
+	standing nodeStanding
+	queued   bool // For its turn.
+	routed   bool // This leader knows the way to it...
+	byName   bool // ...and that is no good for rosters.
 
 	missed      bool // Some vacancy sleeps for want of it.
 	positioned  bool // Its last bid had a position.
 	tells       bool // Of its promotions. Until it has made an offer, neither this nor the next is known.
 	leadsAtOnce bool // It does not tell of its promotions, so a grant is all that can be known.
 
-	standing  nodeStanding
-	routed    bool // This leader knows the way to it...
-	byName    bool // ...and that is no good for rosters.
-	rosterDue bool
-	lots      lotList // Those that no roster has named.
-	rosters   []*roster
-	offers    []*Offer // Those that are not closed.
-
 	gives   succession.Kind // That of its last bid that did not decline...
 	givesAs uint64          // ...and the incarnation that made that.
 
+	rosters []*roster
+	offers  []*Offer // Those that are not closed.
+	awaited int32    // Its bids that are asked or invited.
+	bidding int32    // Its bids that are not out.
+
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
-	queued bool
-	due    []lease.ShardID
-	yield  []uint64
-	probe  []string
+	due   []lease.ShardID
+	yield []uint64
+	probe []string
 
 	// The last notice that asked it something, the last that it answered, the last before its latest change of
 	// session, and the last that is taken to have gone astray.
@@ -55,6 +53,19 @@ type node struct {
 	recheck, retell, wake, remeasure walk
 	drainAt                          mono.Instant // When it may next be asked to drain.
 	losses                           losses
+}
+
+// A column has what is needed of a node for each shard of a failover. It is small, so that a whole fleet's stay in the cache.
+type column struct {
+	class     class
+	rosterDue bool // It has a turn coming.
+}
+
+func (c *Chooser) column(id lease.NodeID) *column {
+	for int(id) >= len(c.columns) {
+		c.addNodes()
+	}
+	return &c.columns[id]
 }
 
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
@@ -83,6 +94,8 @@ func (c *Chooser) addNodes() {
 		n.wake = walk{node: n, visit: (*Chooser).wake}
 	}
 	c.nodes = append(c.nodes, block)
+	c.columns = append(c.columns, make([]column, nodesInBlock)...)
+	c.lots = append(c.lots, make([]lotList, nodesInBlock)...)
 }
 
 // tell has the bid's question put to its node, in the node's next turn.
@@ -109,12 +122,12 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.office.Backlog()); {
 		n := c.turns.pop()
 		n.queued = false
-		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(n.lots.all), maxNamed)/4
+		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(c.lots[n.id].all), maxNamed)/4
 		if message := c.addRoster(now, n, c.takeTurn(now, n)); message != nil {
 			c.pace.spend(now, message)
 			send(n.id, message)
 		}
-		if len(n.due)+len(n.yield)+len(n.probe) > 0 || n.rosterDue {
+		if len(n.due)+len(n.yield)+len(n.probe) > 0 || c.columns[n.id].rosterDue {
 			c.awaitTurn(now, n)
 		}
 	}

@@ -163,8 +163,8 @@ func (c *Chooser) decide(now mono.Instant, a *auction) {
 		c.reconsider(now, a)
 	case o.closed:
 		a.awaited, a.tries = 1, a.tries+1
-		o.node.lots.add(lot{auction: a, rank: a.rank}, c.office.Shard(a.shard).Name)
-		c.awaitRoster(now, o.node)
+		c.lots[o.node.id].add(lot{auction: a, rank: a.rank}, c.office.Shard(a.shard).Name)
+		c.awaitRoster(now, o.node.id)
 	default:
 		a.stage, o.wonAt = won, cmp.Or(o.wonAt, now)
 		o.wins++
@@ -285,7 +285,7 @@ func (c *Chooser) Award(now mono.Instant, r *pb.AcceptRequest) (narrowed *pb.Acc
 }
 
 func (c *Chooser) choiceOfAuction(now mono.Instant, a *auction) *wire.Choice {
-	if !a.choice || a.kind == succession.None && !a.probe {
+	if !a.bounded && (!a.choice || a.kind == succession.None) {
 		return nil
 	}
 	s, v := c.office.Shard(a.shard), &c.scratch.vacancy

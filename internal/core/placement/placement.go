@@ -61,8 +61,10 @@ type Chooser struct {
 	paused             paused
 	scratch            scratch
 
-	nodes    [][]node // By NodeID, in blocks.
-	lastSeen int      // The node at which the last tick stopped.
+	nodes    [][]node  // By NodeID, in blocks.
+	columns  []column  // Likewise, and as many.
+	lots     []lotList // Likewise: those that no roster has named.
+	lastSeen int       // The node at which the last tick stopped.
 	turns    queue[*node]
 	window   window
 	pace     pace
@@ -227,7 +229,9 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.watchNodes(now)
 	c.dropOrders(now)
 	c.followPromotions(now)
-	c.countRisks(now)
+	if c.auctions.count < sliceSize { // The count would be out of date at once, and a failover needs the time.
+		c.countRisks(now)
+	}
 }
 
 // TakeNotices hands over the notices for which the window has room.
@@ -255,6 +259,7 @@ func (c *Chooser) survey(now mono.Instant) {
 		c.unseen--
 		switch s, v := c.office.Shard(id), c.vacancies.at(id); {
 		case v != nil, vacant(s) && c.auctions.at(id) != nil:
+		case s.Token != 0 && s.Successor == 0 && c.office.Uneventful(id):
 		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Record(id).Kind == succession.Bare:
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
@@ -274,6 +279,7 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		if n.awaited > 0 && !c.office.Live(now, record) {
 			c.startWalk(&n.recheck, len(record.Stands))
 		}
+		c.classify(now, n)
 		c.watchLots(now, n, record)
 		if n.missed && c.office.Glance(now, n.id).Live && !c.office.Embargoed() && !n.wake.queued {
 			n.missed = false

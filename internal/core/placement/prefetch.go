@@ -15,9 +15,11 @@ type scratch struct {
 	nodes  []lease.NodeID
 	found  []*vacancy
 	ballot ballot
+	record lease.RecordCopy // The ballot's.
 	// What the rule is asked about in advance.
 	vacancy  vacancy
 	bids     []bid
+	plan     plan
 	readings []pb.OfferedReading
 	sum      int // Never read. Without it the compiler would drop the fetching.
 }
@@ -64,12 +66,17 @@ func (c *Chooser) prefetchTouched(batch []lease.Touch) {
 	}
 	sum, auctioned := 0, 0
 	for _, id := range c.scratch.shards {
+		auctioned += c.auctions.prefetch(id)
+	}
+	for _, id := range c.scratch.shards {
 		if a := c.auctions.at(id); a != nil {
 			sum += int(a.stage)
-			auctioned++
 		}
 	}
 	if c.scratch.sum = sum; auctioned < len(batch)/2 {
+		if batch[0].Ended != 0 {
+			c.prefetchAuctions(c.scratch.shards)
+		}
 		c.vacanciesOf(c.scratch.shards)
 		c.prefetchCandidates(c.scratch.shards)
 	}
@@ -77,19 +84,25 @@ func (c *Chooser) prefetchTouched(batch []lease.Touch) {
 
 // prefetchAuctions fetches what it takes to prepare those of some shards.
 func (c *Chooser) prefetchAuctions(shards []lease.ShardID) {
-	c.scratch.nodes = c.office.PrefetchCandidates(shards, c.scratch.nodes[:0])
-	sum := 0
+	c.office.PrefetchChoices(shards)
+	sum, nodes := 0, c.scratch.nodes[:0]
 	for _, id := range shards {
-		s, record := c.office.Shard(id), c.office.Record(id)
-		sum += int(s.Name[0]) + int(record.Kind) + len(record.Marks) + record.Quorum.Copies
-		if c.auctions.at(id) != nil {
-			sum++
-		}
-		for _, candidate := range s.Candidates {
-			sum += len(c.node(candidate.Node).lots.all)
+		sum += c.auctions.prefetch(id)
+		for _, candidate := range c.office.Shard(id).Candidates {
+			if c.classOf(candidate.Node) != givenUp {
+				nodes = append(nodes, candidate.Node)
+			}
 		}
 	}
-	c.scratch.sum = sum
+	for _, id := range nodes {
+		sum += len(c.lots[id].all) + len(c.lots[id].names)
+	}
+	for _, id := range nodes {
+		if l := &c.lots[id]; len(l.all) > 0 {
+			sum += int(l.all[len(l.all)-1].end) + int(l.names[len(l.names)-1])
+		}
+	}
+	c.scratch.nodes, c.scratch.sum = nodes, sum
 }
 
 func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {

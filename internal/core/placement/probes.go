@@ -90,9 +90,12 @@ func (c *Chooser) measuredByLag(id lease.ShardID) bool {
 
 // needsFreshReading reports whether a member of the quorum has restarted since the known position was read, and the holder can mend that.
 func (c *Chooser) needsFreshReading(s *lease.Shard, record *succession.Record) bool {
-	return record.Intact(c.office.Node(s.Holder).Name, uint64(s.Token)) && slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool {
-		n := c.office.Node(each.Node)
-		return c.office.RestartedSinceRead(record, n) && record.Quorum.Has(n.Name)
+	return c.memberRestarted(s, record) && record.Intact(c.office.Node(s.Holder).Name, uint64(s.Token))
+}
+
+func (c *Chooser) memberRestarted(s *lease.Shard, record *succession.Record) bool {
+	return slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool {
+		return c.office.RestartedSinceRead(record, each.Node) && record.Quorum.Has(c.office.Node(each.Node).Name)
 	})
 }
 

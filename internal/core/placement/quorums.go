@@ -160,9 +160,9 @@ func (c *Chooser) dropOrders(now mono.Instant) {
 // liveMembers counts the live members of the shard's quorum other than its holder: first those that have not restarted, and then all.
 func (c *Chooser) liveMembers(now mono.Instant, s *lease.Shard, record *succession.Record) (sound, all int) {
 	for _, each := range s.Candidates {
-		if n := c.office.Node(each.Node); n.ID != s.Holder && c.office.Glance(now, n.ID).Live && record.Quorum.Has(n.Name) {
+		if n := c.office.Glance(now, each.Node); each.Node != s.Holder && n.Live && record.Quorum.Has(n.Name) {
 			all++
-			if !c.office.RestartedSinceRead(record, n) {
+			if !c.office.RestartedSinceRead(record, each.Node) {
 				sound++
 			}
 		}
@@ -176,5 +176,5 @@ func (c *Chooser) mayElect(now mono.Instant, s *lease.Shard, record *succession.
 		return false
 	}
 	sound, all := c.liveMembers(now, s, record)
-	return sound >= record.Quorum.Needs() || all == len(record.Quorum.Members)
+	return succession.Elects(len(record.Quorum.Members), record.Quorum.Copies, all, sound)
 }

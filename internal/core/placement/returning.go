@@ -75,9 +75,6 @@ func (c *Chooser) allReadmitted(now mono.Instant, offers []offer) bool {
 // tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
 // back, canvasses in vain would be most of the leader's work.
 func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) bool {
-	if c.office.Record(v.shard).Final {
-		return false
-	}
 	offers := c.scratch.ballot.offers[:0]
 	for i, candidate := range s.Candidates {
 		if !c.hasSay(now, s, &s.Candidates[i]) {
@@ -89,7 +86,11 @@ func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) boo
 		offers = append(offers, offer{node: candidate.Node})
 	}
 	c.scratch.ballot.offers = offers
-	return len(offers) > 0 && c.awaitsReturn(now, s, offers) && !c.mayElect(now, s, c.office.Record(v.shard))
+	if len(offers) == 0 || !c.awaitsReturn(now, s, offers) {
+		return false
+	}
+	record := c.office.Record(v.shard)
+	return !record.Final && !c.mayElect(now, s, record)
 }
 
 // wasThere reports whether neither a candidate nor the cluster has just come back. Nobody is waited for beside such a one.

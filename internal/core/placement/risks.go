@@ -138,7 +138,7 @@ func (c *Chooser) muster(now mono.Instant, id lease.ShardID, gone func(lease.Nod
 		}
 		n, condition := c.office.Node(each.Node), c.conditionOf(now, id, each)
 		member := record.Quorum.Set() && record.Quorum.Has(n.Name)
-		if member && each.Node != s.Holder && condition != pb.Replica_DOWN && !c.office.RestartedSinceRead(record, n) {
+		if member && each.Node != s.Holder && condition != pb.Replica_DOWN && !c.office.RestartedSinceRead(record, n.ID) {
 			m.voters++
 		}
 		if condition != 0 {

@@ -44,7 +44,8 @@ type lotList struct {
 func (l *lotList) add(next lot, name string) {
 	if len(l.all) == cap(l.all) { // A holder that is suspected again and again must not make it grow for ever.
 		l.take(0)
-		l.all = slices.Grow(l.all, max(len(l.all), 16))
+		more := max(len(l.all), 32)
+		l.all, l.names = slices.Grow(l.all, more), slices.Grow(l.names, more*(len(name)+2))
 	}
 	l.names = append(append(l.names, name...), ' ')
 	next.end = int32(len(l.names))
@@ -110,10 +111,11 @@ func (r *roster) name(place int) string {
 func (c *Chooser) TakesRosters(now mono.Instant, id lease.NodeID, takes bool) {
 	n := c.node(id)
 	n.routed, n.byName = true, !takes
+	c.classify(now, n)
 	if !takes {
 		c.giveUpLots(now, n)
-	} else if len(n.lots.all) > 0 {
-		c.awaitRoster(now, n)
+	} else if len(c.lots[n.id].all) > 0 {
+		c.awaitRoster(now, n.id)
 	}
 }
 
@@ -124,18 +126,19 @@ func (c *Chooser) takesRosters(now mono.Instant, n *node) bool {
 
 // watchLots looks for what no event announces about a node's lots.
 func (c *Chooser) watchLots(now mono.Instant, n *node, record *lease.Node) {
-	if len(n.lots.all)+len(n.rosters) > 0 && (c.auctions.count == 0 || !c.takesRosters(now, n) || !c.office.Live(now, record)) {
+	if len(c.lots[n.id].all)+len(n.rosters) > 0 && (c.auctions.count == 0 || !c.takesRosters(now, n) || !c.office.Live(now, record)) {
 		c.giveUpLots(now, n)
 	}
 }
 
 // giveUpLots takes a node from which no offer can be expected.
 func (c *Chooser) giveUpLots(now mono.Instant, n *node) {
-	lots := n.lots.all
+	lots := c.lots[n.id].all
 	for _, r := range n.rosters {
 		lots, r.notice.open = append(lots, r.lots...), 0
 	}
-	n.lots, n.rosters = lotList{}, nil
+	c.lots[n.id], n.rosters = lotList{}, nil
+	c.classify(now, n)
 	for _, each := range lots {
 		if !each.answered && each.auction.stage != over {
 			c.reconsider(now, each.auction)
@@ -143,15 +146,17 @@ func (c *Chooser) giveUpLots(now mono.Instant, n *node) {
 	}
 }
 
-func (c *Chooser) awaitRoster(now mono.Instant, n *node) {
-	n.rosterDue = true
-	c.awaitTurn(now, n)
+func (c *Chooser) awaitRoster(now mono.Instant, id lease.NodeID) {
+	if column := c.column(id); !column.rosterDue {
+		column.rosterDue = true
+		c.awaitTurn(now, c.node(id))
+	}
 }
 
 // addRoster gives a node's notice its next roster, if it has one. The notice may be nil, and so may the result.
 func (c *Chooser) addRoster(now mono.Instant, n *node, message *pb.Notice) *pb.Notice {
-	if !n.rosterDue || !c.reachable(n.id) {
-		n.rosterDue = false
+	if !c.columns[n.id].rosterDue || !c.reachable(n.id) {
+		c.columns[n.id].rosterDue = false
 		return message
 	}
 	if message != nil { // A notice has one date, and a roster that is sent again keeps its own.
@@ -173,8 +178,8 @@ func (c *Chooser) nextRoster(n *node) *roster {
 	if i := slices.IndexFunc(n.rosters, func(r *roster) bool { return r.due }); i >= 0 {
 		return n.rosters[i]
 	}
-	r, more := n.lots.take(maxNamed)
-	if n.rosterDue = more; len(r.lots) == 0 {
+	r, more := c.lots[n.id].take(maxNamed)
+	if c.columns[n.id].rosterDue = more; len(r.lots) == 0 {
 		return nil
 	}
 	r.id, r.revision, r.incarnation = c.rosters.firstID+uint64(c.window.nextID()), c.office.Revision(), n.standing.incarnation
@@ -211,7 +216,7 @@ func (c *Chooser) repeatRoster(now mono.Instant, sent *notice) {
 
 func (c *Chooser) sendAgain(now mono.Instant, n *node, r *roster) {
 	r.due, r.notice.open = true, 0
-	c.awaitRoster(now, n)
+	c.awaitRoster(now, n.id)
 }
 
 // retellRosters is retell for the rosters of a node.

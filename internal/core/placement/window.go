@@ -81,8 +81,9 @@ func (c *Chooser) Confirmed(roundTrip time.Duration) {
 func (w *window) nextID() noticeID { return w.last + 1 }
 
 // hasRoom counts the log's backlog as ours. Other calls share that, so they are not allowed to shut us out.
+// Leases that have run out together all end first, or each node would be asked for a few of them at a time.
 func (w *window) hasRoom(log lease.Backlog) bool {
-	return w.weight+log.Weight < windowSize*int(1+w.roundTrip/windowTrip) || w.weight == 0 && !log.Grants
+	return !log.Expiring && w.weight+log.Weight < windowSize*int(1+w.roundTrip/windowTrip) || w.weight == 0 && !log.Grants
 }
 
 // holdsUp reports whether the answers to the notices up to this one may well be waiting in our queues.

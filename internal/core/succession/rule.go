@@ -165,7 +165,12 @@ func (v *Vacancy) elects(o *Offer) bool {
 			}
 		}
 	}
-	return unrestarted >= v.Quorum.Needs() || votes == len(v.Quorum.Members)
+	return Elects(len(v.Quorum.Members), v.Quorum.Copies, votes, unrestarted)
+}
+
+// Elects reports whether so many members of a quorum, of which so many have not restarted, have every confirmed write among them.
+func Elects(members, copies, votes, unrestarted int) bool {
+	return unrestarted > members-copies || votes == members
 }
 
 // HasEveryWrite reports whether a winner is known to lack nothing that was confirmed, so that no other replica need be waited for.

@@ -1,0 +1,172 @@
+package placement
+
+import (
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+// A vacancy is plain if the rule would grant it at once, were every candidate to offer just the known position. The rule would then also
+// grant it to whoever offers the most. So that can be found out before anybody has been asked.
+
+// A plan is how a plain vacancy is to be auctioned.
+type plan struct {
+	known   succession.Reading // With the kind of the shard's positions.
+	asked   []lease.NodeID
+	ranks   []rank // Of each of those.
+	bounded bool   // The shard has a max_lag.
+	probe   bool   // Its next holder may have to be probed.
+}
+
+// plan reports whether a shard's vacancy is plain, or would be if its lease ran out. The token is that of the vacancy.
+func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p *plan) bool {
+	s := c.office.Shard(id)
+	switch {
+	case !c.rosters.enabled, !c.office.HasEpochs(), s.Retired, s.Successor != 0, s.LeftBy != 0, c.office.Paused(s), c.office.Halted(s.Name) != "":
+		return false
+	case c.trouble(id) != nil, c.misfit(id) != nil, c.handovers.heirs[id].heir != 0, c.office.Reporting(s.LastToken()):
+		return false
+	}
+	plain := c.planAtAGlance(now, id, s, p) || c.planByTheRule(now, id, ended, p)
+	p.probe = p.probe || c.inquiries[id] != nil
+	return plain
+}
+
+// planByTheRule puts the supposed offers to the rule, and to all that can put a choice off.
+func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.Token, p *plan) bool {
+	s, record, v := c.office.Shard(id), c.office.Record(id), &c.scratch.vacancy
+	*v = vacancy{name: s.Name, shard: id, ended: ended}
+	supposed := succession.Reading{Position: record.Known, Kind: record.Kind}
+	switch {
+	case record.Kind == succession.Bare, len(record.Marks) > 0, record.Unmeasured != "":
+		return false
+	case record.Kind == succession.None && (!record.Known.IsZero() || record.Quorum.Set()):
+		return false
+	case s.Token == 0 && c.planned(now, v) && now.Sub(s.VacatedAt()) < timing.ReplicaWait: // It may be worth waiting for one that is behind.
+		return false
+	case s.Continuous && c.hasSay(now, s, s.Candidate(s.LastHolder)): // That one's offer may say where the writes ended.
+		return false
+	case record.Kind == succession.None: // Offers with positions are waited for in more cases than others.
+		supposed.Kind = succession.Paired
+	}
+	if !c.supposeOffers(now, v, s, supposed) {
+		return false
+	}
+	all := c.ballotOf(now, v, v.bids, nil)
+	verdict := all.Choose()
+	best := pick(all.offers, verdict)
+	if why, _ := c.obstacleTo(now, v, all, verdict, best); why != noObstacle || !c.willing(now, s, best) {
+		return false
+	}
+	*p = plan{known: succession.Reading{Position: record.Known, Kind: record.Kind}, asked: p.asked[:0], ranks: p.ranks[:0], bounded: all.Lag != nil}
+	p.probe = p.bounded || c.memberRestarted(s, record)
+	for i := range all.offers {
+		o, r := &all.offers[i], rank(0)
+		if verdict.Wins(i) && c.willing(now, s, o) {
+			r = o.rankAmong(all.offers)
+		}
+		p.asked, p.ranks = append(p.asked, o.node), append(p.ranks, r)
+	}
+	return true
+}
+
+// supposeOffers gives a vacancy the same offer from each candidate that would be asked. It reports false if one of those
+// cannot answer a roster, or if one that is silent could come back without the log's knowing.
+func (c *Chooser) supposeOffers(now mono.Instant, v *vacancy, s *lease.Shard, reading succession.Reading) bool {
+	v.bids = c.scratch.bids[:0]
+	for i, candidate := range s.Candidates {
+		switch n := c.node(candidate.Node); {
+		case n.standing.givenUp:
+		case !c.office.Glance(now, n.id).Live:
+			return false
+		case !c.counts(now, v.shard, &s.Candidates[i]):
+		case candidate.Unfit, !c.takesRosters(now, n), n.gives == succession.Bare && !c.office.PolicyOf(s).GetOrdered():
+			return false
+		default:
+			v.bids = append(v.bids, bid{node: n.id, stage: offered, bidden: true, reading: reading})
+		}
+	}
+	c.scratch.bids = v.bids
+	return len(v.bids) > 0
+}
+
+// willing reports whether an offer is of a candidate that needs no more than to be the furthest.
+func (c *Chooser) willing(now mono.Instant, s *lease.Shard, o *offer) bool {
+	return o.standing == sound && c.Eligible(now, s, s.Candidate(o.node))
+}
+
+// rankAmong takes offers that are all at one position.
+func (o *offer) rankAmong(all []offer) rank {
+	r := rank(1)
+	for _, other := range all {
+		if other.load = o.load; o.beats(&other) {
+			r++
+		}
+	}
+	return r
+}
+
+// planAtAGlance makes the same plan as planByTheRule, for a sixth of the cost, where nothing has happened lately to any live candidate.
+// It reports false for any other shard.
+func (c *Chooser) planAtAGlance(now mono.Instant, id lease.ShardID, s *lease.Shard, p *plan) (ok bool) {
+	if s.Ending > lease.Lost || len(s.Kept()) > 0 || justOver(now, c.office.Outage()) || c.office.PolicyOf(s) != nil {
+		return false
+	}
+	*p = plan{asked: p.asked[:0], ranks: p.ranks[:0]}
+	for _, candidate := range s.Candidates {
+		switch class := c.classOf(candidate.Node); {
+		case class == givenUp:
+			continue
+		case class != calm, candidate.Unfit, candidate.Node == s.LastHolder:
+			return false
+		}
+		r := rank(1)
+		for _, other := range s.Candidates {
+			if other.Priority < candidate.Priority && c.classOf(other.Node) == calm {
+				r++
+			}
+		}
+		p.asked, p.ranks = append(p.asked, candidate.Node), append(p.ranks, r)
+	}
+	p.known, ok = c.office.Outline(id, p.asked)
+	p.probe = !c.office.Uneventful(id)
+	return ok && len(p.asked) > 0 && (p.known.Kind != succession.None || p.known.IsZero())
+}
+
+// A nodeStanding is what the log says of a node that bears on a choice.
+type nodeStanding struct {
+	incarnation                   uint64
+	givenUp, drained, unconfirmed bool
+}
+
+func standingOf(n *wire.Node) nodeStanding {
+	return nodeStanding{n.Incarnation, n.SuspectRemainingNs != 0 || n.Deregistered, n.Drained, n.Unconfirmed}
+}
+
+// A class is one byte that says enough of most nodes. It follows the log at once, and the clock when the node is next watched.
+type class uint8
+
+const (
+	unsettled class = iota
+	calm            // It is live, takes rosters, and has been neither away nor restarted lately. Nobody is waited for beside it.
+	givenUp
+)
+
+func (c *Chooser) classOf(id lease.NodeID) class { return c.column(id).class }
+
+func (c *Chooser) classify(now mono.Instant, n *node) {
+	g, column := c.office.Glance(now, n.id), c.column(n.id)
+	restarted := g.Restart.Company > 0 && now.Sub(g.Restart.At) < maxReturnWait
+	switch {
+	case n.standing.givenUp:
+		column.class = givenUp
+	case !g.Live, g.Drained, justOver(now, g.Absence), restarted, c.office.Readmitted(now, n.id, maxReturnWait):
+		column.class = unsettled
+	case !c.takesRosters(now, n), n.gives == succession.Bare:
+		column.class = unsettled
+	default:
+		column.class = calm
+	}
+}

@@ -24,8 +24,8 @@ type auction struct {
 	since   uint64 // As in a vacancy.
 	leader  *Offer // The call that has the highest offer, if one has.
 	shard   lease.ShardID
-	era     uint32
 	margin  margin // Over the next highest offer.
+	era     uint16
 
 	stage      auctionStage
 	kind       succession.Kind // Of the offers that count.
@@ -36,8 +36,7 @@ type auction struct {
 
 	anyKind bool // The shard has had no position, so the first offer sets the kind.
 	ordered bool // A policy says so of bare numbers.
-	choice  bool // The log needs a Choice with the grant, if that offer has a position...
-	bounded bool // ...or may need one for a max_lag.
+	choice  bool // The log may need a Choice with the grant.
 	probe   bool // The next holder may have to be probed.
 	ended   bool // The last lease ended in this term.
 	asked   bool // A roster has named it.
@@ -63,7 +62,7 @@ type auctions struct {
 	ahead  queue[preparation]
 
 	// An auction of an earlier era was judged under other terms.
-	era   uint32
+	era   uint16
 	terms terms
 }
 
@@ -155,16 +154,15 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 		return nil
 	}
 	if len(c.auctions.unused) == 0 {
-		c.auctions.unused = make([]auction, lease.Batch)
+		c.auctions.unused = make([]auction, blockSize) // A smaller block would not begin at a cache line.
 	}
 	a := &c.auctions.unused[0]
 	c.auctions.unused = c.auctions.unused[1:]
 	*a = auction{
 		best: plan.known.Position, ceiling: c.ceiling(s), shard: id, era: c.auctions.era, stage: prepared,
 		kind: plan.known.Kind, anyKind: plan.known.Kind == succession.None, ordered: c.office.PolicyOf(s).GetOrdered(),
-		awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), bounded: plan.bounded, probe: plan.probe,
+		awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), choice: plan.bounded, probe: plan.probe,
 	}
-	a.choice = a.anyKind
 	if a.kind == succession.Ordered {
 		a.best.Epoch = 0
 	}

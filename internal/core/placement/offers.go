@@ -138,7 +138,7 @@ func (a *auction) admits(r *succession.Reading) bool {
 		r.Kind = succession.Ordered
 	}
 	if a.anyKind && r.Kind != succession.Bare {
-		a.kind, a.anyKind = r.Kind, false
+		a.kind, a.anyKind, a.choice = r.Kind, false, a.choice || r.Kind != succession.None
 	}
 	switch r.Kind {
 	case succession.None:
@@ -285,7 +285,7 @@ func (c *Chooser) Award(now mono.Instant, r *pb.AcceptRequest) (narrowed *pb.Acc
 }
 
 func (c *Chooser) choiceOfAuction(now mono.Instant, a *auction) *wire.Choice {
-	if !a.bounded && (!a.choice || a.kind == succession.None) {
+	if !a.choice {
 		return nil
 	}
 	s, v := c.office.Shard(a.shard), &c.scratch.vacancy

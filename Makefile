@@ -63,7 +63,7 @@ failover:
 # A driver of `tenure hold` on real databases, as root: beside the database's usual manager, under 200 random faults, and at rest.
 # Each takes up to half an hour. DATABASE is a name in verify/databases/main.go.
 DATABASE ?= redis
-DATABASE_PACKAGES := haproxy iproute2 nftables redis-server postgresql-15 patroni python3-etcd python3-idna etcd-server etcd-client
+DATABASE_PACKAGES := haproxy iproute2 mariadb-server nftables redis-server postgresql-15 patroni python3-etcd python3-idna etcd-server etcd-client
 .PHONY: database-compare database-faults database-rest
 database-compare: build
 	$(call need,$(DATABASE_PACKAGES))
@@ -180,7 +180,7 @@ known: build
 # Other people's software against ours, as root.
 ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
 	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd \
-	haproxy iproute2 redis-server
+	haproxy iproute2 mariadb-server redis-server
 
 acceptance: tools
 	$(call need,$(ACCEPTANCE_PACKAGES))

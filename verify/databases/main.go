@@ -30,6 +30,7 @@ import (
 var engines = map[string]engine{
 	"redis":    redisEngine{},
 	"postgres": postgresEngine{},
+	"mariadb":  mariadbEngine{},
 }
 
 // An engine is all that the rig knows of one kind of database.

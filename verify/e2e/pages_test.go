@@ -69,3 +69,8 @@ func TestAcceptancePostgresPage(t *testing.T) {
 	t.Parallel()
 	followPage(t, "docs/use/postgresql.md")
 }
+
+func TestAcceptanceMariaDBPage(t *testing.T) {
+	t.Parallel()
+	followPage(t, "docs/use/mariadb.md")
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tenure/internal/database"
+	"tenure/internal/database/mysql"
 	"tenure/internal/database/postgres"
 	"tenure/internal/database/redis"
 )
@@ -20,6 +21,8 @@ func Open(c database.Config) (database.Database, error) {
 		return redis.Open(c)
 	case "postgres", "postgresql":
 		return postgres.Open(c)
+	case "mysql", "mariadb":
+		return mysql.Open(c)
 	default:
 		return nil, fmt.Errorf("there is no driver for %s://; the URL must begin with redis://, postgres:// or mysql://", c.URL.Scheme)
 	}

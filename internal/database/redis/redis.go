@@ -18,13 +18,13 @@ import (
 	"log/slog"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
 
 	"tenure/client"
 	"tenure/internal/database"
+	"tenure/internal/database/local"
 )
 
 // nowhere has a replica receive from nobody, and keep what it needs to go on later without a full copy. Nothing can listen on that port.
@@ -184,16 +184,7 @@ func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
 }
 
 func (d *driver) Demote(ctx context.Context) error {
-	for {
-		err := d.visit(ctx, d.demote)
-		if (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)) && !d.process.Load().runs() {
-			return nil
-		}
-		// A server that is ending or loading will soon be able to answer, or need not.
-		if err == nil || errors.Is(err, database.ErrUnsuitable) || pause(ctx, retryEvery) != nil {
-			return err
-		}
-	}
+	return d.process.Demote(ctx, func() error { return d.visit(ctx, d.demote) })
 }
 
 func (d *driver) demote(v *visit) error {
@@ -231,7 +222,7 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 		case time.Since(began) > followTime && (link == "connect" || link == "connecting"):
 			return fmt.Errorf("it cannot connect to %s; its log says why, and all replicas must have the same password", holder.Address)
 		}
-		if err := pause(ctx, min(retryEvery+time.Since(began)/5, time.Second)); err != nil {
+		if err := local.Pause(ctx, began); err != nil {
 			return err
 		}
 	}

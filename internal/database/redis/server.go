@@ -7,25 +7,22 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
-	"github.com/prometheus/procfs"
 
 	"tenure/internal/database"
+	"tenure/internal/database/local"
 )
-
-// retryEvery is how soon a server that is busy with something short is asked again.
-const retryEvery = 5 * time.Millisecond
 
 // A server is a Redis on this machine, and our one connection to it. That is kept, so that it is there when all others are taken.
 type server struct {
 	network, address, user, password string
 	// idle has the connection, which may be nil, while no visit has it.
 	idle    chan redis.Conn
-	process atomic.Pointer[instance]
+	process local.Process
 }
 
 func newServer(u *url.URL) (*server, error) {
@@ -52,16 +49,7 @@ func (s *server) Close() {
 }
 
 func (s *server) dial(ctx context.Context) (redis.Conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, s.network, s.address)
-	if err != nil {
-		return nil, err
-	}
-	if far, isTCP := raw.RemoteAddr().(*net.TCPAddr); isTCP && !far.IP.IsLoopback() && !far.IP.Equal(raw.LocalAddr().(*net.TCPAddr).IP) {
-		raw.Close()
-		return nil, fmt.Errorf("%w: %s is on another machine, where it could not be killed", database.ErrUnsuitable, s.address)
-	}
-	return redis.DialContext(ctx, s.network, s.address, redis.DialUsername(s.user), redis.DialPassword(s.password),
-		redis.DialContextFunc(func(context.Context, string, string) (net.Conn, error) { return raw, nil }))
+	return redis.DialContext(ctx, s.network, s.address, redis.DialUsername(s.user), redis.DialPassword(s.password), redis.DialContextFunc(local.Dial))
 }
 
 // A visit is the sole use of one connection, and so of one run of the server. It begins with a look at that.
@@ -106,14 +94,14 @@ func (s *server) visit(ctx context.Context, do func(*visit) error) (err error) {
 
 // visitLoaded waits until the mark can be read.
 func (s *server) visitLoaded(ctx context.Context, do func(*visit) error) error {
-	for {
+	for began := time.Now(); ; {
 		err := s.visit(ctx, func(v *visit) error {
 			if v.unread != nil {
 				return v.unread
 			}
 			return do(v)
 		})
-		if !isRefusal(err, "LOADING") || pause(ctx, 10*retryEvery) != nil {
+		if !isRefusal(err, "LOADING") || local.Pause(ctx, began) != nil {
 			return err
 		}
 	}
@@ -194,51 +182,12 @@ func isRefusal(err error, prefix string) bool {
 	return refused && strings.HasPrefix(string(refusal), prefix)
 }
 
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
-}
-
-// An instance is a process of the server. It is known by its start too, since ids are used again.
-type instance struct {
-	pid   int
-	began uint64
-}
-
-func statOf(pid int) (procfs.ProcStat, error) {
-	p, err := procfs.NewProc(pid)
-	if err != nil {
-		return procfs.ProcStat{}, err
-	}
-	return p.Stat()
-}
-
-func (p *instance) runs() bool {
-	if p == nil {
-		return false
-	}
-	stat, err := statOf(p.pid)
-	return err == nil && stat.Starttime == p.began && stat.State != "Z"
-}
-
-// Processes asks the server only once for each run, so one that hangs can still be killed.
-func (s *server) Processes(ctx context.Context) (pids []int, err error) {
-	if p := s.process.Load(); p.runs() {
-		return []int{p.pid}, nil
-	}
-	err = s.visit(ctx, func(v *visit) error {
-		pid, _ := redis.Int([]byte(v.info["process_id"]), nil) // No process has the id zero.
-		stat, _ := statOf(pid)
-		if !strings.Contains(stat.Comm, "redis") && !strings.Contains(stat.Comm, "valkey") {
-			return fmt.Errorf("%w: it says that it is process %d, and we see no Redis there; if it is in a container, run tenure hold "+
-				"in the same namespace of processes", database.ErrUnsuitable, pid)
-		}
-		s.process.Store(&instance{pid, stat.Starttime})
-		pids = []int{pid}
-		return nil
-	})
-	return pids, err
+func (s *server) Processes(ctx context.Context) ([]int, error) {
+	return s.process.Find(func() (pid int, err error) {
+		err = s.visit(ctx, func(v *visit) (err error) {
+			pid, err = strconv.Atoi(v.info["process_id"])
+			return err
+		})
+		return pid, err
+	}, "redis", "valkey")
 }

@@ -1,0 +1,95 @@
+// Package local has what drivers share that reach a server of one process by a socket, on their own machine.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"tenure/internal/database"
+)
+
+// Dial refuses a server on another machine, whose process id would name a stranger here.
+func Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	if far, isTCP := conn.RemoteAddr().(*net.TCPAddr); isTCP && !far.IP.IsLoopback() && !far.IP.Equal(conn.LocalAddr().(*net.TCPAddr).IP) {
+		conn.Close()
+		return nil, fmt.Errorf("%w: %s is on another machine, where it could not be killed", database.ErrUnsuitable, address)
+	}
+	return conn, nil
+}
+
+// A Process is the one that the server was last seen to be. Its start is kept too, since ids are used again.
+type Process struct {
+	seen atomic.Pointer[procfs.ProcStat]
+}
+
+func stat(pid int) (stat procfs.ProcStat) {
+	if p, err := procfs.NewProc(pid); err == nil {
+		stat, _ = p.Stat() // It is zero for one that has ended.
+	}
+	return stat
+}
+
+func (p *Process) running() []int {
+	if seen := p.seen.Load(); seen != nil {
+		if now := stat(seen.PID); now.Starttime == seen.Starttime && now.State != "Z" {
+			return []int{seen.PID}
+		}
+	}
+	return nil
+}
+
+// Find asks the server for its id only once in each run, so one that hangs can still be killed. Its name must have one of some words.
+func (p *Process) Find(ask func() (int, error), words ...string) ([]int, error) {
+	if pids := p.running(); pids != nil {
+		return pids, nil
+	}
+	pid, err := ask()
+	if err != nil {
+		return nil, err
+	}
+	found := stat(pid)
+	if found.PID == 0 {
+		return nil, fmt.Errorf("it is process %d, which has ended or is in a container; tenure hold must see the same processes", pid)
+	}
+	if !slices.ContainsFunc(words, func(word string) bool { return strings.Contains(found.Comm, word) }) {
+		return nil, fmt.Errorf("%w: it says that it is process %d, and here that is %s; if it is in a container, "+
+			"run tenure hold in the same namespace of processes", database.ErrUnsuitable, pid, found.Comm)
+	}
+	p.seen.Store(&found)
+	return []int{pid}, nil
+}
+
+// Demote tries until a demotion works, or the server is seen not to run. One that is starting or ending soon answers, or need not.
+func (p *Process) Demote(ctx context.Context, try func() error) error {
+	for began := time.Now(); ; {
+		err := try()
+		if (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)) && p.running() == nil {
+			return nil
+		}
+		if err == nil || errors.Is(err, database.ErrUnsuitable) || Pause(ctx, began) != nil {
+			return err
+		}
+	}
+}
+
+// Pause comes between two tries of something. It adds about a fifth to the time that has passed since the first, and at most a second.
+func Pause(ctx context.Context, began time.Time) error {
+	select {
+	case <-time.After(min(5*time.Millisecond+time.Since(began)/5, time.Second)):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}

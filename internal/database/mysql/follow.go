@@ -1,0 +1,104 @@
+package mysql
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"tenure/internal/database"
+	"tenure/internal/database/local"
+)
+
+func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
+	return d.visit(ctx, func(v *visit) error {
+		host, port := holder.HostPort(v.row("SELECT @@port AS port")["port"])
+		status := v.row("SHOW SLAVE STATUS")
+		if d.followed.Load() == holder.Token && status["Master_Host"] == host && status["Master_Port"] == port && v.receives(status) {
+			return nil
+		}
+		if err := cmp.Or(v.err, d.awaitPromotion(ctx, net.JoinHostPort(host, port), holder.Token)); err != nil {
+			return err
+		}
+		if err := d.pointAt(v, host, port); err != nil {
+			return err
+		}
+		d.followed.Store(holder.Token)
+		return v.awaitReceiving()
+	})
+}
+
+// awaitPromotion asks the holder's database. A standby that connected sooner would never answer for its commits.
+func (d *driver) awaitPromotion(ctx context.Context, address string, token uint64) error {
+	config := d.config.Clone()
+	config.Net, config.Addr, config.DialFunc = "tcp", address, nil
+	holder, err := connect(config)
+	if err != nil {
+		return err
+	}
+	defer holder.Close()
+	for began := time.Now(); ; {
+		var promoted bool
+		err := holder.QueryRowContext(ctx, "SELECT token = ? AND NOT @@read_only FROM tenure.epoch", token).Scan(&promoted)
+		if err != nil && !isError(err, errNoSuchTable) && !errors.Is(err, sql.ErrNoRows) {
+			return fmt.Errorf("ask the holder, which must have the same user and password: %w", err)
+		}
+		if promoted {
+			return nil
+		}
+		if err := local.Pause(ctx, began); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *driver) pointAt(v *visit, host, port string) error {
+	number, err := strconv.ParseUint(port, 10, 16)
+	if err != nil {
+		return fmt.Errorf("the holder's port: %w", err)
+	}
+	// What has been received may be the second copy of a confirmed write, and a change of master throws it away.
+	v.do("STOP SLAVE IO_THREAD")
+	_ = v.apply() // An applier that has stopped gets another try, with the holder's log.
+	v.do("STOP SLAVE")
+	// The applier would otherwise wait for standbys of its own.
+	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0, GLOBAL rpl_semi_sync_slave_enabled = 1, GLOBAL rpl_semi_sync_slave_kill_conn_timeout = 1")
+	v.takeNewID()
+	if v.do("SET GLOBAL gtid_slave_pos = ?", v.gtids().String()); v.err != nil {
+		return v.err
+	}
+	v.do("CHANGE MASTER TO master_host = ?, master_port = ?, master_user = ?, master_password = ?, master_use_gtid = slave_pos, "+
+		"master_connect_retry = 1", host, number, d.config.User, d.config.Passwd)
+	if refusal := refusalOf(v.err); refusal != nil { // Its text may quote the password.
+		return fmt.Errorf("CHANGE MASTER has failed with the error %d, as it does if the password is over 96 bytes", refusal.Number)
+	}
+	v.do("START SLAVE")
+	return v.err
+}
+
+// receives asks for the holder's log file too, since a standby counts as connected before the holder has accepted its position.
+func (v *visit) receives(status map[string]string) bool {
+	return status["Slave_IO_Running"] == "Yes" && status["Slave_SQL_Running"] == "Yes" && status["Master_Log_File"] != "" &&
+		v.status("Rpl_semi_sync_slave_status") == "ON"
+}
+
+func (v *visit) awaitReceiving() error {
+	for began := time.Now(); ; {
+		status := v.row("SHOW SLAVE STATUS")
+		switch {
+		case v.receives(status) || v.err != nil:
+			return v.err
+		case status["Last_IO_Errno"] == strconv.Itoa(errNotInLog): // It has writes that the holder lacks, or needs some that are purged.
+			return fmt.Errorf("%w: %s", database.ErrNeedsRebuild, status["Last_IO_Error"])
+		case status["Last_IO_Errno"] != "0" || status["Last_SQL_Errno"] != "0":
+			return fmt.Errorf("replication has failed: %s", cmp.Or(status["Last_IO_Error"], status["Last_SQL_Error"]))
+		}
+		if err := local.Pause(v.ctx, began); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,255 @@
+// Package mysql is the driver for MariaDB, with GTIDs and semi-synchronous replication. It refuses Oracle's MySQL, which has other GTIDs
+// and other statements. journal/mariadb.md has the options that were not chosen.
+//
+// Four rules keep every confirmed write:
+//
+//   - A server starts read-only, and only a promotion changes that. It first stores the token in the table tenure.epoch.
+//   - Under a quorum, a primary waits for a standby before it commits, and never gives up. A demotion leaves that so: a commit that no
+//     standby answers makes the demotion late, the server is killed, and its recovery rolls the commit back.
+//   - A standby is read for a vacancy only once it has stopped receiving, and has applied all that it has.
+//   - A server takes a new server_id whenever it is promoted or follows. No two transactions then have one GTID, even after a rollback,
+//     and a server on an old disk does not skip what it once wrote itself.
+package mysql
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/database"
+	"tenure/internal/database/local"
+)
+
+type driver struct {
+	*server
+	// followed is the token of the holder that the standby was last pointed at.
+	followed atomic.Uint64
+}
+
+// Open makes no connection.
+func Open(c database.Config) (database.Database, error) {
+	s, err := newServer(c.URL)
+	if err != nil {
+		return nil, err
+	}
+	return &driver{server: s}, nil
+}
+
+// startedWritable is put in init_slave by a demotion that finds the server writable since its start. That does nothing, lasts until the
+// server restarts, and is seen by the next `tenure hold` too.
+const startedWritable = "DO 'it was started without read_only'"
+
+func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
+	return d.visit(ctx, func(v *visit) error { return v.verify(quorum) })
+}
+
+func (v *visit) verify(quorum client.Quorum) error {
+	if version := v.row("SELECT @@version")["@@version"]; v.err == nil && !strings.Contains(version, "MariaDB") {
+		return fmt.Errorf("%w: it is MySQL %s, and the driver is only for MariaDB; use hooks", database.ErrUnsuitable, version)
+	}
+	set := v.row(`SELECT @@log_bin AND @@log_slave_updates AND @@gtid_strict_mode AS logs, @@init_slave AS init_slave,
+		@@sync_binlog = 1 AND @@sync_relay_log = 1 AS syncs, @@innodb_flush_log_at_trx_commit AS flush`)
+	rollsBack := v.status("Rpl_status") != "AUTH_MASTER"
+	var change string
+	switch {
+	case v.err != nil:
+		return v.err
+	case set["init_slave"] == startedWritable:
+		change = "set `read_only` in its configuration and restart it, or it takes writes whenever it starts"
+	case set["logs"] != "1":
+		change = "set `log_bin`, `log_slave_updates` and `gtid_strict_mode`, or its replicas cannot be compared"
+	case quorum.Copies > 2:
+		change = "give the shard copies=2, since MariaDB waits for only one standby"
+	case quorum.Copies == 0:
+	case set["syncs"] != "1":
+		change = "set `sync_binlog = 1` and `sync_relay_log = 1`, or a loss of power loses confirmed writes"
+	case set["flush"] != "3" && (rollsBack || set["flush"] != "1"):
+		change = "set `innodb_flush_log_at_trx_commit = 3`, or a crash can roll confirmed writes back"
+	}
+	if change != "" {
+		return fmt.Errorf("%w: %s", database.ErrUnsuitable, change)
+	}
+	return nil
+}
+
+func (d *driver) Processes(ctx context.Context) ([]int, error) {
+	return d.process.Find(func() (pid int, err error) {
+		err = d.visit(ctx, func(v *visit) error {
+			text, err := os.ReadFile(v.row("SELECT @@pid_file AS path")["path"])
+			if err == nil {
+				pid, err = strconv.Atoi(strings.TrimSpace(string(text)))
+			}
+			return cmp.Or(v.err, err)
+		})
+		return pid, err
+	}, "mariadbd", "mysqld")
+}
+
+func (d *driver) Position(ctx context.Context, vacant bool) (position client.Position, err error) {
+	err = d.visit(ctx, func(v *visit) error {
+		if v.isWritable() {
+			position = v.confirmedPosition()
+			return nil
+		}
+		if vacant {
+			v.do("STOP SLAVE IO_THREAD")
+		}
+		if err := v.apply(); err != nil {
+			return err
+		}
+		position = v.position()
+		return nil
+	})
+	return position, err
+}
+
+func (v *visit) isWritable() bool { return v.is("NOT @@read_only") }
+
+// confirmedPosition is that of a write of our own. The binary log's end will not do, since a crash may roll that back, and then no
+// replica would reach it.
+func (v *visit) confirmedPosition() client.Position {
+	others := v.gtids()
+	v.do("UPDATE tenure.epoch SET readings = readings + 1")
+	return client.Position{Epoch: v.epoch(), Offset: others.with(v.row("SELECT @@last_gtid AS gtid")["gtid"]).sum()}
+}
+
+// position reads the epoch first, so that it is never higher than the truth.
+func (v *visit) position() client.Position {
+	return client.Position{Epoch: v.epoch(), Offset: v.gtids().sum()}
+}
+
+func (v *visit) epoch() uint64 {
+	token, _ := strconv.ParseUint(v.row("SELECT token FROM tenure.epoch")["token"], 10, 64) // It is zero if there is none.
+	if isError(v.err, errNoSuchTable) {
+		v.err = nil
+	}
+	return token
+}
+
+// apply returns once all that the standby has received is applied. A restart forgets the rest, and is reported as one.
+func (v *visit) apply() error {
+	received := v.row("SHOW SLAVE STATUS")["Gtid_IO_Pos"]
+	for began := time.Now(); v.err == nil; {
+		// The applier's state is read first, since it may stop just after its last transaction.
+		status := v.row("SHOW SLAVE STATUS")
+		if have := v.gtids(); have.sum() == have.with(received).sum() {
+			break
+		}
+		if status["Slave_SQL_Running"] != "Yes" {
+			return cmp.Or(v.err, fmt.Errorf("it has stopped applying what it has received: %s", status["Last_SQL_Error"]))
+		}
+		if err := local.Pause(v.ctx, began); err != nil {
+			return err
+		}
+	}
+	return v.err
+}
+
+func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
+	return d.visit(ctx, func(v *visit) error {
+		if err := v.verify(p.Quorum); err != nil {
+			return err
+		}
+		v.do("STOP SLAVE IO_THREAD")
+		if err := v.apply(); err != nil {
+			return err
+		}
+		present := v.position()
+		if err := cmp.Or(v.err, p.Admit(present)); err != nil {
+			return err
+		}
+		v.do("STOP SLAVE")
+		v.do("RESET SLAVE ALL")
+		if present.Epoch != p.Token { // Otherwise the lease has resumed, and the standbys are still connected.
+			v.storeToken(p.Token, present.Epoch == 0)
+		}
+		v.setQuorum(p.Quorum)
+		v.do("SET GLOBAL read_only = 0")
+		return nil
+	})
+}
+
+// storeToken waits for no standby. One that helps to confirm a later write has the token by then.
+func (v *visit) storeToken(token uint64, first bool) {
+	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0")
+	v.takeNewID()
+	if first {
+		v.do("CREATE DATABASE IF NOT EXISTS tenure")
+		v.do("CREATE TABLE IF NOT EXISTS tenure.epoch (id INT PRIMARY KEY, token BIGINT UNSIGNED, readings BIGINT UNSIGNED) ENGINE = InnoDB")
+	}
+	v.do("REPLACE INTO tenure.epoch VALUES (1, ?, 0)", token)
+}
+
+func (v *visit) takeNewID() {
+	v.do("SET GLOBAL server_id = ?", 1+rand.Uint32N(math.MaxUint32))
+	v.do("SET SESSION server_id = @@global.server_id")
+}
+
+// forever is thirty years, in milliseconds.
+const forever = 1_000_000_000_000
+
+// setQuorum keeps semi-synchronous replication on even with no quorum, since a standby answers only if that was on when it connected.
+func (v *visit) setQuorum(quorum client.Quorum) {
+	patience := 0
+	if quorum.Copies > 1 {
+		patience = forever
+	}
+	v.do(`SET GLOBAL rpl_semi_sync_master_timeout = ?, GLOBAL rpl_semi_sync_master_wait_point = AFTER_SYNC,
+		GLOBAL rpl_semi_sync_master_wait_no_slave = 1, GLOBAL rpl_semi_sync_master_enabled = 1`, patience)
+}
+
+func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
+	return d.visit(ctx, func(v *visit) error {
+		if err := v.verify(quorum); err != nil {
+			return err
+		}
+		// A primary that has given up on its standbys waits again only once one has answered its latest write.
+		v.setQuorum(quorum)
+		for began := time.Now(); quorum.Copies > 1 && v.status("Rpl_semi_sync_master_status") != "ON" && v.err == nil; {
+			v.confirmedPosition()
+			if err := local.Pause(ctx, began); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (d *driver) Check(ctx context.Context) error {
+	return d.visit(ctx, func(v *visit) error {
+		if !v.is("NOT @@read_only AND @@rpl_semi_sync_master_enabled") {
+			return cmp.Or(v.err, errNotLeading)
+		}
+		return nil
+	})
+}
+
+func (d *driver) Demote(ctx context.Context) error {
+	return d.process.Demote(ctx, func() error { return d.visit(ctx, (*visit).demote) })
+}
+
+func (v *visit) demote() error {
+	if !v.isWritable() {
+		return nil
+	}
+	if v.is("global_value_origin <> 'SQL' FROM information_schema.system_variables WHERE variable_name = 'READ_ONLY'") {
+		v.do("SET GLOBAL init_slave = ?", startedWritable)
+	}
+	// The change waits for statements that are running, so long ones are ended. One that waits for a standby would commit if it were.
+	for _, long := range v.rows(`SELECT id FROM information_schema.processlist WHERE command IN ('Query', 'Execute') AND time_ms > 100
+		AND id <> connection_id() AND state NOT LIKE '%semi-sync%' AND state <> 'Commit'`) {
+		if v.do("KILL QUERY " + long["id"]); isError(v.err, errNoSuchThread) {
+			v.err = nil
+		}
+	}
+	v.do("SET GLOBAL read_only = 1")
+	return nil
+}

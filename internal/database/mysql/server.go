@@ -1,0 +1,141 @@
+package mysql
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+
+	"github.com/go-sql-driver/mysql"
+
+	"tenure/internal/database"
+	"tenure/internal/database/local"
+)
+
+// These are the server's numbers for its errors.
+const errAccessDenied, errNoSuchThread, errNoSuchTable, errNeedsPrivilege, errNotInLog = 1045, 1094, 1146, 1227, 1236
+
+var errNotLeading = errors.New("it has become read-only, or semi-synchronous replication has been turned off")
+
+// A server is a MariaDB on this machine.
+type server struct {
+	config  *mysql.Config
+	pool    *sql.DB
+	process local.Process
+}
+
+func newServer(u *url.URL) (s *server, err error) {
+	c := mysql.NewConfig()
+	c.Net, c.Addr, c.DialFunc = "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "3306")), local.Dial
+	c.User = u.User.Username()
+	c.Passwd, _ = u.User.Password()
+	// Some statements cannot be prepared. Our writes must commit, and may wait, whatever the server's defaults are.
+	c.InterpolateParams, c.Params, c.Logger = true, map[string]string{"autocommit": "1", "max_statement_time": "0"}, &mysql.NopLogger{}
+	switch {
+	case u.RawQuery != "":
+		return nil, errors.New("a mysql:// URL takes no setting but password-file")
+	case c.User == "" || u.Host == "" && u.Path == "":
+		return nil, errors.New("the URL must be mysql://USER@HOST:PORT, or mysql://USER@/PATH for a socket")
+	case u.Host == "":
+		c.Net, c.Addr = "unix", u.Path
+	}
+	s = &server{config: c}
+	s.pool, err = connect(c)
+	return s, err
+}
+
+func connect(c *mysql.Config) (*sql.DB, error) {
+	connector, err := mysql.NewConnector(c)
+	if err != nil {
+		return nil, err
+	}
+	return sql.OpenDB(connector), nil
+}
+
+func (s *server) Close() { s.pool.Close() }
+
+// A visit is the sole use of one connection, and so of one run of the server. Once a statement has failed, no other is sent.
+type visit struct {
+	ctx  context.Context
+	conn *sql.Conn
+	err  error
+}
+
+// visit returns the error of do, or else that of its first statement to fail.
+func (s *server) visit(ctx context.Context, do func(*visit) error) error {
+	conn, err := s.pool.Conn(ctx)
+	if err == nil {
+		defer conn.Close()
+		v := &visit{ctx: ctx, conn: conn}
+		if err = do(v); err == nil {
+			err = v.err
+		}
+	}
+	if isError(err, errAccessDenied) || isError(err, errNeedsPrivilege) {
+		return fmt.Errorf("%w: check the URL's user and password, and grant it all privileges: %w", database.ErrUnsuitable, err)
+	}
+	return err
+}
+
+func (v *visit) do(statement string, args ...any) {
+	if v.err == nil {
+		_, v.err = v.conn.ExecContext(v.ctx, statement, args...)
+	}
+}
+
+// rows gives each value as text, by its column's name. NULL is empty.
+func (v *visit) rows(query string, args ...any) (all []map[string]string) {
+	if v.err != nil {
+		return nil
+	}
+	var rows *sql.Rows
+	if rows, v.err = v.conn.QueryContext(v.ctx, query, args...); v.err != nil {
+		return nil
+	}
+	defer rows.Close()
+	names, _ := rows.Columns() // It fails only once they are closed, which Err reports.
+	for v.err == nil && rows.Next() {
+		values, row := make([]any, len(names)), map[string]string{}
+		for i := range values {
+			values[i] = new(sql.NullString)
+		}
+		v.err = rows.Scan(values...)
+		for i, name := range names {
+			row[name] = values[i].(*sql.NullString).String
+		}
+		all = append(all, row)
+	}
+	v.err = cmp.Or(v.err, rows.Err())
+	return all
+}
+
+// row returns the first, or nil.
+func (v *visit) row(query string, args ...any) map[string]string {
+	if all := v.rows(query, args...); len(all) > 0 {
+		return all[0]
+	}
+	return nil
+}
+
+// is reports whether an expression is true.
+func (v *visit) is(expression string) bool {
+	for _, value := range v.row("SELECT " + expression) {
+		return value == "1"
+	}
+	return false
+}
+
+func (v *visit) status(name string) string { return v.row("SHOW GLOBAL STATUS LIKE ?", name)["Value"] }
+
+func refusalOf(err error) *mysql.MySQLError {
+	refusal, _ := errors.AsType[*mysql.MySQLError](err)
+	return refusal
+}
+
+func isError(err error, number uint16) bool {
+	refusal := refusalOf(err)
+	return refusal != nil && refusal.Number == number
+}

@@ -19,6 +19,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/database"
+	"tenure/verify/known"
 	"tenure/verify/lab/process"
 	"tenure/verify/rig"
 )
@@ -201,6 +202,21 @@ func TestAPrimaryThatCrashedWithItsConfirmingStandbyIsAheadOfTheThird(t *testing
 	a.restart()
 	ahead(t, a, b)
 	ahead(t, a, c)
+}
+
+// With the primary's disk lost, these two are all that a quorum has to go by.
+func TestAStandbyThatCrashedIsStillAheadOfOneThatLacksItsWrite(t *testing.T) {
+	a, b, c := trio(t)
+	bug := known.Bug(t, "crashed-standby-understates")
+	c.position(true)
+	a.write("second", 1)
+	a.kill()
+	if b.restart(); !b.has("second") {
+		t.Fatal("it has lost the write")
+	}
+	if p, behind := b.position(true), c.position(true); p.Offset <= behind.Offset {
+		bug.Errorf("it is at %v, and the one that lacks the write at %v", p, behind)
+	}
 }
 
 func TestAPrimaryThatIsNotDurableIsBehindARunningStandbyAfterARestart(t *testing.T) {

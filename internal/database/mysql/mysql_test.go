@@ -1,0 +1,323 @@
+//go:build linux
+
+package mysql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/database"
+	"tenure/verify/lab/process"
+	"tenure/verify/rig"
+)
+
+const password = `se'cr"et\`
+
+var twoOfThree = client.Quorum{Members: []string{"a", "b", "c"}, Copies: 2}
+
+// A replica is a real server with its driver.
+type replica struct {
+	*driver
+	t         *testing.T
+	host, dir string
+	process   *process.Process
+}
+
+func flags(dir string) []string {
+	return []string{"--no-defaults", "--user=root", "--datadir=" + dir, "--tmpdir=" + dir, "--skip-name-resolve",
+		"--innodb-log-file-size=8M", "--innodb-buffer-pool-size=16M"}
+}
+
+// TestMariaDB has the stories below, so that they share one installation.
+func TestMariaDB(t *testing.T) {
+	if _, err := exec.LookPath("mariadbd"); err != nil {
+		t.Skip("mariadb-server is not installed")
+	}
+	empty := t.TempDir()
+	users := exec.Command("mariadbd", append(flags(empty), "--bootstrap")...)
+	users.Stdin = strings.NewReader(fmt.Sprintf("FLUSH PRIVILEGES;\nCREATE USER tenure IDENTIFIED BY %q;\nGRANT ALL ON *.* TO tenure;\n"+
+		"CREATE DATABASE app;\nCREATE TABLE app.written (n INT PRIMARY KEY);\n", password))
+	if err := errors.Join(rig.Run(exec.Command("mariadb-install-db", append(flags(empty), "--skip-test-db")...)), rig.Run(users)); err != nil {
+		t.Fatal(err)
+	}
+	for name, story := range map[string]func(a, b, c *replica){
+		"a standby counts what it has received":           standbyCountsWhatItHasReceived,
+		"a commit that nobody answers is rolled back":     unansweredCommitIsRolledBack,
+		"a primary that crashes keeps what it confirmed":  crashKeepsWhatWasConfirmed,
+		"a fork needs a rebuild":                          forkNeedsARebuild,
+		"an old disk is refused, and then catches up":     oldDiskCatchesUp,
+		"a lease resumes, and a quorum comes and goes":    leaseResumesAndQuorumChanges,
+		"an unsuitable server is refused with the cure":   unsuitableServerIsRefused,
+		"a long statement does not keep off the demotion": longStatementIsEnded,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, c := newReplica(t, empty), newReplica(t, empty), newReplica(t, empty)
+			a.lead(5, b, c)
+			a.write(1)
+			b.awaitRows(1)
+			c.awaitRows(1)
+			story(a, b, c)
+		})
+	}
+}
+
+func newReplica(t *testing.T, from string) *replica {
+	r := &replica{t: t, host: rig.Subnet() + "1", dir: t.TempDir()}
+	r.driver = r.open(password)
+	r.must(os.CopyFS(r.dir, os.DirFS(from)))
+	t.Cleanup(func() {
+		r.kill()
+		if log, _ := os.ReadFile(r.dir + "/log.err"); t.Failed() {
+			t.Logf("%s logged:\n%s", r.host, log)
+		}
+	})
+	r.start()
+	return r
+}
+
+func (r *replica) open(password string) *driver {
+	db, err := Open(database.Config{URL: &url.URL{Scheme: "mysql", Host: r.address(), User: url.UserPassword("tenure", password)}})
+	r.must(err)
+	r.t.Cleanup(db.Close)
+	return db.(*driver)
+}
+
+func (r *replica) address() string { return r.host + ":13306" }
+
+func (r *replica) must(err error) {
+	if r.t.Helper(); err != nil {
+		r.t.Fatalf("%s: %v", r.host, err)
+	}
+}
+
+func (r *replica) within(patience time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+	r.t.Cleanup(cancel)
+	return ctx
+}
+
+func (r *replica) ctx() context.Context { return r.within(time.Minute) }
+
+// await returns once an expression is true.
+func (r *replica) await(expression string) {
+	r.t.Helper()
+	ctx := r.ctx()
+	for happened := false; !happened; time.Sleep(10 * time.Millisecond) {
+		if err := r.pool.QueryRowContext(ctx, "SELECT "+expression).Scan(&happened); ctx.Err() != nil {
+			r.t.Fatalf("%s: gave up waiting for %s: %v", r.host, expression, err)
+		}
+	}
+}
+
+func (r *replica) awaitRows(n int) {
+	r.t.Helper()
+	r.await(fmt.Sprintf("count(*) = %d FROM app.written", n))
+}
+
+func (r *replica) awaitStatement(state string) {
+	r.t.Helper()
+	r.await("count(*) > 0 FROM information_schema.processlist WHERE time_ms > 200 AND state LIKE '" + state + "'")
+}
+
+func (r *replica) start(more ...string) {
+	var err error
+	r.process, err = rig.Start(exec.Command("mariadbd", append(append(flags(r.dir), strings.Fields("--bind-address="+r.host+
+		" --port=13306 --socket=socket --log-error=log --read-only --log-bin=bin --relay-log=relay --log-slave-updates --gtid-strict-mode"+
+		" --init-rpl-role=SLAVE --sync-binlog=1 --sync-relay-log=1 --innodb-flush-log-at-trx-commit=3")...), more...)...), nil, nil)
+	r.must(err)
+	r.await("1")
+}
+
+func (r *replica) kill() {
+	r.process.Signal(syscall.SIGKILL)
+	r.process.Wait()
+}
+
+func (r *replica) exec(statement string, args ...any) error {
+	_, err := r.pool.ExecContext(r.t.Context(), statement, args...)
+	return err
+}
+
+func (r *replica) write(n int) {
+	r.t.Helper()
+	_, err := r.pool.ExecContext(r.ctx(), "INSERT INTO app.written VALUES (?)", n)
+	r.must(err)
+}
+
+func (r *replica) position(vacant bool) client.Position {
+	r.t.Helper()
+	position, err := r.Position(r.ctx(), vacant)
+	r.must(err)
+	return position
+}
+
+func (r *replica) promote(token uint64, offered client.Position) error {
+	return r.Promote(r.ctx(), database.Promotion{Token: token, Offered: offered, Quorum: twoOfThree, Held: func() error { return nil }})
+}
+
+func (r *replica) follow(holder *replica, token uint64) error {
+	return r.Follow(r.ctx(), database.Holder{Route: client.Route{Address: holder.address(), Token: token}})
+}
+
+// lead tells the standbys to follow before the promotion, as `tenure hold` may.
+func (r *replica) lead(token uint64, standbys ...*replica) {
+	r.t.Helper()
+	followed := make(chan error, len(standbys))
+	for _, standby := range standbys {
+		go func() { followed <- standby.follow(r, token) }()
+	}
+	r.must(r.promote(token, r.position(true)))
+	for range standbys {
+		r.must(<-followed)
+	}
+}
+
+func standbyCountsWhatItHasReceived(a, b, c *replica) {
+	c.position(true) // It stops receiving.
+	lock, err := b.pool.Conn(b.ctx())
+	b.must(err)
+	_, err = lock.ExecContext(b.ctx(), "LOCK TABLE app.written READ")
+	b.must(err)
+	a.write(2)
+	known := a.position(false)
+	a.kill()
+	if p, err := b.Position(b.within(200*time.Millisecond), true); err == nil {
+		b.t.Fatalf("it gave %v before it had applied what it had", p)
+	}
+	_, err = lock.ExecContext(b.ctx(), "UNLOCK TABLES")
+	b.must(errors.Join(err, lock.Close()))
+	if p, behind := b.position(true), c.position(true); p != known || behind.Offset >= p.Offset || p.Epoch != 5 {
+		b.t.Fatalf("the standbys are at %v and %v, and the primary was at %v", p, behind, known)
+	}
+	b.lead(6, c)
+	b.write(3)
+	c.awaitRows(3)
+}
+
+func unansweredCommitIsRolledBack(a, b, c *replica) {
+	b.position(true)
+	c.position(true)
+	confirmed := make(chan error)
+	go func() { confirmed <- a.exec("INSERT INTO app.written VALUES (2)") }()
+	a.awaitStatement("%semi-sync%")
+	if p, err := a.Position(a.within(200*time.Millisecond), false); err == nil {
+		a.t.Errorf("it gave %v, which no standby has", p)
+	}
+	if a.Demote(a.within(500*time.Millisecond)) == nil {
+		a.t.Error("it was demoted with a commit under way")
+	}
+	if a.kill(); <-confirmed == nil {
+		a.t.Fatal("the commit was confirmed")
+	}
+	a.must(a.Demote(a.ctx()))
+	a.start()
+	b.lead(6, a)
+	b.write(3)
+	a.await("sum(n) = 4 FROM app.written")
+}
+
+func crashKeepsWhatWasConfirmed(a, b, c *replica) {
+	c.position(true)
+	a.write(2)
+	b.kill()
+	a.kill()
+	a.start()
+	a.awaitRows(2)
+	if p, behind := a.position(true), c.position(true); p.Offset <= behind.Offset || a.Check(a.ctx()) == nil {
+		a.t.Fatalf("it is at %v and the third at %v, and its check gives %v", p, behind, a.Check(a.ctx()))
+	}
+}
+
+func forkNeedsARebuild(a, b, c *replica) {
+	b.position(true)
+	a.write(2)
+	c.awaitRows(2)
+	a.kill()
+	b.lead(6)
+	b.must(b.SetQuorum(b.ctx(), client.Quorum{}))
+	b.write(3)
+	b.write(4)
+	if err := c.follow(b, 6); !errors.Is(err, database.ErrNeedsRebuild) {
+		c.t.Fatalf("following gave %v", err)
+	}
+}
+
+func oldDiskCatchesUp(a, b, _ *replica) {
+	old := a.t.TempDir()
+	a.must(os.Remove(a.dir + "/socket"))
+	a.process.Signal(syscall.SIGSTOP)
+	a.process.AwaitStopped(time.Minute)
+	a.must(os.CopyFS(old, os.DirFS(a.dir)))
+	a.process.Signal(syscall.SIGCONT)
+	a.write(2)
+	b.awaitRows(2)
+	offered := a.position(false)
+	a.kill()
+	a.dir = old
+	a.start()
+	if err := a.promote(6, offered); !errors.Is(err, database.ErrBehind) {
+		a.t.Fatalf("its promotion at the position that it had before gave %v", err)
+	}
+	b.lead(7, a)
+	b.write(3)
+	a.awaitRows(3)
+}
+
+func leaseResumesAndQuorumChanges(a, b, c *replica) {
+	a.must(a.Demote(a.ctx()))
+	a.lead(5)
+	a.write(2)
+	b.position(true)
+	c.position(true)
+	a.must(a.SetQuorum(a.ctx(), client.Quorum{}))
+	a.write(3)
+	if a.SetQuorum(a.within(200*time.Millisecond), twoOfThree) == nil {
+		a.t.Fatal("it has a quorum, and no standby")
+	}
+	b.must(b.follow(a, 5))
+	a.must(a.SetQuorum(a.ctx(), twoOfThree))
+	b.position(true)
+	go a.exec("INSERT INTO app.written VALUES (4)")
+	a.awaitStatement("%semi-sync%")
+}
+
+func unsuitableServerIsRefused(a, b, _ *replica) {
+	refused := func(err error, cure string) {
+		a.t.Helper()
+		if !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), cure) || strings.Contains(err.Error(), "hunter2") {
+			a.t.Errorf("in place of %q it gave %v", cure, err)
+		}
+	}
+	a.must(a.Verify(a.ctx(), twoOfThree))
+	refused(a.open("hunter2").Verify(a.ctx(), twoOfThree), "password")
+	refused(a.SetQuorum(a.ctx(), client.Quorum{Members: twoOfThree.Members, Copies: 3}), "copies=2")
+	for _, c := range []struct{ name, good string }{{"innodb_flush_log_at_trx_commit", "3"}, {"sync_binlog", "1"}, {"gtid_strict_mode", "1"}} {
+		a.must(a.exec("SET GLOBAL " + c.name + " = 0"))
+		refused(a.Verify(a.ctx(), twoOfThree), c.name)
+		a.must(a.exec("SET GLOBAL " + c.name + " = " + c.good))
+	}
+	b.kill()
+	b.start("--read-only=0")
+	b.must(b.Demote(b.ctx()))
+	refused(b.open(password).Verify(b.ctx(), client.Quorum{}), "read_only")
+}
+
+func longStatementIsEnded(a, _, _ *replica) {
+	go a.exec("INSERT INTO app.written SELECT 2 + sleep(3600)")
+	a.awaitStatement("User sleep")
+	if pids, err := a.Processes(a.ctx()); len(pids) != 1 || pids[0] != a.process.Pid() {
+		a.t.Errorf("its processes are %v: %v", pids, err)
+	}
+	a.must(a.Demote(a.ctx()))
+	a.await("@@read_only")
+}

@@ -57,6 +57,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
 | [postgres](postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | replaced by postgres-driver | restarts and clones, `ad15999` |
 | [postgres-driver](postgres-driver.md) | PostgreSQL always starts as a standby, confirms nothing before the quorum has the token, and signs its timelines | stands | `examples/postgres`, `1a45d445` |
+| [redis](redis.md) | marks in a function library order Redis's replicas after a restart, and standbys log in by the token | stands |  |
+| [mariadb](mariadb.md) | MariaDB rolls back what no standby confirmed, and a commit that waits is ended by killing the server | stands |  |
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
 | [one-hold-for-a-machine](one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands |  |
 | [strays](strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
@@ -746,6 +748,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | fixed |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
 | [restart-in-a-promotion](bug-restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | open |
+| [crashed-standby-understates](bug-crashed-standby-understates.md) | a Redis or MariaDB standby that has crashed offers less than it has | open |
 | [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | fixed |
 | [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md) | after an election, a failed promotion's token passes for a reign | open |
 | [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | fixed with epochs |

@@ -52,9 +52,6 @@ func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
 }
 
 func (v *visit) verify(quorum client.Quorum) error {
-	if version := v.row("SELECT @@version")["@@version"]; v.err == nil && !strings.Contains(version, "MariaDB") {
-		return fmt.Errorf("%w: it is MySQL %s, and the driver is only for MariaDB; use hooks", database.ErrUnsuitable, version)
-	}
 	set := v.row(`SELECT @@log_bin AND @@log_slave_updates AND @@gtid_strict_mode AS logs, @@init_slave AS init_slave,
 		@@sync_binlog = 1 AND @@sync_relay_log = 1 AS syncs, @@innodb_flush_log_at_trx_commit AS flush`)
 	rollsBack := v.status("Rpl_status") != "AUTH_MASTER"

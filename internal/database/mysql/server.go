@@ -16,7 +16,7 @@ import (
 )
 
 // These are the server's numbers for its errors.
-const errAccessDenied, errNoSuchThread, errNoSuchTable, errNeedsPrivilege, errNotInLog = 1045, 1094, 1146, 1227, 1236
+const errAccessDenied, errNoSuchThread, errNoSuchTable, errNoSuchVariable, errNeedsPrivilege, errNotInLog = 1045, 1094, 1146, 1193, 1227, 1236
 
 var errNotLeading = errors.New("it has become read-only, or semi-synchronous replication has been turned off")
 
@@ -74,7 +74,10 @@ func (s *server) visit(ctx context.Context, do func(*visit) error) error {
 			err = v.err
 		}
 	}
-	if isError(err, errAccessDenied) || isError(err, errNeedsPrivilege) {
+	switch {
+	case isError(err, errNoSuchVariable):
+		return fmt.Errorf("%w: the driver is for MariaDB, and Oracle's MySQL needs hooks: %w", database.ErrUnsuitable, err)
+	case isError(err, errAccessDenied), isError(err, errNeedsPrivilege):
 		return fmt.Errorf("%w: check the URL's user and password, and grant it all privileges: %w", database.ErrUnsuitable, err)
 	}
 	return err

@@ -42,7 +42,9 @@ const (
 	markPattern = "#!lua name=" + library + "\n-- epoch %d tick %d offset %d last %t node %q run %s durable %t\n"
 )
 
-func (m mark) store() command {
+// store returns the command that does it.
+func (s *server) store(m mark) command {
+	s.stored = m
 	return command{"FUNCTION", "LOAD", "REPLACE", fmt.Sprintf(markPattern, m.Epoch, m.Tick, m.Offset, m.Last, m.Node, m.Run, m.Durable) +
 		"redis.register_function('tenure_mark', function() end)"} // A library must have a function.
 }

@@ -113,7 +113,7 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 		if p.Quorum.Copies > 0 {
 			v.config["min-replicas-to-write"] = strconv.Itoa(p.Quorum.Copies - 1)
 		}
-		if err := v.doUnhindered(command{"REPLICAOF", "NO", "ONE"}, v.nextMark(d.node, p.Token).store()); err != nil {
+		if err := v.doUnhindered(command{"REPLICAOF", "NO", "ONE"}, d.store(v.nextMark(d.node, p.Token))); err != nil {
 			return err
 		}
 		// No write can be confirmed until a standby can log in, and so not before the token is stored.
@@ -143,8 +143,8 @@ func (d *driver) Check(ctx context.Context) error {
 		case !v.isMaster():
 			return errors.New("it has become a replica")
 		case !v.leads():
-			return errors.New("it has restarted, or its function library `tenure` has been deleted")
-		case v.offset() == d.markedAt:
+			return errors.New("it has restarted as a master")
+		case v.offset() == d.markedAt && !v.erased:
 			return nil
 		}
 		return d.tick(v, v.nextMark(d.node, v.mark.Epoch))
@@ -153,9 +153,9 @@ func (d *driver) Check(ctx context.Context) error {
 
 // tick stores a mark on the primary. It leaves the settings alone unless they are in the way.
 func (d *driver) tick(v *visit, m mark) error {
-	info, err := redis.String(v.do(m.store(), command{"INFO", "replication"}))
+	info, err := redis.String(v.do(d.store(m), command{"INFO", "replication"}))
 	if isRefusal(err, "OOM") || isRefusal(err, "NOREPLICAS") {
-		err = v.doUnhindered(m.store())
+		err = v.doUnhindered(d.store(m))
 	} else if err == nil {
 		d.markedAt, _ = strconv.ParseUint(parseInfo(info)["master_repl_offset"], 10, 64) // Zero only costs another mark.
 	}
@@ -197,7 +197,7 @@ func (d *driver) demote(v *visit) error {
 	case v.leads(), v.unread == nil && v.mark.Tick == 0 && v.hasKeys(): // The second is a primary from before Tenure.
 		last := v.nextMark(d.node, v.mark.Epoch)
 		last.Last = true
-		commands = append([]command{last.store()}, commands...)
+		commands = append([]command{d.store(last)}, commands...)
 	case v.mark.Epoch > 0:
 		d.log.Warn("the database was a master without a promotion, and may have taken writes that will be lost; " +
 			"keep `replicaof 127.0.0.1 0` in its configuration file")

@@ -335,6 +335,15 @@ func TestTheEpochOutlastsFlushingAndEviction(t *testing.T) {
 	ahead(t, b, c)
 }
 
+func TestThePrimaryPutsItsMarkBackWhenFunctionsAreFlushed(t *testing.T) {
+	a, b, c := trio(t)
+	c.position(true)
+	a.run("FUNCTION", "FLUSH")
+	a.must(a.Check(a.ctx()))
+	a.write("second", 1)
+	ahead(t, b, c)
+}
+
 func TestAFullServerWithNoStandbyIsPromotedAndKeepsItsLimits(t *testing.T) {
 	t.Parallel()
 	a := newReplica(t, "a", "maxmemory 1")

@@ -23,6 +23,8 @@ type server struct {
 	// idle has the connection, which may be nil, while no visit has it.
 	idle    chan redis.Conn
 	process local.Process
+	// stored is the last mark that we have sent. It is used only within a visit.
+	stored mark
 }
 
 func newServer(u *url.URL) (*server, error) {
@@ -59,6 +61,8 @@ type visit struct {
 	mark         mark
 	// unread says why the mark is not known, as while the server loads its data.
 	unread error
+	// erased says that the server leads, and no longer has its mark, as after FUNCTION FLUSH.
+	erased bool
 }
 
 func (s *server) visit(ctx context.Context, do func(*visit) error) (err error) {
@@ -79,6 +83,9 @@ func (s *server) visit(ctx context.Context, do func(*visit) error) (err error) {
 		}
 	}
 	if err == nil {
+		if v.isMaster() && s.stored.Run == v.info["run_id"] && !s.stored.Last {
+			v.mark, v.erased = s.stored, v.mark != s.stored
+		}
 		err = v.until(ctx, func() error { return do(v) })
 	}
 	switch {

@@ -40,6 +40,25 @@ func (t *tenure) throughGate(dial dialFunc) dialFunc {
 	}
 }
 
+// dialsInTurn has a router's dials wait at the gate. One that hears nothing for a moment dials every server, which its own machine would not
+// notice. But thousands in one process would then keep each other from hearing, and dial again for ever.
+func (t *tenure) dialsInTurn(dial dialFunc) dialFunc {
+	if dial == nil {
+		return nil
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		deadline, _ := ctx.Deadline()
+		patience := time.Until(deadline)
+		if t.gate.pass(dialing); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		// In a long queue each would otherwise have its turn just in time to fail.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		return dial(ctx, address)
+	}
+}
+
 // A gate lets one process's costly work through a piece at a time, and after each turn goes behind all that is ready to run. A fleet that restarts has seconds of
 // handshakes and notices to deal with, and Go has no priorities: were they all runnable at once, each heartbeat would queue behind them.
 //
@@ -62,6 +81,7 @@ type urgency int
 const (
 	reading urgency = iota
 	standing
+	dialing
 	starting
 	redialing
 	urgencies

@@ -9,11 +9,12 @@ import (
 )
 
 func (t *tenure) Follow(ctx context.Context, view system.View) error {
+	t.gate.pass(starting)
 	security, err := t.clientTLS(certs.Reader, name(routerPrefix, view.Number()))
 	if err != nil {
 		return err
 	}
-	conn, err := client.Dial(client.Cluster{Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: t.dialer(view.Address())})
+	conn, err := client.Dial(client.Cluster{Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: t.dialsInTurn(t.dialer(view.Address()))})
 	if err != nil {
 		return err
 	}

@@ -46,11 +46,6 @@ func (c *crew) route(ctx context.Context, number int) error {
 		return nil
 	}
 	c.Note(r.Router)
-	// A router has a machine of its own, and its start takes that a few milliseconds. Were thousands to start at once here, each would wait
-	// for all the others, blame the servers, and begin again. This waits only for the CPU, and counts as filling.
-	if err := c.caughtUp.wait(); err != nil {
-		return err
-	}
 	if err := c.System.(system.Follower).Follow(ctx, r); ctx.Err() == nil {
 		return err
 	}

@@ -48,7 +48,6 @@ type crew struct {
 	assignment
 	nodes    []*node
 	replicas *replication.Table // Nil if the nodes have no positions.
-	caughtUp *bell
 
 	seek, preload, quorums, routing chan struct{} // Closed when the orders say so.
 	scheduled                       chan struct{} // Closed when began is set.
@@ -141,14 +140,12 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 	sys, err1 := open(a.Settings)
 	journal, err2 := history.Create(a.Journals, a.Origin)
 	p, err3 := plan.Open(a.Settings.Workload, a.planPath())
-	caughtUp, err4 := newBell()
-	if err := errors.Join(err1, err2, err3, err4); err != nil {
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
 	c := &crew{
 		Rig:        &system.Rig{System: sys, Plan: p, Clock: a.Clock, Journal: journal},
 		assignment: a,
-		caughtUp:   caughtUp,
 		seek:       make(chan struct{}), preload: make(chan struct{}), routing: make(chan struct{}), scheduled: make(chan struct{}),
 		quorums: make(chan struct{}), quorumTurns: make(chan struct{}, quorumCallsOpen),
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,12 +17,28 @@ const packetBytes = 1024
 // and be asked for again for ever.
 type channel struct {
 	*grpc.ClientConn
-	packetAt atomic.Pointer[time.Time] // When a full packet last came.
-	patient  atomic.Int32              // How many streams are bearing more than the usual silence.
+	socket   atomic.Pointer[syscall.RawConn] // That of its latest connection, if a Dialer has not hidden it.
+	packetAt atomic.Pointer[time.Time]       // When a full packet last came.
+	patient  atomic.Int32                    // How many streams are bearing more than the usual silence.
 }
 
-// flowing reports whether a part of what may be a large message has come within so long.
+// unread reports whether the server has sent something that this process has yet to read. After a pause, or when it is short of CPU,
+// its timers run first, and it would blame the server for its own silence.
+func (c *channel) unread() (waiting bool) {
+	if socket := c.socket.Load(); socket != nil {
+		_ = (*socket).Control(func(fd uintptr) { // It fails only once the socket is closed.
+			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+			waiting = n > 0
+		})
+	}
+	return waiting
+}
+
+// flowing reports whether a part of what may be a large message has come within so long. What is unread may be one.
 func (c *channel) flowing(within time.Duration) bool {
+	if c.unread() {
+		c.packetAt.Store(new(time.Now()))
+	}
 	at := c.packetAt.Load()
 	return at != nil && time.Since(*at) < within
 }
@@ -58,6 +75,11 @@ func (c *channel) dialer(cluster *Cluster) grpc.DialOption {
 		if err != nil {
 			return nil, err
 		}
+		if plain, ok := conn.(syscall.Conn); ok {
+			if socket, err := plain.SyscallConn(); err == nil {
+				c.socket.Store(&socket)
+			}
+		}
 		return gauged{conn, c}, nil
 	})
 }
@@ -82,4 +104,12 @@ func (c *Conn) awaitsPage(address string) bool {
 	defer c.mu.Unlock()
 	channel := c.channels[address]
 	return channel != nil && (channel.flowing(watchSilence) || channel.patient.Load() > 0)
+}
+
+// unread is [channel.unread] for the channel to an address, if there is one.
+func (c *Conn) unread(address string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	channel := c.channels[address]
+	return channel != nil && channel.unread()
 }

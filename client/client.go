@@ -140,6 +140,12 @@ type Cluster struct {
 	// Dialer replaces the ordinary way of making a TCP connection. It is given host names as they are, and 1.2 s for each
 	// attempt, so it must cope with slow name servers itself.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
+	// SlowPulse has a server tell a quiet [Router], or [Conn.Follow], that it is current once a second, and not four times. Changes come as soon as ever.
+	//
+	// It gains three quarters of an idle router's packets, and of what it costs its server. It is off because a router whose server is lost then
+	// asks another after 1.35 s, and not 0.6, and [Router.Age] reaches 1.2 s in good health. Turn it on for thousands of routers, if leases last 3 s
+	// or more. See journal/routers-at-full-size.md.
+	SlowPulse bool
 	// Log is told of trouble that the package deals with by itself. Nil means [slog.Default].
 	Log *slog.Logger
 }

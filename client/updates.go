@@ -15,6 +15,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/queue"
+	"tenure/internal/core/timing"
 	"tenure/internal/routes"
 )
 
@@ -102,6 +103,14 @@ func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) err
 			return err
 		}
 	}
+}
+
+// silenceBorne is how long a stream may say nothing before another server is asked.
+func (c *Cluster) silenceBorne() time.Duration {
+	if c.SlowPulse {
+		return askAfter + timing.SlowRouterPulse - timing.RouterPulse
+	}
+	return askAfter
 }
 
 // following is one call of Follow.
@@ -200,7 +209,7 @@ func (f *following) hear(h hearing) error {
 	} else if time.Since(h.since) > maxBackoff {
 		f.beginRound(0)
 	}
-	f.hedge.Reset(askAfter)
+	f.hedge.Reset(f.conn.cluster.silenceBorne())
 	if h.message.Server != nil || f.listing() && h.message.Revision != 0 { // A list has had the move timer for its rivals.
 		h.exits = f.conn.outranking(h.address)
 		if len(h.exits) > 0 {
@@ -269,7 +278,7 @@ func (f *following) deliver() error {
 	u.Current = sleeplessNow().Sub(u.vouched) < currentFor
 	err := f.each(u)
 	if f.source != nil { // The caller's time is not the server's silence.
-		f.hedge.Reset(askAfter)
+		f.hedge.Reset(f.conn.cluster.silenceBorne())
 	}
 	return err
 }
@@ -315,6 +324,10 @@ func (f *following) beginRound(failed int) {
 // askAnother is for when no server has spoken for a while.
 func (f *following) askAnother() error {
 	if f.listing() { // A page may be long on a slow link, and another server would begin the list again.
+		return nil
+	}
+	if len(f.heard) > 0 || slices.ContainsFunc(slices.Collect(maps.Keys(f.taps)), f.conn.unread) {
+		f.hedge.Reset(askAgain)
 		return nil
 	}
 	awaitsList := f.reached != 0 && slices.ContainsFunc(slices.Collect(maps.Values(f.taps)), func(t *tap) bool { return t.anew })
@@ -381,7 +394,7 @@ func (f *following) tryExit() {
 }
 
 func (f *following) open(address string) *tap {
-	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Within: new(f.within), Packed: true}
+	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Within: new(f.within), Packed: true, SlowPulse: f.conn.cluster.SlowPulse}
 	if f.relist && f.lacks[address] {
 		request.AfterRevision = 0
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -245,6 +246,94 @@ func TestARouterIsCurrentAgainAfterItsServerHasSleptWithIt(t *testing.T) {
 		client.Suspend(t, time.Hour)
 		if time.Sleep(5 * time.Second); router.Age() > time.Second {
 			t.Errorf("its age stays at %v", router.Age())
+		}
+	})
+}
+
+func TestARouterWithASlowPulseHearsOnceASecondAndStillLeavesADeadServer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := watchtest.NewCluster(t)
+		conn, err := client.Dial(client.Cluster{Servers: []string{"s1:1", "s2:1", "s3:1"}, Dialer: c.Dial, Log: quiet, SlowPulse: true})
+		check(t, err)
+		defer conn.Close()
+		var updates, revision atomic.Uint64
+		go conn.Follow(t.Context(), "", func(u *client.Update) error {
+			updates.Add(1)
+			revision.Store(u.Revision)
+			return nil
+		})
+		wantGrantWithin := func(limit time.Duration) {
+			granted := c.Grant("a", "in/1")
+			if time.Sleep(limit); revision.Load() < granted {
+				t.Errorf("after %v it is at revision %d of %d", limit, revision.Load(), granted)
+			}
+		}
+		time.Sleep(time.Minute)
+		updates.Store(0)
+		if time.Sleep(time.Minute); updates.Load() < 55 || updates.Load() > 60 {
+			t.Errorf("it had %d updates in a quiet minute", updates.Load())
+		}
+		wantGrantWithin(10 * time.Millisecond)
+		for _, s := range c.Servers {
+			if s.Hub().Watchers() > 0 {
+				s.Suffer(watchtest.Dark)
+			}
+		}
+		wantGrantWithin(1500 * time.Millisecond)
+	})
+}
+
+// A pausedWire belongs to a process that now and then does not run. A real socket stands in for its own, and has a byte meanwhile.
+type pausedWire struct {
+	net.Conn
+	sockets [2]int
+	pause   *atomic.Int64 // Before the next read returns.
+}
+
+func (w pausedWire) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b)
+	if pause := time.Duration(w.pause.Swap(0)); pause > 0 {
+		_, _ = syscall.Write(w.sockets[1], []byte{1})
+		time.Sleep(pause)
+		_, _ = syscall.Read(w.sockets[0], []byte{0})
+	}
+	return n, err
+}
+
+func (w pausedWire) SyscallConn() (syscall.RawConn, error) { return rawSocket{fd: w.sockets[0]}, nil }
+
+type rawSocket struct {
+	syscall.RawConn
+	fd int
+}
+
+func (s rawSocket) Control(f func(fd uintptr)) error {
+	f(uintptr(s.fd))
+	return nil
+}
+
+func TestARouterThatHasNotReadItsSocketDoesNotBlameItsServer(t *testing.T) {
+	sockets, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	check(t, err)
+	defer syscall.Close(sockets[0])
+	defer syscall.Close(sockets[1])
+	bubble.Test(t, func(t *testing.T) {
+		c := watchtest.NewCluster(t)
+		var pause, dials atomic.Int64
+		router, err := dialThrough(t, func(ctx context.Context, address string) (net.Conn, error) {
+			dials.Add(1)
+			conn, err := c.Dial(ctx, address)
+			return pausedWire{conn, sockets, &pause}, err
+		}, "s1:1", "s2:1", "s3:1").Router(patient(t), "in/")
+		check(t, err)
+		defer router.Close()
+		time.Sleep(time.Minute)
+		dials.Store(0)
+		pause.Store(int64(5 * time.Second))
+		time.Sleep(6 * time.Second)
+		wantNewsWithin(t, 10*time.Millisecond, c, []*client.Router{router})
+		if dials.Load() > 0 {
+			t.Errorf("it dialed %d times", dials.Load())
 		}
 	})
 }

@@ -62,6 +62,9 @@ const (
 	RetrySpread  = 200 * time.Millisecond
 )
 
+// A router that has no news is told this often that its map is current, or as seldom as the second if it asks.
+const RouterPulse, SlowRouterPulse = 250 * time.Millisecond, time.Second
+
 // Carriage is how much longer so many bytes may take to pass between two servers than the limits above allow for. They have room for a
 // quarter of a mebibyte on a link that carries one in a second.
 func Carriage(bytes int) time.Duration {

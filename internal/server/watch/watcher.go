@@ -7,14 +7,15 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/budget"
 )
 
 const (
-	// How often a quiet watch is told that it is current. A plain one is promised that twice a second, and each pulse waits a little for its turn.
-	plainPulse, packedPulse = 480 * time.Millisecond, 250 * time.Millisecond
+	// How often a quiet plain watch is told that it is current. It is promised that twice a second, and each pulse waits a little for its turn.
+	plainPulse = 480 * time.Millisecond
 	// A watcher may hold a view of the store for this long while the server waits for it to read.
 	maxListTime = time.Minute
 
@@ -41,6 +42,7 @@ type watcher struct {
 	stream Stream
 	prefix string
 	packed bool
+	pulse  time.Duration
 	began  time.Time
 	ctx    context.Context
 	end    context.CancelCauseFunc
@@ -80,7 +82,7 @@ func Narrowed(r *pb.WatchRequest, asked string) *pb.Refusal {
 
 // Serve runs one watch, and returns why it ended.
 func (h *Hub) Serve(ctx context.Context, r *pb.WatchRequest, stream Stream) error {
-	w := &watcher{hub: h, stream: stream, prefix: r.Prefix, packed: r.Packed, began: time.Now(), news: mailbox.NewBell(), revision: r.AfterRevision, within: r.GetWithin()}
+	w := &watcher{hub: h, stream: stream, prefix: r.Prefix, packed: r.Packed, pulse: pulseOf(r), began: time.Now(), news: mailbox.NewBell(), revision: r.AfterRevision, within: r.GetWithin()}
 	w.ctx, w.end = context.WithCancelCause(ctx)
 	defer w.end(nil)
 	h.enter(w)
@@ -103,11 +105,14 @@ func (h *Hub) Serve(ctx context.Context, r *pb.WatchRequest, stream Stream) erro
 	return w.follow()
 }
 
-func (w *watcher) pulse() time.Duration {
-	if w.packed {
-		return packedPulse
+func pulseOf(r *pb.WatchRequest) time.Duration {
+	switch {
+	case !r.Packed:
+		return plainPulse
+	case r.SlowPulse:
+		return timing.SlowRouterPulse
 	}
-	return plainPulse
+	return timing.RouterPulse
 }
 
 // list sends the opening list. A packed one may be of any view from which the feed goes on, since changes are sent in the same form.
@@ -159,7 +164,7 @@ func (w *watcher) keepAlive() (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
-		for sleep(ctx, w.pulse()) && w.wait(ctx, budget.News, 0, nil) == nil {
+		for sleep(ctx, timing.RouterPulse) && w.wait(ctx, budget.News, 0, nil) == nil {
 			if err := w.send(nil, &pb.WatchResponse{}); err != nil {
 				w.end(err)
 			}
@@ -173,7 +178,7 @@ func (w *watcher) keepAlive() (stop func()) {
 
 // follow sends the news as it comes, and a pulse when there has been none.
 func (w *watcher) follow() error {
-	pulse := time.NewTimer(w.pulse())
+	pulse := time.NewTimer(w.pulse)
 	defer pulse.Stop()
 	for {
 		c := w.hub.touch.latest.Load() // Before the feed is read, which therefore has its revision.
@@ -273,7 +278,7 @@ func (w *watcher) sendNews(pieces []piece, through uint64, c *confirmation) erro
 		return w.deliver(pieces, &pb.WatchResponse{})
 	case current:
 		w.vouched = c
-		w.pulseAt = time.Now().Add(w.pulse())
+		w.pulseAt = time.Now().Add(w.pulse)
 	case len(pieces) == 0:
 		return nil
 	}

@@ -31,6 +31,9 @@ const (
 	foundPatience = 10 * time.Second
 	// Syncs that wait together share the disk's time.
 	issuedAtOnce = 32
+	// So many routers of a process may be waiting for their first page. Each start takes some 4 ms of CPU, and real ones have machines of their own. Were
+	// thousands to start at once here, their dials would time out behind each other, and be made again for minutes. The wait counts as filling.
+	openedAtOnce = 64
 )
 
 type tenure struct {
@@ -41,6 +44,7 @@ type tenure struct {
 	authority   *certs.Authority // Nil for plain text.
 	gate        gate
 	issuing     chan struct{} // Has one for each certificate that waits for the disk.
+	opening     chan struct{} // Has one for each router that has started, and has no page yet.
 	operatorTLS func() (*tls.Config, error)
 	operator    func() (*operator.Operator, error)
 	// listing lets one router of a process decode its list at a time. Real ones have machines of their own. Here a router that
@@ -51,6 +55,7 @@ type tenure struct {
 func open(s system.Settings) (_ system.System, err error) {
 	t := &tenure{Settings: s, riding: s.Style == "riding"}
 	t.issuing = make(chan struct{}, issuedAtOnce)
+	t.opening = make(chan struct{}, openedAtOnce)
 	if s.Style != "" && !t.riding {
 		return nil, fmt.Errorf("tenure has no style %q, only riding", s.Style)
 	}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"sync"
 
 	"tenure/client"
 	"tenure/internal/certs"
@@ -9,17 +10,21 @@ import (
 )
 
 func (t *tenure) Follow(ctx context.Context, view system.View) error {
-	t.gate.pass(starting)
+	t.opening <- struct{}{}
+	opened := sync.OnceFunc(func() { <-t.opening })
+	defer opened()
 	security, err := t.clientTLS(certs.Reader, name(routerPrefix, view.Number()))
 	if err != nil {
 		return err
 	}
-	conn, err := client.Dial(client.Cluster{Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: t.dialsInTurn(t.dialer(view.Address()))})
+	planned := view.Plan().Router(int(view.Number()))
+	conn, err := client.Dial(client.Cluster{
+		Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: t.dialsInTurn(t.dialer(view.Address())), SlowPulse: planned.SlowPulse,
+	})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	planned := view.Plan().Router(int(view.Number()))
 	prefix := string(appendDistrict(nil, t.Districts, planned.First, planned.Shards))
 	see := func(shard string, route client.Route) {
 		if shard := number(shardPrefix, shard); view.Keeps(shard) {
@@ -29,6 +34,7 @@ func (t *tenure) Follow(ctx context.Context, view system.View) error {
 	var listing bool
 	return conn.Follow(ctx, prefix, func(u *client.Update) error {
 		if u.Anew {
+			opened()
 			view.Anew()
 			listing = true
 		}

@@ -16,7 +16,8 @@ type Router struct {
 	// It keeps a table of the shards that leave the remainder Offset when divided by Every.
 	Every, Offset int32
 	// From is how long after the timed period begins it starts. It is nil for one that starts before.
-	From *time.Duration
+	From      *time.Duration
+	SlowPulse bool
 }
 
 // Router returns the router with that number. The first of each of the workload's entries keeps its whole table.
@@ -26,7 +27,7 @@ func (p *Plan) Router(number int) Router {
 		place -= p.Routers[entry].Count
 	}
 	rng, want := p.random(routing, uint64(number)), p.shardsIn(p.Routers[entry].Share)
-	r := Router{Shards: int32(p.Shards), Every: 1, From: p.Routers[entry].From}
+	r := Router{Shards: int32(p.Shards), Every: 1, From: p.Routers[entry].From, SlowPulse: p.Routers[entry].SlowPulse}
 	for _, size := range p.Districts {
 		if size >= want {
 			r.First += size * rng.Int32N(r.Shards/size)

@@ -113,6 +113,7 @@ func parseRouters(v value, w *Workload) (all []Routers) {
 	for _, item := range v.list() {
 		f := item.fields()
 		r := Routers{Count: f.required("count").integer(0, room), Share: f.required("share").number(1.0/maxShards, 1)}
+		r.SlowPulse = f.optional("slow_pulse").flag()
 		if from := f.optional("from_s"); from.given() {
 			r.From = new(from.duration(0, w.Duration))
 		}

@@ -56,6 +56,8 @@ type Routers struct {
 	Count int
 	Share float64
 	From  *time.Duration // Nil if they start before the timed period.
+	// SlowPulse has them ask to be told less often that there is no news.
+	SlowPulse bool
 }
 
 // RouterCount is how many routers there are in all.

@@ -197,6 +197,7 @@ func (n *node) renewed(h *holding, op history.Op) {
 // Release deletes the holder key. A lease of the shard's own is left to expire with nothing on it.
 func (n *node) Release(_ context.Context, l system.Lease, due history.Time) {
 	n.forget(l)
+	n.host.Releases(l)
 	op := history.Op{Kind: history.Release, Node: n.host.Number(), Shard: l.Shard, Token: l.Token, Due: due, Sent: n.host.Now()}
 	pending := n.host.Journal().Begin(op)
 	n.do(&op)

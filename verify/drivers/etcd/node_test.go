@@ -218,6 +218,7 @@ func (r *rig) Address() netip.Addr       { return netip.Addr{} }
 func (r *rig) Plan() *plan.Plan          { return r.plan }
 func (r *rig) Now() history.Time         { return time.Since(r.origin) }
 func (r *rig) Journal() *history.Journal { return r.journal }
+func (r *rig) Releases(system.Lease)     {}
 func (r *rig) Wants(int32) bool          { return !r.sated.Load() }
 func (r *rig) Lost(system.Lease)         {}
 

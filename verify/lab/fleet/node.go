@@ -42,10 +42,11 @@ type node struct {
 }
 
 type handed struct {
-	token    uint64
-	reign    replication.Reign
-	until    history.Time // It shuns the shard for so long.
-	released bool
+	token uint64
+	reign replication.Reign
+	until history.Time // It shuns the shard for so long.
+	// releasing is true until the release has left. The node is then asked for its last position, and must not seem to have failed.
+	releasing bool
 }
 
 type holding struct {
@@ -88,7 +89,10 @@ func (n *node) Wants(shard int32) bool {
 	n.Journal().AddNews(now, history.Op{Kind: history.Canvass, Node: n.number, Shard: shard})
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.handed[shard]; now < h.until {
+	switch h := n.handed[shard]; {
+	case h.releasing:
+		return true
+	case now < h.until:
 		n.handed[shard] = handed{token: h.token}
 		return false
 	}
@@ -118,7 +122,7 @@ func (n *node) Releases(l system.Lease) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if h := n.handed[l.Shard]; h.token == l.Token {
-		h.released = true
+		h.releasing = false
 		n.handed[l.Shard] = h
 	}
 }
@@ -150,7 +154,7 @@ func (n *node) drop(l system.Lease, planned bool, shunUntil history.Time) bool {
 	n.demote(h, planned)
 	delete(n.held, l.Shard)
 	n.holding.Store(int64(len(n.held)))
-	n.handed[l.Shard] = handed{token: l.Token, reign: h.reign, until: shunUntil}
+	n.handed[l.Shard] = handed{token: l.Token, reign: h.reign, until: shunUntil, releasing: planned}
 	return true
 }
 

@@ -42,7 +42,7 @@ func (n *node) Position(shard int32, vacant bool) (epoch, offset uint64, ok bool
 	h := n.handed[shard]
 	shuns := now < h.until
 	// After a final position, the system does not say that the shard is vacant, so that standbys go on receiving.
-	if vacant || shuns && h.released && n.crew.replicas.Latest(shard) == h.reign {
+	if vacant || shuns && !h.releasing && n.crew.replicas.Latest(shard) == h.reign {
 		op.Kind = history.Canvass
 		if shuns || n.crew.leaving.Load() {
 			op.Flags = history.Withheld

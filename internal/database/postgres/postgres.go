@@ -196,6 +196,7 @@ func (d *driver) Demote(ctx context.Context) error {
 		if d.pool.QueryRow(ctx, "select pg_is_in_recovery()").Scan(&standby) == nil && !standby {
 			return fmt.Errorf("a primary answers at the URL, and is not the server of %s", d.server.dir)
 		}
+		_ = d.server.configure(settings{"synchronous_standby_names": nobody}) // In case somebody removes standby.signal. It may have no data.
 	}
 	_ = d.server.start() // A server that is down confirms nothing, and Position and Follow report why it is.
 	return nil

@@ -95,10 +95,13 @@ func TestAcceptanceNoWriteIsConfirmedBeforeAMemberHasTheToken(t *testing.T) {
 func TestAcceptanceALimitIsLoweredOnThePrimaryFirst(t *testing.T) {
 	a, b, c := trio(t)
 	const lower = "alter system set max_connections = 50"
+	a.demote()
+	a.position(false)
 	a.exec(lower)
-	a.check(a.server.stopUnlessStandby(a.ctx))
+	a.run(bin+"pg_ctl", "stop", "-D", "data")
 	a.run("rm", "data/standby.signal")
 	a.run("/bin/sh", "-c", a.server.startCommand)
+	a.await("not pg_is_in_recovery() and current_setting('synchronous_standby_names') = '" + nobody + "'")
 	a.demote()
 	a.promote(2, b, c)
 	a.exec("insert into t values (1)")

@@ -24,6 +24,7 @@ The driver has about 1,100 lines, where 500 were planned. PostgreSQL cannot be d
 
 - **That a promotion can wait for a standby for as long as it takes.** `hold` rebuilds a replica only once the holder leads, so a holder whose one live standby had forked would have waited for ever. It now waits 5 s, and the check finishes the work.
 - **That readings come one at a time.** After a demotion two ran at once, one resumed the other's pause, and a drain found no successor for 15 s.
+- **That a killed server always starts again.** One that is killed as it begins leaves an empty `postmaster.pid`, which PostgreSQL refuses for good. The 87th random fault found that.
 - **That a server can be moved aside and then stopped.** Its shutdown opens `pg_control` by the full path, and panics, so each rewind became a copy.
 
 ## The example's stories

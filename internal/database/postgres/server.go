@@ -194,7 +194,10 @@ func (s *server) start() error {
 	if err := errors.Join(s.pin(), s.forgetUnreachedTimelines()); err != nil || s.startCommand == "" {
 		return err
 	}
-	s.killAll() // What is left of the last server would keep the next from starting.
+	// What is left of the last server would keep the next from starting. One that was killed as it began has left an empty file.
+	if s.killAll() == 0 && s.lockFile() == "" {
+		_ = os.Remove(s.path("postmaster.pid")) // As a rule there is none.
+	}
 	s.starting = true
 	go s.runStartCommand()
 	return nil

@@ -29,7 +29,8 @@ func TestAcceptanceADemotedPrimaryGivesItsFinalPositionAndFollowsWithNoRebuild(t
 	if final.Epoch != 1 || final.Offset <= before.Offset || b.position(true) != final {
 		t.Fatalf("a led at %v and stopped at %v, and b is at %v", before, final, b.position(true))
 	}
-	if a.crash(); a.position(false) != final {
+	a.crash()
+	if a.write("data/postmaster.pid", ""); a.position(false) != final { // That is left by a kill at the very start.
 		t.Errorf("a restart has moved a from %v to %v", final, a.position(false))
 	}
 	var readings sync.WaitGroup // These must not get in one another's way.

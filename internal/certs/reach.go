@@ -26,7 +26,7 @@ func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	case *pb.Call_History: // It is of the servers alone.
 	case *pb.Call_Renew:
 		return reachEach(c, r.Renew.GetLeases(), (*pb.RenewRequest_Held).GetShard)
-	case *pb.Call_Stand: // For a digest, see lease/kept.go.
+	case *pb.Call_Stand: // For a digest, see candidacy/kept.go.
 		return cmp.Or(reachEach(c, r.Stand.GetCandidacies(), (*pb.Candidacy).GetShard), c.reach(r.Stand.GetWithdrawn()...), c.reach(r.Stand.GetRestarted()...))
 	case *pb.Call_Bid:
 		return reachEach(c, r.Bid.GetBids(), (*pb.BidRequest_Bid).GetShard)

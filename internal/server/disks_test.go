@@ -16,6 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -128,7 +129,7 @@ func grants(n uint64) (updates []*state.Update) {
 	for revision := uint64(2); revision <= 1+n; revision++ {
 		updates = append(updates, &state.Update{
 			Head:    &wire.Head{Applied: &wire.EntryID{Index: 1, Term: 1}, Revision: revision},
-			Changes: lease.Changes{Holders: []lease.HolderChange{{Revision: revision, Shard: "a"}}},
+			Changes: registry.Changes{Holders: []lease.HolderChange{{Revision: revision, Shard: "a"}}},
 		})
 	}
 	return updates

@@ -24,6 +24,27 @@ func TestTheReplicasPartsKnowOnlyThoseBeforeThem(t *testing.T) {
 	checkWalls(t, core+"/replica", func(part, other string) bool { return slices.Index(order, other) < slices.Index(order, part) })
 }
 
+// That two nodes never hold a shard is to be seen from package lease alone. So that stays small, and imports none of the parts that are built on it.
+func TestTheTablesPartsKnowOnlyThoseBeforeThem(t *testing.T) {
+	const mostLines = 3000
+	order := []string{"index", "claims", "lease", "former", "embargo", "records", "candidacy", "orders", "registry"}
+	for place, part := range order {
+		positions, lines := token.NewFileSet(), 0
+		for _, file := range parse(t, positions, core+"/"+part) {
+			lines += positions.File(file.Pos()).LineCount()
+			for _, spec := range file.Imports {
+				other := strings.TrimPrefix(pathOf(spec), core+"/")
+				if slices.Index(order, other) > place || part == "lease" && other == "succession" {
+					t.Errorf("%s imports %s", part, other)
+				}
+			}
+		}
+		if lines >= mostLines {
+			t.Errorf("%s has %d lines", part, lines)
+		}
+	}
+}
+
 func checkWalls(t *testing.T, whole string, mayKnow func(part, other string) bool) {
 	for _, pkg := range packagesUnder(t, whole) {
 		part, isPart := strings.CutPrefix(pkg, whole+"/")

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -13,7 +13,7 @@ func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
 	db := replica{Hooks: Hooks{PromoteTime: 90 * time.Second, DemoteTime: time.Second, StopTime: time.Second}}
 	restoredAt := time.Unix(1_800_000_000, 0)
 	wait := func(head *wire.Head, since time.Duration) time.Duration {
-		return db.lostIntentLasts(&pb.Lease{RestoredAgo: lease.NewTable(head).RestoredAgo(restoredAt.Add(since))})
+		return db.lostIntentLasts(&pb.Lease{RestoredAgo: registry.NewTable(head).RestoredAgo(restoredAt.Add(since))})
 	}
 	restored := &wire.Head{BackupTakenAtUnix: restoredAt.Unix() - 3600, FirstRevision: uint64(restoredAt.UnixMicro())}
 	if left := wait(restored, time.Minute); left < 30*time.Second+db.undoTime() {
@@ -27,10 +27,10 @@ func TestAPromotionThatARestoreHasLostIsWaitedOut(t *testing.T) {
 func TestAPromotionOfALostHistoryIsWaitedOut(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	db := replica{Hooks: Hooks{PromoteTime: 90 * time.Second}}
-	table := lease.NewTable(&wire.Head{})
+	table := registry.NewTable(&wire.Head{})
 	acceptance, _ := table.AcceptanceOfLoss(&pb.AcceptLossRequest{}, now)
 	table.Apply(0, acceptance)
-	if left := db.lostIntentLasts(&pb.Lease{RestoredAgo: lease.NewTable(table.Head(nil)).RestoredAgo(now)}); left < db.PromoteTime {
+	if left := db.lostIntentLasts(&pb.Lease{RestoredAgo: registry.NewTable(table.Head(nil)).RestoredAgo(now)}); left < db.PromoteTime {
 		t.Errorf("just after a loss has been accepted it waits for %v", left)
 	}
 }

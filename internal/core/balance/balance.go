@@ -21,6 +21,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -35,7 +36,7 @@ const (
 
 // A Balancer rebalances during one leader's term.
 type Balancer struct {
-	office  *lease.Office
+	office  *registry.Office
 	weather weather
 	mover   mover
 
@@ -49,7 +50,7 @@ type Balancer struct {
 }
 
 // New returns a Balancer that does nothing until the table, or DryRun, asks it to.
-func New(now mono.Instant, office *lease.Office, chooser *placement.Chooser) *Balancer {
+func New(now mono.Instant, office *registry.Office, chooser *placement.Chooser) *Balancer {
 	return &Balancer{office: office, weather: newWeather(now, office, chooser), mover: newMover(office, chooser)}
 }
 

@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
@@ -19,7 +20,7 @@ import (
 type fleet struct {
 	t        testing.TB
 	now      mono.Instant
-	office   *lease.Office
+	office   *registry.Office
 	chooser  *placement.Chooser
 	balancer *Balancer
 	busy     bool
@@ -43,7 +44,7 @@ type replica struct {
 }
 
 func newFleet(t testing.TB, nodes ...string) *fleet {
-	f := &fleet{t: t, office: lease.NewTable(&wire.Head{}).TakeOffice(0), nodes: map[string]*replica{}, asked: map[uint64]bool{}}
+	f := &fleet{t: t, office: registry.NewTable(&wire.Head{}).TakeOffice(0), nodes: map[string]*replica{}, asked: map[uint64]bool{}}
 	f.elect()
 	for _, name := range nodes {
 		f.nodes[name] = &replica{}

@@ -9,6 +9,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
 	"tenure/internal/core/queue"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/succession"
 )
 
@@ -86,7 +87,7 @@ const (
 
 // A mover carries out a plan.
 type mover struct {
-	office  *lease.Office
+	office  *registry.Office
 	chooser *placement.Chooser
 
 	plan     plan
@@ -124,7 +125,7 @@ func (mv *mover) shuns(now mono.Instant, n lease.NodeID) bool {
 	return l.inARow >= shunAfter && now.Sub(l.last) < shunFor
 }
 
-func newMover(office *lease.Office, chooser *placement.Chooser) mover {
+func newMover(office *registry.Office, chooser *placement.Chooser) mover {
 	return mover{
 		office: office, chooser: chooser,
 		byShard: map[lease.ShardID]*move{}, traffic: map[lease.NodeID]traffic{}, rests: map[lease.ShardID]rest{},

@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // A survey works out a plan, a slice at a time. The table changes meanwhile, so each move is checked again when it begins.
 type survey struct {
-	office *lease.Office
+	office *registry.Office
 	mover  *mover
 	spread spread
 	stage  int // Among stages.
@@ -54,7 +55,7 @@ type report struct {
 	response *pb.RebalanceResponse
 }
 
-func newSurvey(now mono.Instant, office *lease.Office, m *mover, zone string) *survey {
+func newSurvey(now mono.Instant, office *registry.Office, m *mover, zone string) *survey {
 	nodes := len(office.Nodes()) + 1
 	return &survey{
 		office: office, mover: m, last: office.LastShard(), tallies: make([]tally, nodes),
@@ -102,7 +103,7 @@ func (s *survey) meet(now mono.Instant) bool {
 }
 
 // available reports whether a node may be given shards.
-func available(now mono.Instant, office *lease.Office, n *lease.Node) bool {
+func available(now mono.Instant, office *registry.Office, n *lease.Node) bool {
 	return !n.Drained && office.Glance(now, n.ID).Live
 }
 
@@ -159,7 +160,7 @@ func (s *survey) withoutLaggards(now mono.Instant, sh *lease.Shard, options []le
 }
 
 // movable reports whether a shard is ours to move: no operator is moving it, its lease is in use, and its holder could take it back.
-func movable(office *lease.Office, s *lease.Shard) bool {
+func movable(office *registry.Office, s *lease.Shard) bool {
 	holder := s.Candidate(s.Holder)
 	return holder != nil && !holder.Unfit && s.Successor == 0 && office.InUse(s)
 }

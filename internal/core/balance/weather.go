@@ -6,6 +6,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
+	"tenure/internal/core/registry"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // weather tells whether this is a time to be moving shards. Shards that stay unled, for want of a live
 // candidate, do not make a storm: they would keep it up for ever.
 type weather struct {
-	office  *lease.Office
+	office  *registry.Office
 	chooser *placement.Chooser
 	calmAt  mono.Instant
 	busy    bool
@@ -37,7 +38,7 @@ type weather struct {
 	next, doomed int
 }
 
-func newWeather(now mono.Instant, office *lease.Office, chooser *placement.Chooser) weather {
+func newWeather(now mono.Instant, office *registry.Office, chooser *placement.Chooser) weather {
 	return weather{office: office, chooser: chooser, calmAt: now.Add(calmAfter)}
 }
 

@@ -1,11 +1,8 @@
 package lease
 
 import (
-	"cmp"
-	"math"
 	"time"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 )
 
@@ -26,20 +23,6 @@ const (
 	Ousted                    // An operator revoked it.
 )
 
-func (s *Shard) endingOf(r *pb.ReleaseRequest) Ending {
-	switch {
-	case r.Why == pb.ReleaseRequest_REPLICA_DOWN:
-		return ReplicaDown
-	case r.Why == pb.ReleaseRequest_NEVER_LED:
-		return NeverLed
-	case r.Why == pb.ReleaseRequest_PLANNED, s.Successor != 0:
-		return HandedOver
-	case s.entry(s.Holder) >= len(s.Candidates): // The holder has withdrawn from everything, as one does that stops in good order.
-		return HandedOver
-	}
-	return Released
-}
-
 // VacatedAt is when the last lease of a vacant shard ended, if its Ending is known.
 func (s *Shard) VacatedAt() mono.Instant { return s.ownDeadline }
 
@@ -57,11 +40,11 @@ type Restart struct {
 }
 
 // A fleet that has been away is all back within about this long, so absences that end within it are one event.
-const oneReturn = 10 * time.Second
+const OneReturn = 10 * time.Second
 
 // followedBy keeps a stumble just after a long absence from hiding it.
 func (a Absence) followedBy(next Absence) Absence {
-	if next.Length == 0 || next.Length < a.Length && next.Ended.Sub(a.Ended) < oneReturn {
+	if next.Length == 0 || next.Length < a.Length && next.Ended.Sub(a.Ended) < OneReturn {
 		return a
 	}
 	return next
@@ -74,9 +57,6 @@ type returns struct {
 	latest    mono.Instant
 	inARow    int
 	crowdedAt mono.Instant
-	// The nodes that have registered again, and have yet to stand again, and when the last of them registered.
-	restarting  map[NodeID]bool
-	restartedAt mono.Instant
 }
 
 // NoteOutage takes a time in which the cluster did not serve.
@@ -104,14 +84,9 @@ func (r *returns) count(now mono.Instant) {
 	}
 }
 
-// Restarting reports whether some node may be about to stand again, for shards that the table no longer knows of.
-func (t *Table) Restarting(now mono.Instant) bool {
-	return len(t.returns.restarting) > 0 && now.Sub(t.returns.restartedAt) < oneReturn
-}
-
 // LastHeard is when the node last gave a sign of life, or else about when this leader took office.
 func (n *Node) LastHeard() mono.Instant {
-	if n.expected() {
+	if n.Expected() {
 		return max(n.heard, n.awaited)
 	}
 	return n.missedSince
@@ -120,7 +95,7 @@ func (n *Node) LastHeard() mono.Instant {
 // noteMissed takes a node that the log is about to give up on.
 func (t *Table) noteMissed(now mono.Instant, n *Node) {
 	switch {
-	case !n.expected():
+	case !n.Expected():
 	case t.office != nil:
 		n.missedSince = n.heard
 	default:
@@ -128,30 +103,13 @@ func (t *Table) noteMissed(now mono.Instant, n *Node) {
 	}
 }
 
-// noteReturn takes a sign of life, before that has changed the node.
-func (t *Table) noteReturn(now mono.Instant, n *Node) {
-	if length := now.Sub(n.LastHeard()) - n.patience(); length > 0 && (t.office != nil || !n.expected()) {
+// NoteReturn takes a sign of life, before that has changed the node.
+func (t *Table) NoteReturn(now mono.Instant, n *Node) {
+	if length := now.Sub(n.LastHeard()) - n.patience(); length > 0 && (t.office != nil || !n.Expected()) {
 		n.Absence = n.Absence.followedBy(Absence{now, length})
 		t.returns.count(now)
 	}
 }
 
-// noteRestart takes a registration that is about to withdraw a node's candidacies.
-func (t *Table) noteRestart(now mono.Instant, n *Node) {
-	t.noteReturn(now, n)
-	n.Restart = Restart{now, cmp.Or(int(t.company[n.ID]), math.MaxInt)}
-	if !t.Restarting(now) {
-		clear(t.returns.restarting) // They do not mean to stand.
-	}
-	if len(n.Stands) > 0 {
-		t.returns.restarting[n.ID] = true
-		t.returns.restartedAt = now
-	}
-}
-
-// noteCompany takes a shard that has gained a candidate.
-func (t *Table) noteCompany(s *Shard) {
-	for _, c := range s.Candidates {
-		t.company[c.Node] = max(t.company[c.Node], uint8(len(s.Candidates)))
-	}
-}
+// HeardAt is LastHeard by this server's own count, whatever the log says.
+func (n *Node) HeardAt() mono.Instant { return n.heard }

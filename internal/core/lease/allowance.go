@@ -3,84 +3,19 @@ package lease
 import (
 	"time"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 )
 
-// A call is weighed by its size, but a few small ones cost a step for each of their node's leases or candidacies: a
-// registration, a deregistration, a drain, a heartbeat with a complete list, and a stand that changes many pages. One of
-// them is bounded by the node's share of the table (limits.go). How many may come is bounded here, by the leader, before
-// they reach the log, where every server would pay for them, and again at each restart.
-//
-// Each step is charged to the node at some twenty times what it costs, and time pays the debt off. None of this bears on safety.
+// A call that costs a step for each of its node's leases or candidacies is charged to that node, at some twenty times what it
+// costs, and time pays the debt off. Package registry holds back the calls of a node that owes too much. None of this bears on safety.
 
 const (
-	lookCost = 250 * time.Nanosecond // To look at a lease.
-	copyCost = 4 * time.Microsecond  // To sort and send an orphan, or to store a candidacy again.
-	// A node that owes more than this must wait. That is eight walks of the largest share, or 30,000 of Harrowgate's.
-	maxDebt = 250 * time.Millisecond
+	LookCost = 250 * time.Nanosecond // To look at a lease.
+	CopyCost = 4 * time.Microsecond  // To sort and send an orphan, or to store a candidacy again.
 )
 
-// Afford reports whether a call may be served now, and charges its node if it is one for the log. A renewal without a
-// complete list always may, and so may anything else whose cost is in its weight.
-func (o *Office) Afford(now mono.Instant, c *pb.Call) bool {
-	n, cost := o.costOf(c)
-	switch {
-	case cost == 0:
-		return true
-	case n.paidAt.Sub(now) > maxDebt:
-		return false
-	case c.Kind().Is(pb.Logged): // A heartbeat may have to wait, and be decided again. It pays when it is answered.
-		n.charge(now, cost)
-	}
-	return true
-}
+// Charge adds to the node's debt.
+func (n *Node) Charge(now mono.Instant, cost time.Duration) { n.paidAt = max(n.paidAt, now).Add(cost) }
 
-func (n *Node) charge(now mono.Instant, cost time.Duration) { n.paidAt = max(n.paidAt, now).Add(cost) }
-
-func (o *Office) costOf(c *pb.Call) (*Node, time.Duration) {
-	switch r := c.Request.(type) {
-	case *pb.Call_Register:
-		return o.costOfWalk(r.Register.Node)
-	case *pb.Call_Deregister:
-		return o.costOfWalk(r.Deregister.Node)
-	case *pb.Call_Drain:
-		return o.costOfWalk(r.Drain.Node)
-	case *pb.Call_Heartbeat:
-		if r.Heartbeat.Complete != nil {
-			return o.costOfWalk(r.Heartbeat.Node)
-		}
-	case *pb.Call_Stand:
-		if n := o.NodeNamed(r.Stand.Node); n != nil && r.Stand.WithdrawAll {
-			return n, lookCost * time.Duration(len(n.Stands))
-		} else if n != nil {
-			return n, copyCost*time.Duration(o.rewritten(n, r.Stand)) + lookCost*time.Duration(r.Stand.AsBefore.GetCount())
-		}
-	}
-	return nil, 0
-}
-
-// costOfWalk counts the leases that the node may yet be granted by what is ahead in the log.
-func (o *Office) costOfWalk(node string) (*Node, time.Duration) {
-	n := o.NodeNamed(node)
-	if n == nil {
-		return nil, 0
-	}
-	leases := min(len(n.Held)+o.backlog.asking[node]*pb.MaxShards, o.limits.share)
-	return n, lookCost * time.Duration(leases)
-}
-
-// rewritten is about how many candidacies a stand stores again only because they share a page with one that it names.
-func (t *Table) rewritten(n *Node, r *pb.StandRequest) int {
-	if len(n.slots()) <= pageSize {
-		return 0
-	}
-	pages, named := map[int32]bool{}, 0
-	for _, id := range t.ShardsNamed(append(shardsOf(r.Candidacies), r.Withdrawn...)) {
-		if s := t.Shard(id); s.entry(n.ID) >= 0 {
-			pages[s.entries()[s.entry(n.ID)].slot/pageSize] = true
-			named++
-		}
-	}
-	return max(0, (len(pages)-1)*pageSize-named)
-}
+// Debt is how long the node will take to pay for its calls.
+func (n *Node) Debt(now mono.Instant) time.Duration { return n.paidAt.Sub(now) }

@@ -39,16 +39,16 @@ type tenancy struct {
 	contest *Contest // The latest.
 }
 
-// noteParting takes a node that has just released a lease or changed its candidacies.
-func (n *Node) noteParting(now mono.Instant) {
+// NoteParting takes a node that has just released a lease or changed its candidacies.
+func (n *Node) NoteParting(now mono.Instant) {
 	if n.idle() {
 		n.stays = false
 		n.leavingUntil = now.Add(stragglers)
 	}
 }
 
-// noteAsking takes a node that asks for a lease, and so is not leaving.
-func (n *Node) noteAsking() {
+// NoteAsking takes a node that asks for a lease, and so is not leaving.
+func (n *Node) NoteAsking() {
 	n.stays = true
 	n.leavingUntil = 0
 }
@@ -74,7 +74,7 @@ func (o *Office) keepsName(now mono.Instant, n *Node) bool {
 		return false
 	case n.usable > 0 && now <= n.kept.Add(n.patience()): // An inherited silence is hearsay: the last leader may have heard it since.
 		return true
-	case n.suspected() && o.warning[n.Name] == 0: // Otherwise it has been heard, and is about to be cleared.
+	case n.Suspected() && o.warning[n.Name] == 0: // Otherwise it has been heard, and is about to be cleared.
 		return false
 	}
 	// Without a warning, the next leader could renew for a holder while the registration lies in a log that is yet to come back (interim.go).
@@ -84,7 +84,7 @@ func (o *Office) keepsName(now mono.Instant, n *Node) bool {
 // Contested reports whether a registration must wait for the name's current process. A copy of one that has taken effect need not.
 func (o *Office) Contested(now mono.Instant, r *pb.RegisterRequest) bool {
 	n := o.NodeNamed(r.Node)
-	return n != nil && n.toldOf(r) == nil && o.keepsName(now, n)
+	return n != nil && n.ToldOf(r) == nil && o.keepsName(now, n)
 }
 
 // Contest begins the wait of a registration that is Contested, or resumes that of an earlier copy.
@@ -120,4 +120,14 @@ func atAddress(address string) string {
 		return ""
 	}
 	return " at " + address
+}
+
+// ToldOf returns the answer that a copy of the request is remembered to have had, or nil.
+func (n *Node) ToldOf(r *pb.RegisterRequest) *pb.RegisterResponse {
+	for _, earlier := range n.Registrations {
+		if earlier.RequestId == r.RequestId {
+			return &pb.RegisterResponse{Incarnation: earlier.Incarnation, Kept: earlier.Kept}
+		}
+	}
+	return nil
 }

@@ -15,24 +15,24 @@ func (s *Shard) extend(now mono.Instant) {
 	s.ownDeadline = max(s.ownDeadline, now.Add(mono.AtLeast(s.ttl)))
 }
 
-// deadline is when a lease may be ended without its holder's word. It is right on the leader, and for an
+// Deadline is when a lease may be ended without its holder's word. It is right on the leader, and for an
 // unrenewable lease on every server.
-func (t *Table) deadline(s *Shard) mono.Instant {
+func (t *Table) Deadline(s *Shard) mono.Instant {
 	if t.unrenewable(s) {
 		return s.ownDeadline
 	}
 	return max(s.ownDeadline, t.nodes[s.Holder].kept.Add(mono.AtLeast(s.ttl)))
 }
 
-// suspected reports whether the log says that the node has fallen silent. It is granted nothing and renews
+// Suspected reports whether the log says that the node has fallen silent. It is granted nothing and renews
 // nothing until the log has cleared it.
-func (n *Node) suspected() bool { return n.SuspectRemainingNs != 0 }
+func (n *Node) Suspected() bool { return n.SuspectRemainingNs != 0 }
 
 // unrenewable reports whether the log itself rules out renewing the lease, so that every server can count
 // down its time, and elections do not keep a dead node's leases alive.
 func (t *Table) unrenewable(s *Shard) bool {
 	n := t.nodes[s.Holder]
-	return n.suspected() || !s.heldBy(n)
+	return n.Suspected() || !s.HeldBy(n)
 }
 
 // startCountdown sets this server's deadlines for the node's leases, which are about to become unrenewable.
@@ -49,7 +49,7 @@ func (t *Table) countDown(now mono.Instant, s *Shard, remaining time.Duration) {
 	}
 	t.outdateReminder(t.nodes[s.Holder])
 	if t.office != nil {
-		s.ownDeadline = t.deadline(s)
+		s.ownDeadline = t.Deadline(s)
 	} else {
 		s.ownDeadline = now.Add(s.timeLeft(remaining))
 	}
@@ -63,7 +63,7 @@ func (s *Shard) timeLeft(longest time.Duration) time.Duration {
 // storedTimeLeft is how long a lease can last unless it is renewed, by what the log has last said.
 func (t *Table) storedTimeLeft(s *Shard) time.Duration {
 	n, left := t.nodes[s.Holder], mono.AtLeast(s.ttl)
-	if n.suspected() && s.heldBy(n) {
+	if n.Suspected() && s.HeldBy(n) {
 		left = min(left, time.Duration(n.SuspectRemainingNs))
 	}
 	if n.RemindedRemainingNs != 0 && t.unrenewable(s) {
@@ -72,46 +72,50 @@ func (t *Table) storedTimeLeft(s *Shard) time.Duration {
 	return left
 }
 
-func (t *Table) warn(m *wire.Warn) {
+// ApplyWarn notes that a suspicion or an expiry may follow. See interim.go.
+func (t *Table) ApplyWarn(m *wire.Warn) {
 	if n := t.NodeNamed(m.Node); n != nil {
-		t.editNode(n).Warned = true
+		t.EditNode(n).Warned = true
 		n.visit.lookedAt = 0 // The last look was put off for this.
 		t.reschedule(n)
 	}
 }
 
-func (t *Table) clear(now mono.Instant, m *wire.Clear) {
+// ApplyClear lifts a warning, and any suspicion with it.
+func (t *Table) ApplyClear(now mono.Instant, m *wire.Clear) {
 	if n := t.NodeNamed(m.Node); n != nil {
-		if n.suspected() {
-			t.noteReturn(now, n)
+		if n.Suspected() {
+			t.NoteReturn(now, n)
 		}
-		t.editNode(n).Warned = false
+		t.EditNode(n).Warned = false
 		n.SuspectRemainingNs = 0
 		t.survey(n)
 	}
 }
 
-func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
+// ApplySuspect makes a node's leases unrenewable, and starts their countdown.
+func (t *Table) ApplySuspect(now mono.Instant, m *wire.Suspect) {
 	n, refusal := t.Current(m.Node, m.Incarnation)
 	if refusal == nil {
 		t.prefetchGrants(n.Held)
 	}
 	// A grant that was on its way when the suspicion was decided is not covered by its remaining time.
 	uncovered := func(id ShardID) bool { return t.Shard(id).Token > Token(m.AsOf) }
-	if refusal != nil || n.suspected() || slices.ContainsFunc(n.Held, uncovered) {
+	if refusal != nil || n.Suspected() || slices.ContainsFunc(n.Held, uncovered) {
 		return
 	}
 	t.startCountdown(now, n, time.Duration(m.RemainingNs))
 	t.noteMissed(now, n)
-	t.editNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
+	t.EditNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
 	t.survey(n)
 }
 
-func (t *Table) expire(now mono.Instant, m *wire.Expire) {
+// ApplyExpire ends the leases that a leader has found to have run out.
+func (t *Table) ApplyExpire(now mono.Instant, m *wire.Expire) {
 	ids := t.tokens.shards(m.Tokens)
 	for i, token := range m.Tokens {
 		if i%Batch == 0 {
-			t.prefetch(ids[i:min(i+Batch, len(ids))])
+			t.Prefetch(ids[i:min(i+Batch, len(ids))])
 		}
 		if i > 0 {
 			t.revision++ // A watcher may resume between any two changes.

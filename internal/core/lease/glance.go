@@ -33,7 +33,7 @@ func (o *Office) glanceAgain(now mono.Instant, n *Node, g *Glance) {
 	*g = Glance{Live: o.Live(now, n) && !n.Unconfirmed, Drained: n.Drained, Held: int32(len(n.Held)), Absence: n.Absence, Restart: n.Restart, Interval: n.Interval()}
 	g.Name = n.Name
 	switch _, saysLate := o.lateness.nodes[n.ID]; {
-	case !n.expected():
+	case !n.Expected():
 		g.until = mono.Never
 	case !saysLate:
 		g.until = n.silentAfter()

@@ -1,11 +1,13 @@
 package lease
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"tenure/internal/core/index"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/wire"
 )
@@ -16,48 +18,43 @@ type nodeIndex struct {
 	nodes      []*Node
 	byName     []*Node
 	nodeIDs    map[string]NodeID
-	spelt      spellings
 	dirtyNodes []NodeID
 	glances    []Glance // By id. Only an Office reads them.
-	dataSince  []uint64 // By id: each Node's, where a search of all shards finds it in the cache.
-	company    []uint8  // By id: the most candidates that any of the node's shards has had.
 
-	freeNodes []NodeID // The ids of those that were forgotten, oldest first.
-	resting   int      // So many of them are not used again yet.
+	freeNodes  []NodeID // The ids of those that were forgotten, oldest first.
+	RestingIDs int      // So many of them are not used again yet.
 }
 
 // restingIDs gives a leader time to drop what it knew under an id, such as the node's part in a canvass.
 const restingIDs = 4096
 
-func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
-	n := &Node{Node: record, ID: NodeID(len(x.nodes)), horizon: noHorizon}
-	if len(x.freeNodes) > x.resting {
+// AddNode takes the record of a node that the table lacks.
+func (x *nodeIndex) AddNode(record *wire.Node) *Node {
+	n := &Node{Node: record, ID: NodeID(len(x.nodes)), observed: observed{horizon: noHorizon}}
+	if len(x.freeNodes) > x.RestingIDs {
 		free := x.nodes[queue.Shift(&x.freeNodes)]
 		free.Node = record
 		n = free
 	} else {
 		x.nodes = append(x.nodes, n)
 		x.glances = append(x.glances, Glance{})
-		x.company = append(x.company, 0)
-		x.dataSince = append(x.dataSince, 0)
 	}
-	x.dataSince[n.ID] = n.dataSince()
-	n.reach = reach{within: record.Prefixes}
 	x.nodeIDs[n.Name] = n.ID
-	x.spelt.count(n.Name, n.Zone, +1)
 	x.byName = slices.Insert(x.byName, x.placeOf(n.Name), n)
 	return n
 }
 
-// removeNode takes a node that has no shards. Whoever still has its id finds one with no name, which has been deregistered.
-func (x *nodeIndex) removeNode(n *Node) {
+// RemoveNode takes a node that has no shards. Whoever still has its id finds one with no name, which has been deregistered.
+func (x *nodeIndex) RemoveNode(n *Node) {
+	if len(n.Held) > 0 {
+		panic(fmt.Sprintf("node %s is removed with %d leases", n.Name, len(n.Held)))
+	}
 	place := x.placeOf(n.Name)
 	x.byName = slices.Delete(x.byName, place, place+1)
 	delete(x.nodeIDs, n.Name)
-	x.spelt.count(n.Name, n.Zone, -1)
 	x.freeNodes = append(x.freeNodes, n.ID)
-	x.glances[n.ID], x.company[n.ID] = Glance{}, 0
-	*n = Node{Node: &wire.Node{Deregistered: true}, ID: n.ID, horizon: noHorizon, visit: n.visit}
+	x.glances[n.ID] = Glance{}
+	*n = Node{Node: &wire.Node{Deregistered: true}, ID: n.ID, observed: observed{horizon: noHorizon, visit: n.visit}}
 }
 
 // NodeCount leaves out those that were forgotten.
@@ -78,15 +75,16 @@ func (x *nodeIndex) Node(id NodeID) *Node { return x.nodes[id] }
 
 func (x *nodeIndex) NodeNamed(name string) *Node { return x.nodes[x.nodeIDs[name]] }
 
-func (x *nodeIndex) name(id NodeID) string {
+// NameOf is empty for the id zero.
+func (x *nodeIndex) NameOf(id NodeID) string {
 	if id == 0 {
 		return ""
 	}
 	return x.nodes[id].Name
 }
 
-// editNode is the way to a node that a command changes, so that it gets stored.
-func (x *nodeIndex) editNode(n *Node) *Node {
+// EditNode is the way to a node that a command changes, so that it gets stored.
+func (x *nodeIndex) EditNode(n *Node) *Node {
 	x.glances[n.ID].until = 0
 	if !n.dirty {
 		n.dirty = true
@@ -95,8 +93,8 @@ func (x *nodeIndex) editNode(n *Node) *Node {
 	return n
 }
 
-// takeNodes returns the records that have changed.
-func (x *nodeIndex) takeNodes() (records []*wire.Node) {
+// TakeNodes returns the records that have changed.
+func (x *nodeIndex) TakeNodes() (records []*wire.Node) {
 	for _, id := range x.dirtyNodes {
 		if n := x.nodes[id]; n.dirty { // Otherwise it has been forgotten.
 			n.dirty = false
@@ -107,14 +105,11 @@ func (x *nodeIndex) takeNodes() (records []*wire.Node) {
 	return records
 }
 
-// Shards are kept in blocks. Growing one slice of 120,000 stopped the leader for 77 ms.
-const shardsInBlock = 256
-
 type shardIndex struct {
 	shards  [][]Shard // Not pointers to arrays: to check one of those for nil, Go reads the block's first byte, which is a cache miss.
 	lastID  ShardID
 	free    []ShardID
-	names   *names
+	names   *index.Names
 	touched []Touch
 
 	prefetched int // Never read. Without it the compiler would drop what prefetch does.
@@ -131,20 +126,25 @@ func (x *shardIndex) ShardIDs(yield func(ShardID) bool) {
 
 // Shard is good until the next command. The shard with id zero is vacant and has no candidates.
 func (x *shardIndex) Shard(id ShardID) *Shard {
-	return &x.shards[uint32(id)/shardsInBlock][uint32(id)%shardsInBlock]
+	return &x.shards[uint32(id)/index.ShardsInBlock][uint32(id)%index.ShardsInBlock]
 }
 
 // LastShard is the highest id that a shard has had.
 func (x *shardIndex) LastShard() ShardID { return x.lastID }
 
-func (x *shardIndex) addShard(name string) ShardID {
+// ShardCount includes those that are absent, and have yet to be removed.
+func (x *shardIndex) ShardCount() int { return x.names.Len() }
+
+// AddShard returns the shard with a name, and makes one if there is none.
+func (x *shardIndex) AddShard(name string) ShardID {
 	id := x.ShardNamed(name)
 	if id == 0 {
 		id = x.freeID()
 		name = strings.Clone(name) // It may point into an entry of the log.
 		s := x.Shard(id)
-		s.Name, s.Candidates = name, s.room[:0]
-		x.names.add(name, id)
+		s.Name = name
+		s.Init()
+		x.names.Add(name, id)
 	}
 	return id
 }
@@ -156,20 +156,27 @@ func (x *shardIndex) freeID() ShardID {
 		return id
 	}
 	x.lastID++
-	if x.lastID%shardsInBlock == 0 {
-		x.shards = append(x.shards, make([]Shard, shardsInBlock))
+	if x.lastID%index.ShardsInBlock == 0 {
+		x.shards = append(x.shards, make([]Shard, index.ShardsInBlock))
 	}
 	return x.lastID
 }
 
-// editShard is the way to a shard that a command changes, so that it gets stored.
-func (x *shardIndex) editShard(id ShardID) *Shard {
-	s := x.touch(id)
+// EditShard is the way to a shard that a command changes, so that it gets stored.
+func (x *shardIndex) EditShard(id ShardID) *Shard {
+	s := x.Touch(id)
 	s.dirty = true
 	return s
 }
 
-func (x *shardIndex) touch(id ShardID) *Shard {
+// Touched returns the shards that have changed since TakeTouched.
+func (x *shardIndex) Touched() []Touch { return x.touched }
+
+// TouchOf returns the note of a shard that has changed.
+func (x *shardIndex) TouchOf(s *Shard) *Touch { return &x.touched[s.touched-1] }
+
+// Touch is the way to a shard of which something other than its own record changes.
+func (x *shardIndex) Touch(id ShardID) *Shard {
 	s := x.Shard(id)
 	if s.touched == 0 {
 		x.touched = append(x.touched, Touch{Shard: id})
@@ -178,8 +185,33 @@ func (x *shardIndex) touch(id ShardID) *Shard {
 	return s
 }
 
-func (x *shardIndex) removeShard(id ShardID) {
+// RemoveShard takes one that is absent.
+func (x *shardIndex) RemoveShard(id ShardID) {
+	if s := x.Shard(id); s.Token != 0 {
+		panic(fmt.Sprintf("shard %s is removed with token %d", s.Name, s.Token))
+	}
 	x.free = append(x.free, id)
-	x.names.remove(x.Shard(id).Name, id)
+	x.names.Remove(x.Shard(id).Name, id)
 	*x.Shard(id) = Shard{}
 }
+
+// ShardNamed returns zero if the table has no such shard.
+func (x *shardIndex) ShardNamed(name string) ShardID {
+	return x.names.Find(x.names.Hash(name), func(id ShardID) bool { return x.Shard(id).Name == name })
+}
+
+// ShardsNamed is ShardNamed for each name, and leaves the shards in the processor's cache.
+func (x *shardIndex) ShardsNamed(all []string) []ShardID {
+	ids := x.LikelyShards(all)
+	x.Prefetch(ids)
+	x.PrefetchNames(ids)
+	for i, name := range all {
+		if ids[i] != 0 && x.Shard(ids[i]).Name != name {
+			ids[i] = x.ShardNamed(name)
+		}
+	}
+	return ids
+}
+
+// LikelyShards looks only at the hashes of names, so about one answer in two thousand is another shard.
+func (x *shardIndex) LikelyShards(all []string) []ShardID { return x.names.Likely(all) }

@@ -42,7 +42,7 @@ func (o *Office) proposeClear(n *Node) {
 	}
 }
 
-// An Interim renews leases for a leader that has yet to take office. It notes only whom it has heard, since TakeOffice starts
+// An Interim renews leases for a leader that has yet to take office. It notes only whom it has heard, since BeginOffice starts
 // every count again. Its answers are sound only if the caller keeps two rules:
 //
 //   - show Foresee every command of the log that the table had not applied at BeginInterim, before the first Renew;
@@ -183,5 +183,5 @@ func (i *Interim) renewByName(n *Node, leases []*pb.RenewRequest_Held) *pb.Answe
 
 func (i *Interim) live(n *Node, id ShardID, token Token) bool {
 	s := i.table.Shard(id)
-	return s.Token == token && s.heldBy(n) && !i.ending[token]
+	return s.Token == token && s.HeldBy(n) && !i.ending[token]
 }

@@ -19,7 +19,8 @@ func TestEveryCommandIsForeseen(t *testing.T) {
 		}
 	}
 	for _, cmd := range commands {
-		interim := NewTable(&wire.Head{}).BeginInterim()
+		table := New(0, nil)
+		interim := table.BeginInterim()
 		interim.Foresee(cmd)
 		// A restored cluster has no leases to keep. An empty call stands for one of a later version.
 		unknown := cmd.GetRaiseRevision() != nil || cmd.GetCall() != nil && cmd.GetCall().Request == nil

@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-
-	"tenure/internal/core/wire"
 )
 
 func TestShardsAreFoundByNameAsTheyComeAndGo(t *testing.T) {
-	table := NewTable(&wire.Head{})
+	table := New(0, nil)
 	rng := rand.New(rand.NewPCG(1, 1))
 	want := map[string]ShardID{}
 	all := make([]string, 5000)
@@ -20,11 +18,10 @@ func TestShardsAreFoundByNameAsTheyComeAndGo(t *testing.T) {
 		for range 1 + round*50 {
 			name := all[rng.IntN(len(all))]
 			if id := want[name]; id != 0 {
-				table.touch(id) // It is unused, so this removes it.
-				table.TakeChanges()
+				table.RemoveShard(id)
 				delete(want, name)
 			} else {
-				want[name] = table.addShard(name)
+				want[name] = table.AddShard(name)
 			}
 		}
 		for i, id := range table.ShardsNamed(all) {
@@ -32,26 +29,26 @@ func TestShardsAreFoundByNameAsTheyComeAndGo(t *testing.T) {
 				t.Fatalf("%s is shard %d, but is found as %d and as %d", name, want[name], id, table.ShardNamed(name))
 			}
 		}
-		if table.names.count != len(want) {
-			t.Fatalf("%d shards are counted as %d", len(want), table.names.count)
+		if table.names.Len() != len(want) {
+			t.Fatalf("%d shards are counted as %d", len(want), table.names.Len())
 		}
 	}
 }
 
 func TestNamesWithOneHashAreToldApart(t *testing.T) {
-	table := NewTable(&wire.Head{})
+	table := New(0, nil)
 	byHash := map[uint32]string{}
 	var first, second string
 	for i := 0; first == ""; i++ {
 		second = fmt.Sprint("shard-", i)
-		first = byHash[table.names.hash(second)]
-		byHash[table.names.hash(second)] = second
+		first = byHash[table.names.Hash(second)]
+		byHash[table.names.Hash(second)] = second
 	}
-	a := table.addShard(first)
+	a := table.AddShard(first)
 	if got := table.ShardsNamed([]string{first, second}); got[0] != a || got[1] != 0 {
 		t.Fatalf("with only shard %d there, the two names find %v", a, got)
 	}
-	b := table.addShard(second)
+	b := table.AddShard(second)
 	if got := table.ShardsNamed([]string{first, second}); got[0] != a || got[1] != b || a == b {
 		t.Fatalf("the two names are of shards %d and %d, and find %v", a, b, got)
 	}

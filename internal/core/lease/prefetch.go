@@ -2,10 +2,8 @@ package lease
 
 import (
 	"cmp"
-	"slices"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/failovers"
 	"tenure/internal/core/wire"
 )
 
@@ -13,22 +11,20 @@ import (
 // processor can wait for twenty at once, if they are close together in the program and do not depend on each other. So before a batch
 // of shards is worked on, short loops read a word of every cache line that the work will need. None of them changes anything that matters.
 
-// Batch is how many shards to fetch at once, of a great many. All that they touch must fit the processor's own cache.
-const Batch = 256
-
 func (x *shardIndex) prefetchTouched(batch []Touch) {
 	var ids [Batch]ShardID
 	for i, touch := range batch {
 		ids[i] = touch.Shard
 	}
-	x.prefetch(ids[:len(batch)])
+	x.Prefetch(ids[:len(batch)])
 }
 
-func (x *shardIndex) prefetch(ids []ShardID) {
+// Prefetch fetches some shards whole.
+func (x *shardIndex) Prefetch(ids []ShardID) {
 	sum := 0
 	for _, id := range ids {
 		s := x.Shard(id)
-		sum += len(s.Name) + int(s.request) + int(s.room[2].slot)
+		sum += len(s.Name) + int(s.request) + int(s.LastHolder)
 	}
 	x.prefetched = sum
 }
@@ -42,37 +38,8 @@ func (x *shardIndex) prefetchGrants(ids []ShardID) {
 	x.prefetched = sum
 }
 
-// PrefetchHistories fetches what Record will need.
-func (t *Table) PrefetchHistories(ids []ShardID) {
-	sum := 0
-	for _, id := range ids {
-		if f := t.records.flats.find(id); f != nil {
-			sum += int(f.payer)
-		}
-	}
-	t.prefetched = sum
-}
-
-// PrefetchMembers fetches what it takes to store records that have those names.
-func (t *Table) PrefetchMembers(names []string) { t.prefetched = t.records.roster.prefetch(names) }
-
-func (t *Table) prefetchMembers(batch []*wire.Reported_Shard) {
-	var names [Batch * len(members{})]string
-	all := names[:0]
-	for _, news := range batch {
-		all = append(all, news.Quorum.GetMembers()...)
-	}
-	t.PrefetchMembers(all)
-}
-
-// PrefetchChoices fetches some shards, with their names and records.
-func (t *Table) PrefetchChoices(ids []ShardID) {
-	t.prefetch(ids)
-	t.PrefetchHistories(ids)
-	t.prefetchNames(ids)
-}
-
-func (x *shardIndex) prefetchNames(ids []ShardID) {
+// PrefetchNames fetches the bytes of their names.
+func (x *shardIndex) PrefetchNames(ids []ShardID) {
 	sum := 0
 	for _, id := range ids {
 		if name := x.Shard(id).Name; name != "" {
@@ -80,16 +47,6 @@ func (x *shardIndex) prefetchNames(ids []ShardID) {
 		}
 	}
 	x.prefetched = sum
-}
-
-func (t *Table) prefetchFailovers(ids []ShardID) {
-	var refs [Batch]failovers.Ref
-	for batch := range slices.Chunk(ids, Batch) {
-		for i, id := range batch {
-			refs[i] = t.Shard(id).failover
-		}
-		t.prefetched += t.history.Prefetch(refs[:len(batch)])
-	}
 }
 
 // PrefetchFences fetches the shards and the nodes of the puts among some commands.
@@ -134,7 +91,7 @@ func (t *Table) PrefetchRenewals(calls []*pb.Call) {
 			shards[i] = t.tokens.shard(Token(tokens[0]))
 		}
 	}
-	t.prefetch(shards[:len(calls)])
+	t.Prefetch(shards[:len(calls)])
 	for _, n := range nodes[:len(calls)] {
 		if n != nil {
 			t.prefetched += int(n.Incarnation) + int(n.SuspectRemainingNs) + int(n.tokenSum) + int(n.kept) + int(t.glances[n.ID].Held)
@@ -144,7 +101,7 @@ func (t *Table) PrefetchRenewals(calls []*pb.Call) {
 
 // PrefetchCandidates fetches the shards, and the Glance of each candidate of those that are vacant. It appends the candidates to nodes.
 func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
-	t.prefetch(ids)
+	t.Prefetch(ids)
 	for _, id := range ids {
 		if s := t.Shard(id); s.Token == 0 {
 			for _, c := range s.Candidates {
@@ -165,14 +122,11 @@ func (t *Table) PrefetchRecords(batch []wire.Shard) {
 	var hashes [Batch]uint32
 	var holders [Batch]*Node
 	for i := range batch {
-		hashes[i] = t.names.hash(batch[i].Name)
+		hashes[i] = t.names.Hash(batch[i].Name)
 		holders[i] = t.NodeNamed(batch[i].Holder)
 	}
+	t.names.Prefetch(hashes[:len(batch)])
 	sum := 0
-	for _, hash := range hashes[:len(batch)] {
-		p := t.names.partOf(hash)
-		sum += int(p.slots[p.home(hash)].id)
-	}
 	for i := range batch {
 		sum += int(t.tokens.shard(Token(batch[i].Token)))
 	}

@@ -23,7 +23,7 @@ func worthStoring(remaining, stored time.Duration) bool {
 // Remind has the sweep look at each node that has such leases. If a server has returned, each gets a reminder.
 func (o *Office) Remind(returned bool) {
 	for _, n := range o.Nodes() {
-		if len(n.Held) > n.usable || n.suspected() && n.usable > 0 {
+		if len(n.Held) > n.usable || n.Suspected() && n.usable > 0 {
 			n.visit.remind = true
 			n.visit.awaited = n.visit.awaited || returned
 			o.reschedule(n)
@@ -39,7 +39,7 @@ func (o *Office) proposeReminder(now mono.Instant, n *Node) {
 	var remaining, stored time.Duration
 	for _, id := range n.Held {
 		if s := o.Shard(id); o.unrenewable(s) {
-			remaining = max(remaining, o.deadline(s).Sub(now))
+			remaining = max(remaining, o.Deadline(s).Sub(now))
 			stored = max(stored, o.storedTimeLeft(s))
 		}
 	}
@@ -48,13 +48,13 @@ func (o *Office) proposeReminder(now mono.Instant, n *Node) {
 	}
 }
 
-// remind applies the command.
-func (t *Table) remind(now mono.Instant, m *wire.Remind) {
+// ApplyRemind applies the command.
+func (t *Table) ApplyRemind(now mono.Instant, m *wire.Remind) {
 	n := t.NodeNamed(m.Node)
 	if n == nil {
 		return
 	}
-	t.editNode(n).RemindedRemainingNs = m.RemainingNs
+	t.EditNode(n).RemindedRemainingNs = m.RemainingNs
 	for _, id := range n.Held {
 		if s := t.Shard(id); t.unrenewable(s) {
 			s.ownDeadline = min(s.ownDeadline, now.Add(time.Duration(m.RemainingNs)))
@@ -67,6 +67,6 @@ func (t *Table) remind(now mono.Instant, m *wire.Remind) {
 // and a server that restarted would cut it short.
 func (t *Table) outdateReminder(n *Node) {
 	if n.RemindedRemainingNs != 0 {
-		t.editNode(n).RemindedRemainingNs = 0
+		t.EditNode(n).RemindedRemainingNs = 0
 	}
 }

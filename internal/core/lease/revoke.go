@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/index"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
 )
@@ -13,7 +14,7 @@ import (
 // time from a holder, which may never hear of it. It only ends the renewals, and the lease expires as any other does:
 //
 //   - from when it is proposed no answer renews the lease (Office.count), so none is later than the command;
-//   - from when it is applied the lease is not its node's (Shard.heldBy), just as if the incarnation had been superseded.
+//   - from when it is applied the lease is not its node's (Shard.HeldBy), just as if the incarnation had been superseded.
 //     Its token is stale, and every server counts its time down, so that elections do not prolong it;
 //   - from the proposal until it has expired, each heartbeat that keeps its node's leases withholds it (Node.mayKeep).
 //
@@ -23,8 +24,8 @@ import (
 // maxWithheld keeps a heartbeat cheap. A node with more revoked leases, as when it is late, has to name any others.
 const maxWithheld = 256
 
-// revoke applies the command.
-func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
+// ApplyRevoke applies the command.
+func (t *Table) ApplyRevoke(now mono.Instant, m *wire.Revoke) {
 	n := t.NodeNamed(m.Node)
 	if n == nil {
 		return // It has been forgotten, so its leases have ended.
@@ -34,18 +35,12 @@ func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 		if id == 0 || t.Shard(id).revoked {
 			continue
 		}
-		s := t.editShard(id)
+		s := t.EditShard(id)
 		t.countDown(now, s, mono.AtLeast(s.ttl))
 		n.disown(s)
 		t.markRevoked(n, s)
-		t.outdateMoves(s)
 		s.late = m.Late
-		if m.Late {
-			s.Successor = 0 // As when the holder dies.
-		}
-		if m.Late && t.rules == wire.RulesOf9 {
-			t.editSuccession(id, func(next *wire.Succession) { next.Late = true })
-		}
+		t.observer.LeaseRevoked(id)
 	}
 	t.survey(n)
 }
@@ -86,7 +81,7 @@ func inOrder(some, more []uint64) []uint64 {
 // countRevocation follows a command from its proposal until it is applied. No two at once have a token in common.
 func (o *Office) countRevocation(m *wire.Revoke, by int) {
 	for _, token := range m.Tokens {
-		add(o.ending, Token(token), by)
+		index.Count(o.ending, Token(token), by)
 		if by > 0 {
 			o.revoking[m.Node] = o.revoking[m.Node].with(Token(token))
 		} else {
@@ -178,7 +173,7 @@ func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) {
 	}
 	var tokens []uint64
 	for _, id := range n.Held {
-		if s := o.Shard(id); s.heldBy(n) {
+		if s := o.Shard(id); s.HeldBy(n) {
 			tokens = append(tokens, uint64(s.Token))
 		}
 	}

@@ -39,7 +39,7 @@ func (o *Office) Inherit(now mono.Instant, silences []*wire.Silence, crowd *wire
 	}
 	o.nodesAtFirst = o.NodeCount()
 	for place, n := range o.byName {
-		if !n.expected() || n.stays { // Our Interim has heard that one, so no other process may take its name yet.
+		if !n.Expected() || n.stays { // Our Interim has heard that one, so no other process may take its name yet.
 			continue
 		}
 		silence := max(0, silentFor[n.Incarnation], o.silenceIn(crowd, place))
@@ -60,7 +60,7 @@ func (o *Office) silenceIn(crowd *wire.Unheard, place int) time.Duration {
 
 // Silences has nothing to say, and costs nothing, once each node has been heard or suspected.
 func (o *Office) Silences(now mono.Instant) (silences []*wire.Silence, crowd *wire.Unheard) {
-	o.unheard = slices.DeleteFunc(o.unheard, func(u unheard) bool { return o.Node(u.id).heard != u.heard || !o.Node(u.id).expected() })
+	o.unheard = slices.DeleteFunc(o.unheard, func(u unheard) bool { return o.Node(u.id).heard != u.heard || !o.Node(u.id).Expected() })
 	var seldom []*wire.Silence // Of nodes whose heartbeats are far apart. They would otherwise be the crowd for all that time.
 	crowdSince := mono.Never
 	for _, u := range o.unheard {

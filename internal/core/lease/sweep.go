@@ -12,14 +12,14 @@ import (
 
 // The sweep goes by nodes. Each is visited when it may have fallen silent or a lease of its may have run out, and
 // its leases are looked at only in the second case, which never comes for a node whose heartbeats keep them all.
-// Only Table.deadline says that a lease has run out, so a visit at the wrong time costs time and nothing more.
+// Only Table.Deadline says that a lease has run out, so a visit at the wrong time costs time and nothing more.
 
 const (
 	// A sweep stops once it has looked at this many leases, which is a few milliseconds' work. The next goes on.
-	maxSwept = 16_384
+	MaxSwept = 16_384
 	// It also stops while this many are on their way to expiring, since every write, grant and cleared suspicion waits
 	// behind those in the log. If a commit takes 50 ms, this allows a million a second.
-	maxExpiring = 49_152
+	MaxExpiring = 49_152
 	// A node's leases are looked at no more than this many times in a ttl, although each may run out by itself.
 	looksPerTTL = 100
 )
@@ -56,7 +56,7 @@ func (n *Node) nextLook() mono.Instant {
 	h := n.horizon
 	renewable := max(h.renewable, n.kept.Add(mono.AtLeast(h.shortestTTL)))
 	// A few short leases among very many must not keep the leader looking at them all.
-	rest := max(h.shortestTTL/looksPerTTL, lookCost*time.Duration(len(n.Held)))
+	rest := max(h.shortestTTL/looksPerTTL, LookCost*time.Duration(len(n.Held)))
 	return max(min(h.unrenewable, renewable), n.visit.lookedAt.Add(rest))
 }
 
@@ -64,7 +64,7 @@ func (n *Node) nextVisit() mono.Instant {
 	switch {
 	case n.visit.remind:
 		return 0
-	case !n.expected():
+	case !n.Expected():
 		return n.nextLook()
 	case n.Warned: // It is about to be suspected or cleared.
 		return 0
@@ -90,7 +90,7 @@ func (t *Table) reschedule(n *Node) {
 // While the log is slow it suspects only those that are long gone. The silence may be our own lateness, and a live node that is
 // suspected cannot renew until two entries have committed. For a holder, suspicion only saves time.
 func (o *Office) Sweep(now mono.Instant, slowLog bool) {
-	for swept := 0; swept < maxSwept && o.expiringLeases < maxExpiring && o.agenda.due(now); {
+	for swept := 0; swept < MaxSwept && o.expiringLeases < MaxExpiring && o.agenda.due(now); {
 		n := o.agenda[0].node
 		heard := o.heardThrough(now, n)
 		if heard > n.nextLook() && o.expiring[n.Name] == nil {
@@ -103,7 +103,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 		}
 		n.visit.remind, n.visit.awaited = false, false
 		switch {
-		case !n.expected(), o.inFlux(n.Name, n.Incarnation):
+		case !n.Expected(), o.inFlux(n.Name, n.Incarnation):
 		case !n.silent(heard):
 			o.proposeClear(n)
 		case (!slowLog || n.longGone(heard)) && o.forewarn(n):
@@ -112,13 +112,13 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 		}
 		o.agenda.move(n, max(now, o.onceHeard(now, n, n.nextVisit())))
 	}
-	o.sweeping = o.expiringLeases >= maxSwept/2 && o.agenda.due(now)
+	o.sweeping = o.expiringLeases >= MaxSwept/2 && o.agenda.due(now)
 }
 
 // longGone reports whether a node has nothing to lose by being suspected, and has been silent for longer than any lateness of ours.
 // Until it is suspected it can be neither forgotten nor evicted.
 func (n *Node) longGone(heard mono.Instant) bool {
-	return len(n.Held) == 0 && n.silent(heard.Add(-oneReturn))
+	return len(n.Held) == 0 && n.silent(heard.Add(-OneReturn))
 }
 
 // proposeExpiry ends all of a node's leases that have run out. That is one command, unless applying it would take
@@ -128,8 +128,8 @@ func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 	o.prefetchGrants(n.Held)
 	for i, id := range n.Held {
 		switch s := o.Shard(id); {
-		case now <= o.deadline(s), o.ending[s.Token] > 0:
-		case !s.heldBy(n), o.forewarn(n): // No Interim renews a lease that the log has taken from its node.
+		case now <= o.Deadline(s), o.ending[s.Token] > 0:
+		case !s.HeldBy(n), o.forewarn(n): // No Interim renews a lease that the log has taken from its node.
 			tokens = append(slices.Grow(tokens, len(n.Held)-i), uint64(s.Token))
 		}
 	}
@@ -154,12 +154,12 @@ func (o *Office) countExpiry(m *wire.Expire, by int) {
 	}
 }
 
-// ends reports whether a proposal that is not yet applied may end or revoke the lease.
-func (o *Office) ends(token Token) bool {
+// Ends reports whether a proposal that is not yet applied may end or revoke the lease.
+func (o *Office) Ends(token Token) bool {
 	if o.ending[token] > 0 {
 		return true
 	}
-	return len(o.expiring) > 0 && slices.ContainsFunc(o.expiring[o.name(o.Shard(o.tokens.shard(token)).Holder)], func(m *wire.Expire) bool {
+	return len(o.expiring) > 0 && slices.ContainsFunc(o.expiring[o.NameOf(o.Shard(o.tokens.shard(token)).Holder)], func(m *wire.Expire) bool {
 		_, named := slices.BinarySearch(m.Tokens, uint64(token))
 		return named
 	})
@@ -174,8 +174,8 @@ func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 	var remaining time.Duration
 	o.prefetchGrants(n.Held)
 	for _, id := range n.Held {
-		if s := o.Shard(id); s.heldBy(n) {
-			remaining = max(remaining, o.deadline(s).Sub(now))
+		if s := o.Shard(id); s.HeldBy(n) {
+			remaining = max(remaining, o.Deadline(s).Sub(now))
 		}
 	}
 	o.Propose(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{
@@ -223,3 +223,6 @@ func (a *agenda) Push(booked any) {
 }
 
 func (a *agenda) Pop() any { panic("a node leaves the agenda") }
+
+// Sweeping reports whether more leases have run out than the last sweep could take.
+func (o *Office) Sweeping() bool { return o.sweeping }

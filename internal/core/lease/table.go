@@ -11,30 +11,36 @@
 // later than the holder's own:
 //
 //   - a lease lasts for its ttl after the last request that covered it: its grant, a renewal that names it,
-//     or a heartbeat that keeps all of its incarnation's leases (Table.deadline). The holder counts
+//     or a heartbeat that keeps all of its incarnation's leases (Table.Deadline). The holder counts
 //     mono.AtMost(ttl) from sending the request, and the leader mono.AtLeast(ttl) from acting on it. Any
 //     copy of an accept may be the one that was granted, so there the holder counts from the first;
 //   - a heartbeat that names no lease cannot say which it has kept. So the holder counts it only for a lease whose
 //     time has not run out when the answer comes, which for that very reason no leader has begun to expire. A lease that is
 //     revoked is extended no more, so the answer to such a heartbeat says that it is withheld, or else keeps none (revoke.go);
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
-//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable), and then it goes by what it has
+//     (Table.BeginOffice), unless the log shows that renewals had stopped (Table.unrenewable), and then it goes by what it has
 //     counted down since, or by an earlier leader's count (remind.go);
 //   - a leader that has yet to commit an entry renews too, and an earlier one cannot know of that. So it renews only for
 //     nodes of which its log has no warning, and no leader suspects a node or expires its leases before it has committed one (interim.go).
+//
+// Nothing outside this package can end or extend a lease, except by the commands and calls above. The parts that say who should
+// be granted a shard are built on it, and package registry lists them. Their tests, which play whole stories, are there too.
 //
 // Every instant in this package is a reading of a Clock.
 package lease
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/claims"
 	"tenure/internal/core/failovers"
+	"tenure/internal/core/index"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
 )
@@ -50,39 +56,44 @@ type Incarnation uint64
 // every token before it, of any shard. A renewal keeps it.
 type Token uint64
 
-// NodeID and ShardID are places in one server's Table, and mean nothing outside it. They stand in for
-// pointers so that the garbage collector has little to follow. Zero is none.
+// Callers find these here, beside the Table that they are of.
 type (
-	NodeID  int32
-	ShardID int32
+	NodeID    = index.NodeID
+	ShardID   = index.ShardID
+	Candidate = claims.Candidate
 )
 
-// A Node is a database node. Other packages only read it.
+// Batch is index.Batch.
+const Batch = index.Batch
+
+// A Node is a database node. Other packages change none of what bears on its leases.
 type Node struct {
 	*wire.Node
-	ID     NodeID
-	Held   []ShardID // By any of its incarnations.
-	Stands []ShardID
+	ID NodeID
+	holdings
+	claims.OfNode
+	observed
+}
 
-	keptStands int // See kept.go.
+// holdings are a node's leases, as the log has them.
+type holdings struct {
+	Held     []ShardID // By any of its incarnations.
+	tokenSum uint64    // Of the current incarnation's leases.
+	usable   int       // How many those are.
+	revoked  tokenSet  // Those of Held that are.
+}
 
-	tokenSum uint64   // Of the current incarnation's leases.
-	usable   int      // How many those are.
-	request  uint64   // No lease that it holds was granted or renewed under a later id. It may differ between servers.
-	revoked  tokenSet // Those of Held that are.
-	left     map[ShardID]bool
-	knows    map[ShardID]bool // The shards whose known position counts towards its share.
-	pinned   map[ShardID]bool // The shards that a pause has pinned to it.
-	dirty    bool
-
-	// The rest is not replicated.
+// observed is what this server alone knows of a node.
+type observed struct {
 	heard   mono.Instant // When it last gave a sign of life...
 	kept    mono.Instant // ...and when all of its renewable leases were last covered.
 	paidAt  mono.Instant // When it will have paid for its costly calls.
+	request uint64       // No lease that it holds was granted or renewed under a later id.
 	horizon horizon
 	visit   visit
-	reach   reach
+	Reach   claims.Reach
 	tenancy
+	dirty bool // Its record has changed.
 
 	Absence     Absence      // Its last.
 	missedSince mono.Instant // When it was last heard, if the log has given it up.
@@ -90,29 +101,14 @@ type Node struct {
 	GrantedAt   mono.Instant // When it was last granted a lease.
 }
 
-// A Shard is in the Table while it has a holder or a candidate, has been left (left.go), has a lasting record (records.go) or is pinned (pause.go).
-// Kept candidacies leave it there too, unused (kept.go).
-// Other packages only read it. It is just three cache lines, and the first has all that says when its lease ends.
+// A Shard is in the Table while it has a holder or a claim. It is just three cache lines, and the first has all that says when its lease ends.
+// Other packages change neither its Token nor its Holder.
 type Shard struct {
 	grant
 	bookkeeping
-
-	Name       string
-	Candidates []Candidate
-	movedAt    uint64
-	Successor  NodeID
-	LeftBy     NodeID
-	kept       uint8 // Candidacies. See kept.go.
-	form       form  // Of its record.
-	deserted   bool  // A candidate has withdrawn while the holder was drained.
-	known      bool  // It has a record that keeps it in the table.
-	pinned     bool  // To its last holder.
-	handedOver bool  // The move to its Successor accepts no loss. It means nothing without one.
-	format9    bool  // It has a record of that format.
-	Retired    bool
-
-	room [3]Candidate // For the usual number of Candidates, which are then no cache miss away, and no object for the collector.
-	vacancy
+	Name string
+	claims.OfShard
+	Vacancy
 	_ [4]byte
 }
 
@@ -129,7 +125,7 @@ type grant struct {
 
 // bookkeeping differs between servers.
 type bookkeeping struct {
-	// This is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
+	// This is the whole deadline of an unrenewable lease, on every server. See Table.Deadline.
 	// While the shard is vacant, it is when the last lease ended.
 	ownDeadline mono.Instant
 	slot        int32 // Its place in the holder's Held.
@@ -138,129 +134,62 @@ type bookkeeping struct {
 }
 
 // A vacancy is what this server remembers of a vacant shard's last lease. It is not replicated.
-type vacancy struct {
+type Vacancy struct {
 	LastHolder NodeID
-	failover   failovers.Ref
+	Failover   failovers.Ref
 	Ending     Ending
 	Continuous bool // The last holder has stood for it ever since, as one process.
 }
 
-type Candidate struct {
-	Node      NodeID
-	Priority  int32
-	Unfit     bool
-	Condition uint8 // A pb.Replica_Condition, by the node's word.
-
-	bounded bool  // It asks for a max_lag.
-	slot    int32 // The shard's place in the node's Stands.
-}
-
-// A Table is the replicated state of nodes and shards. Between commands:
+// A Table is the replicated state of nodes and their leases. Between commands:
 //
 //   - a shard has a token just if it has a holder, and is then in tokens and in that node's Held;
-//   - no token is above the revision;
-//   - a node is among a shard's Candidates just if the shard is in its Stands;
-//   - a node has left a shard just if it is its LeftBy. The shard is then vacant, and the node is not among its Candidates.
+//   - no token is above the revision.
 type Table struct {
-	revision  Revision
-	restored  restoration
-	forgotten forgotten
-	bars      bars
-	pauses    pauses
-	retired   retirements
-	departed  departed
-	history   history
-
+	revision Revision
 	nodeIndex
 	shardIndex
 	tokens  liveTokens
-	records records
+	revoked int // Of the leases.
 	// The addresses of the leases that were granted to an earlier incarnation of their node, at another address.
 	addresses map[ShardID]string
-	maxLags   map[candidacy]uint64
-	returns   returns // Not replicated.
 
-	policies    *wire.Policies // Never changed in place.
-	known       map[ShardID]lastKnown
-	successions map[ShardID]*wire.Succession
-	candidacies int
-	revoked     int // Of the leases.
-	limits      limits
-	orders      *wire.Orders
-	rules       uint32 // Under which the command that is being applied was logged.
-
-	rebalancing *wire.Rebalancing
-
-	office     *Office // Nil unless this server leads.
-	dirtyPages []page
-	changes    Changes
-	scratch    wire.Shard      // Spares each record an allocation...
-	pageRoom   []*pb.Candidacy // ...and each page...
-	fenced     []string        // ...and each entry...
-	edited     struct {        // ...and each change to a history.
-		record  stored
-		members members
-	}
+	local
 }
 
-// NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, and LoadForgotten fill it.
-func NewTable(head *wire.Head) *Table {
-	return &Table{
-		revision:   Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
-		restored:   restorationOf(head),
-		forgotten:  forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}},
-		bars:       bars{acceptedAt: head.GetLossAcceptedAt()},
-		pauses:     pauses{pins: map[ShardID]NodeID{}},
-		retired:    retirements{erased: map[string]bool{}, begun: map[string]begun{}, at: map[string]uint64{}, undoneAt: head.GetUnretiredAt()},
-		departed:   departed{floor: head.GetRevision()},
-		history:    history{History: failovers.New()},
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), company: make([]uint8, 1), dataSince: make([]uint64, 1), nodeIDs: map[string]NodeID{}, spelt: spellings{}, resting: restingIDs},
-		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, shardsInBlock)}, names: newNames()},
+// local is the part of a Table that differs between servers.
+type local struct {
+	observer Observer
+	office   *Office // Nil unless this server leads.
+	returns  returns
+	fenced   []string       // Spares each entry an allocation.
+	holders  []HolderChange // Since they were last taken.
+}
+
+// An Observer keeps the claims in step with the leases. It can neither prevent what it is told of, nor bring it about.
+type Observer interface {
+	// LeaseEnding is called just before a shard loses its holder, and LeaseEnded just after.
+	LeaseEnding(id ShardID, holder *Node, how Ending)
+	LeaseEnded(id ShardID, holder *Node)
+	LeaseRevoked(id ShardID)
+	IncarnationEnding(n *Node)
+}
+
+// New starts a table at the Clock's zero. AddNode and then LoadLease fill it.
+func New(revision uint64, observer Observer) Table {
+	return Table{
+		revision:   Revision(max(revision, 1)), // To a watcher, zero means no revision.
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, RestingIDs: restingIDs},
+		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, index.ShardsInBlock)}, names: index.NewNames()},
 		tokens:     newLiveTokens(),
-		records:    newRecords(),
 		addresses:  map[ShardID]string{},
-		maxLags:    map[candidacy]uint64{},
-		known:      map[ShardID]lastKnown{},
-		returns:    returns{restarting: map[NodeID]bool{}},
-		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
-		orders:     head.GetOrders(),
-		rules:      wire.Rules,
-
-		rebalancing: head.GetRebalancing(),
-		successions: map[ShardID]*wire.Succession{},
+		local:      local{observer: observer},
 	}
 }
 
-// LoadShard reports false if the record names a node that the table lacks, or a lease that it has already. Like LoadPage, it keeps none of the record's strings.
-func (t *Table) LoadShard(record *wire.Shard) bool {
-	id := t.addShard(record.Name)
+// LoadLease reports false if the record names a node that the table lacks, or a lease that it has already. It keeps none of the record's strings.
+func (t *Table) LoadLease(id ShardID, record *wire.Shard) bool {
 	s := t.Shard(id)
-	s.Successor = t.nodeIDs[record.Successor]
-	s.movedAt = record.MovedAt
-	s.handedOver = record.HandedOver
-	if k := record.Known; k != nil {
-		if k.Node != "" && t.NodeNamed(k.Node) == nil {
-			return false
-		}
-		t.setKnown(id, lastKnown{k.Position, k.MaxLag, t.nodeIDs[k.Node], true, k.Overruled})
-	}
-	if record.Succession != nil {
-		t.setSuccession(id, ownCopy(record.Succession))
-	}
-	s.Retired = record.Retired
-	if record.PinnedTo != "" {
-		if t.NodeNamed(record.PinnedTo) == nil {
-			return false
-		}
-		t.pin(id, t.NodeNamed(record.PinnedTo))
-	}
-	if record.LeftBy != "" {
-		n := t.NodeNamed(record.LeftBy)
-		if n == nil || record.Token != 0 {
-			return false
-		}
-		t.markLeft(id, n)
-	}
 	if record.Token == 0 {
 		s.incarnation = Incarnation(record.LastToken)
 		return true
@@ -276,8 +205,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 		t.addresses[id] = strings.Clone(record.Address)
 	}
 	s.request = record.RequestId
-	s.deserted = record.Deserted
-	s.late = record.Late || record.Succession.GetLate()
+	s.late = record.Late
 	if record.Revoked {
 		t.markRevoked(n, s)
 	}
@@ -286,18 +214,19 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	return true
 }
 
-func (t *Table) Revision() uint64 { return uint64(t.revision) }
-func (t *Table) Leases() int      { return t.tokens.count }
-
-// Head returns what NewTable would need, were the table stored as of an entry.
-func (t *Table) Head(applied *wire.EntryID) *wire.Head {
-	return &wire.Head{
-		Applied: applied, Revision: t.Revision(), Orders: t.orders,
-		Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt, UnretiredAt: t.retired.undoneAt,
-		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision, RestoredAt: t.restored.restoredAt,
-		Rebalancing: t.rebalancing, Shut: t.restored.shut,
+// Begin gives the next revision to a command that is about to be applied.
+func (t *Table) Begin(cmd *wire.Command) {
+	t.revision++
+	if t.office != nil {
+		t.office.count(cmd, -1)
 	}
 }
+
+// Advance raises the revision, unless it is there already. Nothing lowers it, so no token is given twice.
+func (t *Table) Advance(to uint64) { t.revision = max(t.revision, Revision(to)) }
+
+func (t *Table) Revision() uint64 { return uint64(t.revision) }
+func (t *Table) Leases() int      { return t.tokens.count }
 
 // address is where the holder was when it was granted the lease. It is empty for a vacant shard.
 func (t *Table) address(id ShardID, holder *Node) string {
@@ -310,15 +239,6 @@ func (t *Table) address(id ShardID, holder *Node) string {
 		return ""
 	}
 	return holder.Address
-}
-
-// Lease describes a shard to a caller.
-func (t *Table) Lease(shard string) *pb.Lease {
-	record := &wire.Shard{}
-	t.record(t.ShardNamed(shard), record)
-	record.Name = shard
-	record.Retired = t.Retired(shard)
-	return Describe(record)
 }
 
 // Describe turns a stored shard into what callers see of it.
@@ -375,33 +295,61 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	if s.Token != Token(c.GetToken()) || !s.heldBy(n) {
+	if s.Token != Token(c.GetToken()) || !s.HeldBy(n) {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "node %s does not hold shard %s under token %d", n.Name, c.GetShard(), c.GetToken())
 	}
 	return nil
 }
 
-func (s *Shard) unused() bool {
-	return s.Token == 0 && len(s.Candidates) == 0 && s.LeftBy == 0 && !s.known && !s.pinned
-}
+// Unused reports whether the shard has neither a holder nor a claim. Kept candidacies may leave it in the table all the same.
+func (s *Shard) Unused() bool { return s.Token == 0 && !s.Any() }
+
+// Absent reports whether the table needs nothing of the shard, not even its name.
+func (s *Shard) Absent() bool { return s.Unused() && s.KeptCount == 0 }
 
 // Vacant reports whether the shard is waiting for a holder.
 func (s *Shard) Vacant() bool { return s.Token == 0 && len(s.Candidates) > 0 && !s.Retired }
 
-// LastToken is that of the shard's lease, or of its last. It is zero if the table has had the shard only since. See also NoteUpgrade.
+// LastToken is that of the shard's lease, or of its last. It is zero if the table has had the shard only since.
 func (s *Shard) LastToken() Token { return cmp.Or(s.Token, Token(s.incarnation)) }
+
+// SetLastToken is for a vacant shard. No token is drawn from it.
+func (s *Shard) SetLastToken(token Token) {
+	if s.Token != 0 {
+		panic(fmt.Sprintf("shard %s has token %d, and is given a last one", s.Name, s.Token))
+	}
+	s.incarnation = Incarnation(token)
+}
+
+// Terms are those of the shard's lease.
+func (s *Shard) Terms() Terms { return Terms{s.ttl, s.request} }
+
+// Superseded reports whether the shard's lease was granted to an earlier incarnation of its holder.
+func (s *Shard) Superseded(holder *Node) bool { return s.incarnation != holder.newest() }
+
+// RevokedLate reports whether the shard's lease was revoked for its holder's lateness.
+func (s *Shard) RevokedLate() bool { return s.late }
 
 // Revoked reports whether the shard's lease is being waited out.
 func (s *Shard) Revoked() bool { return s.revoked }
 
 // InUse reports whether the shard has a lease that its holder's present process may act on.
-func (t *Table) InUse(s *Shard) bool { return s.Token != 0 && s.heldBy(t.nodes[s.Holder]) }
+func (t *Table) InUse(s *Shard) bool { return s.Token != 0 && s.HeldBy(t.nodes[s.Holder]) }
 
-// heldBy reports whether the node's current incarnation may use the lease.
-func (s *Shard) heldBy(n *Node) bool { return s.grantedTo(n) && !s.revoked }
+// HeldBy reports whether the node's current incarnation may use the lease.
+func (s *Shard) HeldBy(n *Node) bool { return s.GrantedTo(n) && !s.revoked }
 
-func (s *Shard) grantedTo(n *Node) bool {
+// GrantedTo is HeldBy, but true of a revoked lease too.
+func (s *Shard) GrantedTo(n *Node) bool {
 	return s.Holder == n.ID && s.incarnation == n.newest() && !n.Deregistered
 }
 
 func (n *Node) newest() Incarnation { return Incarnation(n.Incarnation) }
+
+// Candidacies counts those of the node's present incarnation, and then those that it could confirm.
+func (n *Node) Candidacies() (standing, kept int) {
+	if n.Unconfirmed {
+		return 0, len(n.Stands)
+	}
+	return len(n.Stands), n.KeptCount
+}

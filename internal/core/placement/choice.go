@@ -7,6 +7,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/records"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
@@ -194,7 +195,7 @@ func (c *Chooser) choiceFor(now mono.Instant, v *vacancy, s *lease.Shard, b *bid
 	if !needed {
 		return nil
 	}
-	return lease.EncodeChoice(s.Name, choice)
+	return records.EncodeChoice(s.Name, choice)
 }
 
 func (c *Chooser) allGiveEpochs(s *lease.Shard) bool {

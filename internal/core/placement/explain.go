@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/records"
 	"tenure/internal/core/succession"
 )
 
@@ -36,7 +37,7 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	if lag := c.office.MaxLag(id); lag != nil {
 		l.MaxLag = new(*lag)
 	}
-	l.KnownEpoch, l.KnownPosition, l.Quorum = record.Known.Epoch, record.Known.Offset, lease.DescribeQuorum(record.Quorum)
+	l.KnownEpoch, l.KnownPosition, l.Quorum = record.Known.Epoch, record.Known.Offset, records.DescribeQuorum(record.Quorum)
 	l.WhyAtRisk = c.WhyAtRisk(now, id)
 	l.WhyDegraded = c.WhyDegraded(now, id)
 	for _, candidate := range slices.SortedFunc(slices.Values(s.Candidates), c.office.ByName) {

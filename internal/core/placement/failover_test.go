@@ -17,6 +17,7 @@ import (
 	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 	"tenure/internal/hugepages"
 )
@@ -27,7 +28,7 @@ const failoverTTL = 3 * time.Second
 // and it times only what the leader's loop would do.
 type failover struct {
 	now      mono.Instant
-	office   *lease.Office
+	office   *registry.Office
 	chooser  *Chooser
 	living   []*lease.Node
 	request  uint64
@@ -50,7 +51,7 @@ type addressed struct {
 
 // newFailover begins as the first zone is lost. Each node had been granted its shards in one accept, and each shard has a quorum.
 func newFailover(nodes, shards int) *failover {
-	table := lease.NewTable(&wire.Head{Revision: uint64(nodes + shards + 1)})
+	table := registry.NewTable(&wire.Head{Revision: uint64(nodes + shards + 1)})
 	rng := rand.New(rand.NewPCG(1, 1))
 	stands, holds := make([][]*pb.Candidacy, nodes), make([][]string, nodes)
 	quorums := map[string]*pb.Quorum{}

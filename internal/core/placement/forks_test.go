@@ -8,6 +8,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 	"tenure/verify/known"
 )
@@ -317,7 +318,7 @@ func TestNobodyYieldsToAMarkedReplica(t *testing.T) {
 
 func TestADrainedReplicaIsUnprovenAfterARestore(t *testing.T) {
 	f := newFleet(t)
-	f.office = lease.NewTable(&wire.Head{Revision: 100, FirstRevision: 100}).TakeOffice(f.now)
+	f.office = registry.NewTable(&wire.Head{Revision: 100, FirstRevision: 100}).TakeOffice(f.now)
 	f.elect()
 	for _, node := range []string{"n1", "n2", "n3"} {
 		f.restart(node)

@@ -3,6 +3,7 @@ package placement
 import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/timing"
 )
 
@@ -15,7 +16,7 @@ type paused struct {
 	revision uint64
 }
 
-func (p *paused) note(now mono.Instant, changes lease.Changes) {
+func (p *paused) note(now mono.Instant, changes registry.Changes) {
 	if changes.Policies != nil {
 		p.changedAt = now
 	}

@@ -26,6 +26,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
@@ -46,7 +47,7 @@ const (
 // A Chooser fills vacancies during one leader's term. Once it has surveyed the table, a shard has a vacancy or an open
 // auction just if it has candidates and no holder.
 type Chooser struct {
-	office *lease.Office
+	office *registry.Office
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool
 	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
@@ -98,7 +99,7 @@ type wait struct {
 }
 
 // New returns a Chooser that will find the table's vacancies, moves and bounds over its first few calls.
-func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
+func New(now mono.Instant, office *registry.Office, reachable func(lease.NodeID) bool) *Chooser {
 	c := &Chooser{
 		office: office, reachable: reachable, unseen: office.LastShard(), history: office.FirstRevision(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
@@ -118,7 +119,7 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 }
 
 // Changed takes note of applied commands.
-func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
+func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 	c.explainGrants(now)
 	c.paused.note(now, changes)
 	c.noteTerms(changes.Policies != nil)

@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -23,7 +24,7 @@ type fleet struct {
 	notices []*pb.Notice // The first and the latest.
 	t       *testing.T
 	now     mono.Instant
-	office  *lease.Office
+	office  *registry.Office
 	chooser *Chooser
 	silent  []string
 	told    []string // Since the last expect.
@@ -34,7 +35,7 @@ type fleet struct {
 }
 
 func newFleet(t *testing.T) *fleet {
-	f := &fleet{t: t, office: lease.NewTable(&wire.Head{}).TakeOffice(0)}
+	f := &fleet{t: t, office: registry.NewTable(&wire.Head{}).TakeOffice(0)}
 	f.elect()
 	for _, node := range []string{"n1", "n2", "n3"} {
 		f.apply(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}})

@@ -5,6 +5,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/records"
 )
 
 // These fetch what a batch of shards will need, for the reason that lease/prefetch.go gives.
@@ -15,7 +16,7 @@ type scratch struct {
 	nodes  []lease.NodeID
 	found  []*vacancy
 	ballot ballot
-	record lease.RecordCopy // The ballot's.
+	record records.RecordCopy // The ballot's.
 	// What the rule is asked about in advance.
 	vacancy  vacancy
 	bids     []bid

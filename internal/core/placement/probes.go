@@ -7,6 +7,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/records"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
@@ -136,7 +137,7 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, answer *pb
 	news := c.log(id, s.Token, wire.Reported_Shard_MEASURED, reading)
 	news.ReadAt, news.MaxLag = min(answer.CanvassedAt, c.office.Revision()), lag
 	if wished != nil {
-		news.Quorum, news.IfNoneSince = lease.DescribeQuorum(wished.quorum), &wished.date
+		news.Quorum, news.IfNoneSince = records.DescribeQuorum(wished.quorum), &wished.date
 	}
 }
 

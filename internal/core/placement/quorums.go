@@ -4,6 +4,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/records"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -49,7 +50,7 @@ func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, 
 	o := &order{date: date, after: c.office.Revision(), until: now.Add(timing.ReplicaWait)}
 	for _, each := range r.Shards {
 		id := c.office.ShardNamed(each.Shard)
-		quorum, record := lease.QuorumOf(each.Quorum, func(name string) string { return name }), c.office.Record(id)
+		quorum, record := records.QuorumOf(each.Quorum, func(name string) string { return name }), c.office.Record(id)
 		switch w := c.wishOf(now, id); {
 		case record.QuorumSetAt > date && record.Quorum.Equal(quorum):
 			continue
@@ -74,7 +75,7 @@ func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, 
 		c.wishes[id] = wishes[i]
 		if w := wishes[i]; !c.office.Record(id).NeedsReading(w.quorum) {
 			news := c.log(id, w.token, wire.Reported_Shard_MEASURED, succession.Reading{})
-			news.Quorum, news.IfNoneSince = lease.DescribeQuorum(w.quorum), &o.date
+			news.Quorum, news.IfNoneSince = records.DescribeQuorum(w.quorum), &o.date
 		}
 	}
 	c.office.Report(c.news) // Even if it is empty: it takes the revision past that of any reading which is under way.

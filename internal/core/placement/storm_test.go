@@ -11,6 +11,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -18,7 +19,7 @@ import (
 // queue for a leader that takes a set time over each.
 type storm struct {
 	now     mono.Instant
-	office  *lease.Office
+	office  *registry.Office
 	chooser *Chooser
 
 	perCall, perBid, perGrant time.Duration
@@ -41,7 +42,7 @@ type timed[T any] struct {
 
 // newStorm gives each shard three candidates, drawn at random.
 func newStorm(nodes, shards int) *storm {
-	table := lease.NewTable(&wire.Head{})
+	table := registry.NewTable(&wire.Head{})
 	rng := rand.New(rand.NewPCG(1, 1))
 	candidacies := make([][]*pb.Candidacy, nodes)
 	for shard := range shards {

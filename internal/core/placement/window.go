@@ -6,6 +6,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 )
 
 const (
@@ -82,7 +83,7 @@ func (w *window) nextID() noticeID { return w.last + 1 }
 
 // hasRoom counts the log's backlog as ours. Other calls share that, so they are not allowed to shut us out.
 // Leases that have run out together all end first, or each node would be asked for a few of them at a time.
-func (w *window) hasRoom(log lease.Backlog) bool {
+func (w *window) hasRoom(log registry.Backlog) bool {
 	return !log.Expiring && w.weight+log.Weight < windowSize*int(1+w.roundTrip/windowTrip) || w.weight == 0 && !log.Grants
 }
 
@@ -106,7 +107,7 @@ func (w *window) answered(now mono.Instant, id noticeID) {
 }
 
 // expire lands the notices that nothing has overtaken, once our queues have been quiet for long enough.
-func (w *window) expire(now mono.Instant, log lease.Backlog) {
+func (w *window) expire(now mono.Instant, log registry.Backlog) {
 	if log.Weight >= busyBacklog {
 		w.progressAt = now
 	}

@@ -13,15 +13,15 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
 // A scribbler makes up commands about so few nodes and shards that they keep meeting. Most fit the table that it is shown.
 type scribbler struct {
 	*rand.Rand
-	table    *lease.Table
+	table    *registry.Table
 	stood    map[string][]*pb.Candidacy // Each node's last stand by name.
 	requests uint64
 	pausedAt uint64 // The revision of the last pause or resumption, which may have been refused.

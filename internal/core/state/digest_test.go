@@ -10,7 +10,7 @@ import (
 )
 
 // sums goes once through a state, in slices of one record.
-func sums(t *testing.T, disk records) (all []uint32) {
+func sums(t *testing.T, disk mapStore) (all []uint32) {
 	for from := ""; ; {
 		digest, next, err := Digest(disk, from, 1)
 		must(t, err)

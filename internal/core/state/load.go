@@ -7,6 +7,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -42,7 +43,7 @@ func loadInBatches[T any](r Reader, prefix string, parse func(codec.Fields, *T),
 	return errors.Join(err, bad)
 }
 
-func loadShards(r Reader, into *lease.Table) error {
+func loadShards(r Reader, into *registry.Table) error {
 	return loadInBatches(r, shardPrefix, parseShard, func(batch []wire.Shard) (string, bool) {
 		into.PrefetchRecords(batch)
 		for i := range batch {
@@ -54,7 +55,7 @@ func loadShards(r Reader, into *lease.Table) error {
 	})
 }
 
-func loadPages(r Reader, into *lease.Table) error {
+func loadPages(r Reader, into *registry.Table) error {
 	var page wire.CandidacyPage
 	var bad error
 	fields := codec.FieldsOf(nil)
@@ -75,7 +76,7 @@ type parsedRecord struct {
 	members [3]string
 }
 
-func loadRecords(r Reader, into *lease.Table) error {
+func loadRecords(r Reader, into *registry.Table) error {
 	var shards, members []string
 	return loadInBatches(r, recordPrefix, parseRecord, func(batch []parsedRecord) (string, bool) {
 		shards, members = shards[:0], members[:0]

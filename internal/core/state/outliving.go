@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"tenure/internal/core/keyspace"
-	"tenure/internal/core/lease"
+	"tenure/internal/core/records"
 	"tenure/internal/core/wire"
 )
 
@@ -46,7 +46,7 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 		if bad = get(r, key, stored); bad != nil {
 			return false
 		}
-		history := lease.Outliving(s, stored, positioned[s.Holder])
+		history := records.Outliving(s, stored, positioned[s.Holder])
 		return history == nil || keep(key, wire.Encode(history)) && keep([]byte(shardPrefix+s.Name), wire.Encode(&wire.Shard{Name: s.Name, Retired: s.Retired}))
 	})
 	return errors.Join(err, bad)

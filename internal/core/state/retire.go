@@ -5,7 +5,8 @@ import (
 	"errors"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
+	"tenure/internal/core/orders"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -21,7 +22,7 @@ const retiredPrefix = metaPrefix + "\x00"
 // erasedMark is the value of a name some of whose metadata has been deleted. Others have none.
 const erasedMark = "e"
 
-func storeRetirements(w Writer, all []lease.Retirement) {
+func storeRetirements(w Writer, all []orders.Retirement) {
 	for _, r := range all {
 		switch key, record := []byte(retiredPrefix+r.Shard), binary.BigEndian.AppendUint64(nil, r.Revision); {
 		case r.Revision == 0:
@@ -34,11 +35,11 @@ func storeRetirements(w Writer, all []lease.Retirement) {
 	}
 }
 
-func loadRetirements(r Reader, into *lease.Table) error {
-	var all []lease.Retirement
+func loadRetirements(r Reader, into *registry.Table) error {
+	var all []orders.Retirement
 	var bad error
 	err := scanKeys(r, retiredPrefix, "", func(key, record []byte) bool {
-		var retirement lease.Retirement
+		var retirement orders.Retirement
 		retirement, bad = decodeRetirement(key, record)
 		all = append(all, retirement)
 		return bad == nil
@@ -47,9 +48,9 @@ func loadRetirements(r Reader, into *lease.Table) error {
 	return errors.Join(err, bad)
 }
 
-func decodeRetirement(key, record []byte) (lease.Retirement, error) {
+func decodeRetirement(key, record []byte) (orders.Retirement, error) {
 	value, revision, err := decodeMeta(key, record)
-	return lease.Retirement{Shard: string(key[len(retiredPrefix):]), Revision: revision, Erased: string(value) == erasedMark}, err
+	return orders.Retirement{Shard: string(key[len(retiredPrefix):]), Revision: revision, Erased: string(value) == erasedMark}, err
 }
 
 // erase finishes a Retire that has been through the table.
@@ -157,9 +158,9 @@ func refuseRetire(from Reader, r *pb.RetireRequest, name string, retired bool) (
 	case err != nil:
 		return nil, err
 	case r.Undo && !retired:
-		return lease.RefuseNotRetired(name), nil
+		return orders.RefuseNotRetired(name), nil
 	case record.Token != 0 && !r.Undo && !r.KeepMetadata:
-		return lease.RefuseRetiringHeld(name, record.Holder), nil
+		return orders.RefuseRetiringHeld(name, record.Holder), nil
 	case retired, record.Name != "":
 		return nil, nil
 	}

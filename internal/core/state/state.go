@@ -36,10 +36,10 @@ import (
 	"tenure/internal/core/bans"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/keyspace"
-	"tenure/internal/core/lease"
 	"tenure/internal/core/lineage"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -64,7 +64,7 @@ const (
 // Memory is the part of the state that a replica keeps in memory.
 type Memory struct {
 	Applied *wire.EntryID
-	Leases  *lease.Table
+	Leases  *registry.Table
 	Members membership.State
 	Bans    bans.List
 	Lineage *lineage.Record
@@ -83,7 +83,7 @@ type Update struct {
 	Head       *wire.Head
 	Membership *wire.Membership // Nil if unchanged.
 	Bans       *wire.Bans       // Likewise.
-	lease.Changes
+	registry.Changes
 	Writes []Write
 	// The last of each term.
 	Proposals []*wire.Proposal
@@ -119,7 +119,7 @@ func Load(r Reader) (*Memory, error) {
 	if err := wire.Outgrown(wire.Build(), "the cluster", membership.State{Membership: members}.Version()); err != nil {
 		return nil, err // Before any other record is read, since one of a later version could be taken for damage.
 	}
-	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
+	m := &Memory{Applied: head.Applied, Leases: registry.NewTable(head), Members: membership.State{Membership: members}, stored: members}
 	var err error
 	if m.Bans, err = Bans(r); err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func loadAll[T any, P record[T]](r Reader, prefix string, load func(P) bool) err
 	return err
 }
 
-// Apply applies the next entry. It returns what lease.Table.Apply said of each command, except that a
+// Apply applies the next entry. It returns what registry.Table.Apply said of each command, except that a
 // write's answer always comes from the Storer; awaited says whether to ask it for them.
 func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.Answer, error) {
 	batch, err := BatchIn(e)
@@ -339,7 +339,7 @@ func Found(w Writer, first *pb.Configuration) error {
 func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0] }
 
 // Seed makes a store that holds only a dead cluster's metadata ready for Found. That cluster may have
-// granted leases that its backup does not show, so the new one starts under embargo; lease/restore.go
+// granted leases that its backup does not show, so the new one starts under embargo; embargo/restore.go
 // says how it ends.
 func Seed(w Writer, revision uint64, takenAtUnix int64) {
 	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true, BackupTakenAtUnix: takenAtUnix}))

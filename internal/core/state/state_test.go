@@ -19,18 +19,18 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// records is a Writer in memory.
-type records map[string]string
+// mapStore is a Writer in memory.
+type mapStore map[string]string
 
-func (r records) Set(key, value []byte) { r[string(key)] = string(value) }
-func (r records) Delete(key []byte)     { delete(r, string(key)) }
+func (r mapStore) Set(key, value []byte) { r[string(key)] = string(value) }
+func (r mapStore) Delete(key []byte)     { delete(r, string(key)) }
 
-func (r records) Get(key []byte) ([]byte, bool, error) {
+func (r mapStore) Get(key []byte) ([]byte, bool, error) {
 	value, found := r[string(key)]
 	return []byte(value), found, nil
 }
 
-func (r records) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+func (r mapStore) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	for _, key := range slices.Sorted(maps.Keys(r)) {
 		if key >= string(from) && key < string(to) && !visit([]byte(key), []byte(r[key])) {
 			break
@@ -43,7 +43,7 @@ func (r records) Scan(from, to []byte, visit func(key, value []byte) bool) error
 type server struct {
 	*Memory
 	t      testing.TB
-	disk   records
+	disk   mapStore
 	storer *Storer
 	log    []*raftpb.Entry
 
@@ -57,8 +57,8 @@ func voters(ids ...uint64) (servers []*pb.Server) {
 	return servers
 }
 
-func founded(t testing.TB) records {
-	disk := records{}
+func founded(t testing.TB) mapStore {
+	disk := mapStore{}
 	must(t, Found(disk, &pb.Configuration{ClusterId: "ours", Number: 1, Version: wire.Version, Servers: voters(1, 2, 3)}))
 	return disk
 }
@@ -234,13 +234,13 @@ func TestCompareAndSet(t *testing.T) {
 
 // A meter counts the bytes that are read.
 type meter struct {
-	records
+	mapStore
 	read int
 }
 
 func (m *meter) Get(key []byte) ([]byte, bool, error) {
-	m.read += len(m.records[string(key)])
-	return m.records.Get(key)
+	m.read += len(m.mapStore[string(key)])
+	return m.mapStore.Get(key)
 }
 
 func TestConditionsDoNotReadALargeValueAgainAndAgain(t *testing.T) {
@@ -251,7 +251,7 @@ func TestConditionsDoNotReadALargeValueAgainAndAgain(t *testing.T) {
 		conflicts.Writes = append(conflicts.Writes, Write{Call: s.put("k", "", &pb.PutRequest{IfRevision: new(uint64(1))})})
 	}
 	for storer, values := range map[*Storer]int{s.storer: 0, NewStorer(): 1} { // The second is after a restart.
-		disk := &meter{records: s.disk}
+		disk := &meter{mapStore: s.disk}
 		_, err := storer.Store(disk, conflicts)
 		if must(t, err); disk.read/pb.MaxValueBytes != values {
 			t.Errorf("they have read %d bytes, and should have read the value %d times", disk.read, values)

@@ -12,6 +12,8 @@ import (
 	"tenure/internal/core/codec"
 	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/records"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -22,7 +24,7 @@ type Storer struct {
 	large    largeValues
 	key      []byte
 	value    []byte
-	record   lease.RecordRoom
+	record   records.RecordRoom
 
 	prefetched int // Never read.
 }
@@ -90,7 +92,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 }
 
 // forgetBefore deletes the nodes that were forgotten below a revision, and returns the rest.
-func (s *Storer) forgetBefore(w Writer, revision uint64, forgotten []lease.Forgetting) []lease.Forgetting {
+func (s *Storer) forgetBefore(w Writer, revision uint64, forgotten []registry.Forgetting) []registry.Forgetting {
 	for ; len(forgotten) > 0 && forgotten[0].Revision < revision; forgotten = forgotten[1:] {
 		node := forgotten[0].Node
 		if r := s.receipts[node]; r != nil && r.dirty {
@@ -103,7 +105,7 @@ func (s *Storer) forgetBefore(w Writer, revision uint64, forgotten []lease.Forge
 	return forgotten
 }
 
-func (s *Storer) storeChanges(w Writer, c lease.Changes) {
+func (s *Storer) storeChanges(w Writer, c registry.Changes) {
 	for _, f := range c.Remains {
 		if key := fmt.Appendf(nil, "%s%016x", forgottenPrefix, f.Revision); len(f.Requests) == 0 {
 			w.Delete(key)

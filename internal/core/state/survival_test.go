@@ -42,7 +42,7 @@ func withEveryRecord(t *testing.T) *server {
 
 // restore founds a cluster on what a backup has. A recovery writes the same records.
 func (s *server) restore() {
-	disk := records{}
+	disk := mapStore{}
 	must(s.t, ScanOutliving(s.disk, func(key, record []byte) bool {
 		disk.Set(key, record)
 		return Outlives(key)

@@ -65,7 +65,7 @@ func TestALossThatWasAcceptedAtVersion8RaisesEtcdsRevisionAtTheUpgrade(t *testin
 }
 
 func foundedMemory(t *testing.T) (Writer, *Memory) {
-	disk := records{}
+	disk := mapStore{}
 	must(t, Found(disk, &pb.Configuration{ClusterId: "ours", Number: 1, Servers: voters(1, 2, 3)}))
 	m, err := Load(disk)
 	must(t, err)

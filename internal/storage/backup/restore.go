@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
+	"tenure/internal/core/embargo"
 	"tenure/internal/core/state"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -20,7 +20,7 @@ func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summar
 	if err != nil {
 		return Summary{}, err
 	}
-	if _, err := lease.RevisionAfter(summary.Revision, summary.TakenAt.Unix(), now); err != nil {
+	if _, err := embargo.RevisionAfter(summary.Revision, summary.TakenAt.Unix(), now); err != nil {
 		return Summary{}, err
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {

@@ -16,8 +16,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/records"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/state"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
@@ -131,7 +132,7 @@ func (f *largeFleet) play(s *timedServer) {
 	f.each(firstHolder, func(node string, shards []int) {
 		cmd := accept(node, shards, 2)
 		for _, shard := range shards {
-			cmd.Choices = append(cmd.Choices, lease.EncodeChoice(f.shards[shard], succession.Choice{Reading: succession.Reading{Kind: succession.Paired}, First: true}))
+			cmd.Choices = append(cmd.Choices, records.EncodeChoice(f.shards[shard], succession.Choice{Reading: succession.Reading{Kind: succession.Paired}, First: true}))
 		}
 		s.propose(office, cmd)
 	})
@@ -234,13 +235,13 @@ func (s *timedServer) timed(total *time.Duration, work func()) {
 	})
 }
 
-func (s *timedServer) propose(office *lease.Office, cmd *wire.Command) {
+func (s *timedServer) propose(office *registry.Office, cmd *wire.Command) {
 	if office.Propose(cmd); len(office.Queued()) == commandsInEntry {
 		s.commit(office)
 	}
 }
 
-func (s *timedServer) commit(office *lease.Office) {
+func (s *timedServer) commit(office *registry.Office) {
 	for commands := range slices.Chunk(office.TakeProposals(), commandsInEntry) {
 		batch := &wire.Batch{Rules: wire.Rules, Commands: commands}
 		e := &raftpb.Entry{Index: new(s.Applied.Index + 1), Term: new(uint64(2)), Data: wire.Encode(batch)}

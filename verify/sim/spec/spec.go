@@ -29,7 +29,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
@@ -55,7 +55,7 @@ type Spec struct {
 
 	violate func(promise, format string, args ...any)
 
-	table   *lease.Table
+	table   *registry.Table
 	steps   []step // The first is the empty state.
 	changes []*pb.WatchResponse_Change
 	tenures map[uint64]*tenure // By token.
@@ -105,7 +105,7 @@ type copies struct {
 
 // New returns a spec that reports each broken promise to violate.
 func New(violate func(promise, format string, args ...any)) *Spec {
-	table := lease.NewTable(&wire.Head{})
+	table := registry.NewTable(&wire.Head{})
 	return &Spec{
 		violate: violate, table: table, steps: []step{{state: emptyState(table.Revision())}},
 		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{}, saidLate: map[process]bool{}, liveUntil: map[process]time.Duration{},

@@ -12,7 +12,9 @@ import (
 	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/orders"
 	"tenure/internal/core/placement"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/wire"
 )
@@ -29,9 +31,9 @@ type desk struct {
 	transfer  *transferrer
 	followers *followers
 
-	office   *lease.Office
+	office   *registry.Office
 	chooser  *placement.Chooser
-	pauser   *lease.Pauser
+	pauser   *orders.Pauser
 	keeper   *keyspace.Keeper
 	tally    tally
 	balancer *balance.Balancer
@@ -57,7 +59,7 @@ func newDesk(t *Term) *desk {
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
 	d.chooser.UseRosters(d.now(), d.Env.Rand.Uint64())
 	d.loggedTo = d.office.Revision()
-	d.pauser = lease.NewPauser(d.office)
+	d.pauser = d.office.NewPauser(d.office.Propose)
 	d.keeper = d.State.Keyspace.TakeOffice(d.now())
 	d.admit()
 	d.balancer = balance.New(d.now(), d.office, d.chooser)

@@ -6,6 +6,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/bans"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/requests"
 )
@@ -32,7 +33,7 @@ func refuseCertificate(state *applier.Applier, c *requests.Call) *pb.Refusal {
 }
 
 // refuseDeregister keeps a certificate from releasing leases that a wider one was granted, to any incarnation. The call has paid for the walk.
-func refuseDeregister(table *lease.Table, c *pb.Call) *pb.Refusal {
+func refuseDeregister(table *registry.Table, c *pb.Call) *pb.Refusal {
 	if c.Within().All() || c.GetDeregister().GetRelease() == nil {
 		return nil
 	}

@@ -16,8 +16,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/replica/consensus"
@@ -265,7 +265,9 @@ func (t *Term) Applied(e *raftpb.Entry, calls []*requests.Call, answers []*pb.An
 }
 
 // Changed takes what the entries of one update have done to the leases.
-func (t *Term) Changed(changes lease.Changes) { t.desk.chooser.Changed(t.State.LeaseTime(), changes) }
+func (t *Term) Changed(changes registry.Changes) {
+	t.desk.chooser.Changed(t.State.LeaseTime(), changes)
+}
 
 // Tell adds to gossip what only a leader knows.
 func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {

@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -71,7 +72,7 @@ func (p *proposals) uncommittedFor() time.Duration {
 }
 
 // add queues a call for the log, in the form given.
-func (p *proposals) add(office *lease.Office, c *requests.Call, cmd *wire.Command) {
+func (p *proposals) add(office *registry.Office, c *requests.Call, cmd *wire.Command) {
 	p.waiting = append(p.waiting, proposal{c, cmd})
 	p.count(c, +1)
 	p.gathering.add(c, p.none())
@@ -95,7 +96,7 @@ func (p *proposals) behind(cmd *wire.Command) *requests.Call {
 	return c
 }
 
-func (p *proposals) withdrawRefused(office *lease.Office) {
+func (p *proposals) withdrawRefused(office *registry.Office) {
 	if !slices.ContainsFunc(p.waiting, func(w proposal) bool { return w.call.Answered() }) {
 		return
 	}
@@ -111,7 +112,7 @@ func (p *proposals) withdrawRefused(office *lease.Office) {
 }
 
 // flush proposes all that the office has queued, unless that is only a few writes, and more are expected.
-func (p *proposals) flush(office *lease.Office) {
+func (p *proposals) flush(office *registry.Office) {
 	if p.gathering.goesOn(p.Env.Now) && p.writes == len(office.Queued()) && p.kib < maxEntryKiB {
 		return
 	}
@@ -199,7 +200,7 @@ func (p *proposals) take(e *raftpb.Entry) (*wire.Batch, []*requests.Call) {
 }
 
 // calls returns every call that is in an entry or waiting for one, and empties the office's queue.
-func (p *proposals) calls(office *lease.Office) (calls []*requests.Call) {
+func (p *proposals) calls(office *registry.Office) (calls []*requests.Call) {
 	for _, e := range p.entries {
 		calls = append(calls, e.calls...)
 	}

@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 )
 
 const (
@@ -43,7 +44,7 @@ type stranded struct {
 	some  []lease.ShardID
 }
 
-func (s *stranded) add(n *lease.Node, office *lease.Office) {
+func (s *stranded) add(n *lease.Node, office *registry.Office) {
 	for _, id := range n.KeptStands() {
 		if office.StrandedBy(office.Shard(id)) != n {
 			continue
@@ -55,7 +56,7 @@ func (s *stranded) add(n *lease.Node, office *lease.Office) {
 	}
 }
 
-func (t *tally) tick(now mono.Instant, office *lease.Office) {
+func (t *tally) tick(now mono.Instant, office *registry.Office) {
 	if now < t.restUntil {
 		return
 	}

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"testing"
 
-	"tenure/internal/core/lease"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
 )
 
 // fleetIn has every third node silent.
-func fleetIn(zones, nodes int) *lease.Office {
-	table := lease.NewTable(&wire.Head{})
+func fleetIn(zones, nodes int) *registry.Office {
+	table := registry.NewTable(&wire.Head{})
 	for i := range nodes {
 		table.LoadNode(&wire.Node{Name: fmt.Sprintf("n%06d", i), Incarnation: 1, Zone: fmt.Sprint("z", i%zones), Deregistered: i%3 == 0})
 	}

@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -149,7 +149,7 @@ func (t *transferrer) advance() {
 
 // decide serves an operator's request, or returns nil. The call then stays open until another leader is known.
 // Once a voter may have been told to campaign the call cannot be refused, since that message may yet arrive.
-func (t *transferrer) decide(c *requests.Call, office *lease.Office) *pb.Answer {
+func (t *transferrer) decide(c *requests.Call, office *registry.Office) *pb.Answer {
 	name, only := c.GetTransfer().Name, uint64(raft.None)
 	if name != "" {
 		voters := slices.Concat(membership.Deciders(t.State.Members.Config())...)
@@ -184,7 +184,7 @@ func (t *transferrer) decide(c *requests.Call, office *lease.Office) *pb.Answer 
 
 // stay serves a request for us to lead. One that has a date overtakes the transfers of this term that are on their way, so it
 // moves the revision past their dates before it is answered. One that is itself late would only overtake newer ones.
-func (t *transferrer) stay(c *requests.Call, office *lease.Office, late bool) *pb.Answer {
+func (t *transferrer) stay(c *requests.Call, office *registry.Office, late bool) *pb.Answer {
 	term := c.GetTransfer().IfTerm
 	if c.Date() != nil && !c.InDoubt && !late && (term == 0 || term == t.Raft.Role().Term) {
 		t.keptAt = office.Revision() + 1

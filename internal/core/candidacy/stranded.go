@@ -1,0 +1,17 @@
+package candidacy
+
+import (
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+// A node that is proven dead, or is superseded, stands for nothing, just like one that has stopped in good order. But its shards were
+// meant to be led. So it is remembered which it was, and a shard that it leaves with nobody counts as unled, as it would beside a node
+// that had only fallen silent. Nothing is decided by that.
+
+// noteCutShort takes a node whose incarnation is ending.
+func (t *Table) noteCutShort(n *lease.Node) {
+	if len(n.Stands) > 0 && t.Rules >= wire.RulesOf9 {
+		t.EditNode(n).CutShort = true
+	}
+}

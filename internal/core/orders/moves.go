@@ -1,0 +1,56 @@
+package orders
+
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+// Move applies the call.
+func (t *Table) Move(r *pb.MoveRequest) *pb.Refusal {
+	id := t.ShardNamed(r.Shard)
+	n := t.NodeNamed(r.Node)
+	switch s := t.Shard(id); {
+	case s.Unused():
+		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
+	case s.Retired:
+		return t.RefuseRetired(s, r.Shard)
+	case overtaken(r.IfNoneSince, t.dateForMove(s)):
+		return tooLate("shard "+r.Shard, n != nil && (s.Successor == n.ID || s.Successor == 0 && s.HeldBy(n)))
+	case n != nil && s.HeldBy(n):
+		t.EditShard(id).Successor = 0 // Which is how a move is called off.
+	case n == nil || n.Unconfirmed || s.Candidate(n.ID) == nil:
+		return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s", r.Node, r.Shard)
+	case s.Candidate(n.ID).Unfit || n.Drained:
+		return pb.Refuse(pb.Reason_INVALID, "node %s is drained, or says that it is unfit to lead shard %s", r.Node, r.Shard)
+	default:
+		t.EditShard(id).Successor = n.ID
+		s.HandedOver = !acceptsLoss(r, s) && t.Rules >= wire.RulesOf9
+	}
+	t.noteMoveTo(n)
+	t.EditShard(id).MovedAt = t.Date()
+	return nil
+}
+
+// acceptsLoss goes by the shard only in the logs of leaders that left the field as it came.
+func acceptsLoss(r *pb.MoveRequest, s *lease.Shard) bool {
+	if r.AcceptLoss != nil {
+		return *r.AcceptLoss
+	}
+	return s.Token == 0 || s.Revoked()
+}
+
+// NameHeirs is a move that accepts the loss for each of the shards that has not changed since the request's date.
+func (t *Table) NameHeirs(r *pb.AcceptShardLossRequest) *pb.Answer {
+	heirs := make([]string, len(r.Shards))
+	for i, id := range t.ShardsNamed(r.Shards[:min(len(r.Shards), len(r.Heirs))]) {
+		s, n := t.Shard(id), t.NodeNamed(r.Heirs[i])
+		if s.Vacant() && n != nil && s.Candidate(n.ID) != nil && !overtaken(r.IfNoneSince, t.dateForMove(s)) {
+			t.EditShard(id).Successor = n.ID
+			s.HandedOver = false
+			s.MovedAt = t.Date()
+		}
+		heirs[i] = t.NameOf(s.Heir())
+	}
+	return &pb.Answer{Response: &pb.Answer_AcceptShardLoss{AcceptShardLoss: &pb.AcceptShardLossResponse{Heirs: heirs}}}
+}

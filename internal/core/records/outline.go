@@ -1,0 +1,74 @@
+package records
+
+import (
+	"slices"
+
+	"tenure/internal/core/lease"
+	"tenure/internal/core/succession"
+)
+
+// A new leader looks at every record, and a lost zone at a third of them. To read one fetches its members' names, which costs ten times
+// as much as the record. These two answer for nearly all without that.
+
+// Uneventful reports whether a shard's record is sure to have no bound, mark or restart, and no member whose node has restarted since it was read.
+func (t *Table) Uneventful(id lease.ShardID) bool {
+	f, since := t.ordinary(id), t.FirstRevision()
+	for _, c := range t.Shard(id).Candidates {
+		since = max(since, t.dataSince[c.Node])
+	}
+	return f != nil && (f.copies == 0 || f.readAt >= since)
+}
+
+// Outline returns the kind and the known position of a shard's record. It reports false unless the rule needs no more
+// of the record than that, when just those nodes answer.
+func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ succession.Reading, ok bool) {
+	f := t.ordinary(id)
+	if f == nil {
+		return succession.Reading{}, false
+	}
+	votes, unrestarted := 0, 0
+	for _, n := range voters {
+		if member := t.asMember(n); member != 0 && (f.members[0] == member || f.members[1] == member || f.members[2] == member) {
+			votes++
+			if f.readAt >= max(t.dataSince[n], t.FirstRevision()) {
+				unrestarted++
+			}
+		}
+	}
+	return succession.Reading{Position: f.known, Kind: f.kind}, f.copies == 0 || succession.Elects(int(f.size), int(f.copies), votes, unrestarted)
+}
+
+// ordinary returns a record that is flat, and has neither a bound nor bare numbers, or else nil.
+func (t *Table) ordinary(id lease.ShardID) *flat {
+	switch s := t.Shard(id); {
+	case !simple(s) || slices.ContainsFunc(s.Candidates, func(c lease.Candidate) bool { return c.Bounded }):
+		return nil
+	case s.Form == noRecord:
+		return &noFlat
+	}
+	if f := t.records.flats.At(id); f.kind != succession.Bare && !f.bounded {
+		return f
+	}
+	return nil
+}
+
+var noFlat flat
+
+// A memberID is the number by which flat records know a node. It stands for as long as the node's data, and no name's number has changed.
+type memberID struct {
+	dataSince uint64
+	id        nameID
+	changes   uint32
+}
+
+// asMember returns zero if the node is in no flat record.
+func (t *Table) asMember(n lease.NodeID) nameID {
+	if int(n) >= len(t.memberIDs) {
+		t.memberIDs = append(t.memberIDs, make([]memberID, len(t.dataSince)-len(t.memberIDs))...)
+	}
+	m, r := &t.memberIDs[n], &t.records.roster
+	if m.dataSince != t.dataSince[n] || m.changes != r.changes {
+		*m = memberID{t.dataSince[n], r.find(t.NameOf(n)), r.changes}
+	}
+	return m.id
+}

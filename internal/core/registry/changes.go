@@ -1,0 +1,106 @@
+package registry
+
+import (
+	"slices"
+
+	"tenure/internal/core/candidacy"
+	"tenure/internal/core/embargo"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/orders"
+	"tenure/internal/core/records"
+	"tenure/internal/core/wire"
+)
+
+// Changes is what commands have done to a Table since it was last asked.
+type Changes struct {
+	// The records to store, and the shards whose records to delete. An empty page is deleted too.
+	Nodes   []*wire.Node
+	Shards  []lease.ShardRecord
+	Pages   []candidacy.Page
+	Removed []string
+	// The nodes whose records to delete, in order, and before any is stored.
+	Forgotten []Forgetting
+	// What is kept of those, in order. An empty record is deleted.
+	Remains []*wire.Forgotten
+	// In order.
+	Bars        []embargo.BarChange
+	Retirements []orders.Retirement
+	// Nil if unchanged.
+	Pauses   *wire.Pauses
+	Policies *wire.Policies
+	// In order.
+	Records []records.RecordChange
+	// The shards of which a replica has restarted under a running node.
+	Restarted []lease.ShardID
+	// Every change of holder, in order.
+	Holders []lease.HolderChange
+	// The nodes that have registered again, and whose shards that has not touched.
+	Unconfirmed []lease.NodeID
+	// The shards that have changed in any way.
+	Touched []lease.Touch
+}
+
+// TakeChanges returns what has changed since the last call, as values that the caller may keep.
+func (t *Table) TakeChanges() Changes {
+	c := t.changes
+	t.changes = Changes{}
+	c.Nodes = t.TakeNodes()
+	left := len(t.Touched())
+	var last lease.ShardRecord // Those of one accept come together.
+	c.Touched = t.TakeTouched(func(id lease.ShardID, s *lease.Shard, edited bool) {
+		switch left--; {
+		case s.Absent():
+			c.Removed = append(c.Removed, s.Name)
+			t.remove(id)
+		case edited && plain(s):
+			last = t.PlainRecord(id, last)
+			c.Shards = append(slices.Grow(c.Shards, 1+left), last)
+		case edited, s.Unused():
+			t.record(id, &t.scratch)
+			c.Shards = append(c.Shards, lease.RecordOf(&t.scratch))
+		}
+	})
+	c.Holders, c.Bars = t.TakeHolders(), t.TakeBars()
+	c.Records, c.Restarted = t.TakeRecords()
+	c.Pages, c.Unconfirmed = append(c.Pages, t.TakePages()...), t.TakeUnconfirmed()
+	c.Retirements, c.Pauses, c.Policies = t.TakeOrders()
+	return c
+}
+
+// remove takes a shard that is absent.
+func (t *Table) remove(id lease.ShardID) {
+	s := t.Shard(id)
+	t.history.Departed(s.Name, s.Failover)
+	t.NoteDeparture(s)
+	t.DropRecord(id)
+	t.RemoveShard(id)
+}
+
+// record sets every field of r.
+func (t *Table) record(id lease.ShardID, r *wire.Shard) {
+	s := t.Shard(id)
+	*r = wire.Shard{}
+	if !plain(s) {
+		*r = wire.Shard{
+			Successor: t.NameOf(s.Successor), Revoked: s.Revoked(), Deserted: s.Deserted, LeftBy: t.NameOf(s.LeftBy), Known: t.KnownRecord(id),
+			OnlyKept: s.Unused() && s.KeptCount > 0, PinnedTo: t.PinnedName(id), Retired: s.Retired, HandedOver: s.HandedOver && s.Successor != 0,
+			Succession: t.SuccessionOf(id), Late: s.RevokedLate() && !t.SuccessionOf(id).GetLate() && t.Rules >= wire.RulesOf10,
+		}
+	}
+	common := t.PlainRecord(id, lease.ShardRecord{})
+	common.Expand(r)
+}
+
+// plain reports whether the shard's record has only the fields of a ShardRecord.
+func plain(s *lease.Shard) bool {
+	return s.Successor == 0 && !s.Revoked() && !s.Deserted && s.LeftBy == 0 && !s.Unused() && !s.Pinned && !s.Retired && !s.Format9
+}
+
+// PageBytes is how much the pages of candidacies take to store. That can be PageSize times the
+// size of the commands that changed them.
+func (c Changes) PageBytes() (bytes int) {
+	for _, p := range c.Pages {
+		bytes += len(p.Record)
+	}
+	return bytes
+}

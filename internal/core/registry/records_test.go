@@ -1,0 +1,44 @@
+package registry
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/claims"
+	"tenure/internal/core/wire"
+)
+
+func TestAKnownPositionOutlastsItsCandidatesEvenInAFullTable(t *testing.T) {
+	c := newCrowd(t, claims.Limits{Nodes: 2, Shards: 1, Candidacies: 9, Share: 9})
+	want := func(when string, position uint64) {
+		t.Helper()
+		for _, table := range []*Table{c.Table, c.follower} {
+			if id := table.ShardNamed("s"); table.MaxLag(id) == nil || *table.MaxLag(id) != 7 || table.Record(id).Known.Offset != position {
+				t.Fatalf("%s the record is %+v, want position %d", when, table.Record(id), position)
+			}
+		}
+	}
+	a := c.register("a")
+	stand := c.standing("a", "s")
+	stand.Candidacies[0].MaxLag = new(uint64(7))
+	c.want(0, stand)
+	want("before any position", 0)
+
+	c.want(0, &pb.AcquireRequest{Shard: "s", Node: "a", Incarnation: a, Ttl: durationpb.New(pb.MaxTTL)})
+	c.Report(&wire.Reported{Node: "a", Shards: []*wire.Reported_Shard{{
+		Name: "s", Token: c.Lease("s").Token, Occasion: wire.Reported_Shard_MEASURED, Kind: wire.PositionKind_BARE, Offset: 100, MaxLag: new(uint64(7)),
+	}}})
+	c.want(0, &pb.DeregisterRequest{Node: "a", Incarnation: a, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}})
+	want("with no candidate", 100)
+
+	b := c.register("b")
+	c.want(0, c.standing("b", "s"))
+	c.register("c")
+	want("once the node that gave it is forgotten", 100)
+
+	c.want(0, &pb.DeregisterRequest{Node: "b", Incarnation: b})
+	c.want(pb.Reason_INVALID, c.standing("c", "other"))
+	want("once its room was wanted", 100)
+}

@@ -108,6 +108,9 @@ func (t *Table) ApplySuspect(now mono.Instant, m *wire.Suspect) {
 	t.noteMissed(now, n)
 	t.EditNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
 	t.survey(n)
+	if t.office != nil {
+		t.listDoomed(n)
+	}
 }
 
 // ApplyExpire ends the leases that a leader has found to have run out.

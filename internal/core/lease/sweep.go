@@ -48,7 +48,27 @@ func (t *Table) survey(n *Node) {
 	for _, id := range n.Held {
 		t.include(n, t.Shard(id))
 	}
+	if !n.Suspected() {
+		n.visit.doomed = doomed{}
+	}
 	t.reschedule(n)
+}
+
+// A doomed list has all the leases of a node that has been suspected. Until it is cleared it gains none, and no deadline of theirs rises.
+// So the leader lists them while it waits, and when a zone's leases run out together, it need not look at any.
+type doomed struct {
+	tokens []uint64     // In order.
+	by     mono.Instant // The last of their deadlines.
+}
+
+func (t *Table) listDoomed(n *Node) {
+	d := doomed{tokens: make([]uint64, len(n.Held))}
+	for i, id := range n.Held {
+		s := t.Shard(id)
+		d.tokens[i], d.by = uint64(s.Token), max(d.by, t.Deadline(s))
+	}
+	slices.Sort(d.tokens)
+	n.visit.doomed = d
 }
 
 // nextLook is when the node's leases should next be looked at. None runs out sooner, unless that was done just now.
@@ -124,7 +144,20 @@ func (n *Node) longGone(heard mono.Instant) bool {
 // proposeExpiry ends all of a node's leases that have run out. That is one command, unless applying it would take
 // longer than applying the largest accept.
 func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
-	var tokens []uint64
+	d := n.visit.doomed
+	n.visit.doomed, n.visit.lookedAt = doomed{}, now
+	allRunOut := len(d.tokens) > 0 && len(d.tokens) == len(n.Held) && now > d.by
+	if !allRunOut || len(o.ending) > 0 || !n.Warned || !o.forewarn(n) {
+		d.tokens = o.runOut(now, n)
+		o.survey(n)
+	}
+	for some := range slices.Chunk(d.tokens, pb.MaxShards) {
+		o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: n.Name, Tokens: some}}})
+	}
+}
+
+// runOut looks at each of the node's leases, and returns in order the tokens of those that may be expired.
+func (o *Office) runOut(now mono.Instant, n *Node) (tokens []uint64) {
 	o.prefetchGrants(n.Held)
 	for i, id := range n.Held {
 		switch s := o.Shard(id); {
@@ -134,11 +167,7 @@ func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 		}
 	}
 	slices.Sort(tokens)
-	for some := range slices.Chunk(tokens, pb.MaxShards) {
-		o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: n.Name, Tokens: some}}})
-	}
-	n.visit.lookedAt = now
-	o.survey(n)
+	return tokens
 }
 
 // countExpiry follows a command from its proposal until it is applied, at a cost that does not depend on its tokens.
@@ -186,6 +215,7 @@ func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 // A visit is a node's place in the agenda of the present Office.
 type visit struct {
 	lookedAt        mono.Instant
+	doomed          doomed
 	index           int
 	booked          bool
 	remind, awaited bool // See Office.Remind.

@@ -30,11 +30,16 @@ type pauses struct {
 	pins     map[lease.ShardID]lease.NodeID
 }
 
+// A pause is what the log says, with this server's own count.
 type pause struct {
+	loggedPause
+	until mono.Instant
+}
+
+type loggedPause struct {
 	prefix    string
 	revision  uint64
 	remaining time.Duration // As the log has last said.
-	until     mono.Instant  // Not replicated.
 }
 
 // Paused reports whether a pause covers the shard. With none in force it does not even read the shard.
@@ -170,7 +175,7 @@ func (t *Table) Pause(now mono.Instant, r *pb.PauseRequest) *pb.Refusal {
 		t.pauses.all = slices.Insert(t.pauses.all, i, pause{})
 	}
 	length := r.Duration.AsDuration()
-	t.pauses.all[i] = pause{r.Prefix, t.Revision(), length, now.Add(length)}
+	t.pauses.all[i] = pause{loggedPause{r.Prefix, t.Revision(), length}, now.Add(length)}
 	t.pauses.revision = t.Revision()
 	t.NoteDone(pb.CallOf(r))
 	t.toStore.Pauses = t.pauses.record()
@@ -225,7 +230,7 @@ func (t *Table) LoadPauses(record *wire.Pauses) {
 	t.pauses.revision = record.GetRevision()
 	for _, p := range record.GetPauses() {
 		remaining := time.Duration(p.RemainingNs)
-		t.pauses.all = append(t.pauses.all, pause{p.Prefix, p.Revision, remaining, mono.Instant(remaining)})
+		t.pauses.all = append(t.pauses.all, pause{loggedPause{p.Prefix, p.Revision, remaining}, mono.Instant(remaining)})
 	}
 }
 

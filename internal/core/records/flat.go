@@ -61,7 +61,6 @@ type columns struct {
 	flats  index.Column[flat]
 	wholes index.Column[*stored]
 	roster roster
-	paid   map[string]int // How many lasting records count towards each node's share.
 }
 
 // read takes the shard's form, and room for the result.
@@ -83,21 +82,24 @@ func (rs *columns) name(f *flat, into *members) {
 	}
 }
 
+// payer reads the flat record, which has that much even of one that is whole.
 func (rs *columns) payer(id lease.ShardID, in form) string {
-	switch in {
-	case noRecord:
+	if in == noRecord {
 		return ""
-	case whole:
-		return (*rs.wholes.At(id)).payer
 	}
 	return rs.roster.entries[rs.flats.At(id).payer].name
 }
 
+// paidBy is how many lasting records count towards a node's share.
+func (rs *columns) paidBy(node string) int {
+	if id := rs.roster.find(node); id != 0 {
+		return int(rs.roster.entries[id].paid)
+	}
+	return 0
+}
+
 // write takes the shard's form and its next record, or nil, and returns the next form. The names of the payer and the members may point into a message.
 func (rs *columns) write(id lease.ShardID, was form, next *stored) form {
-	if payer := rs.payer(id, was); payer != "" {
-		index.Count(rs.paid, payer, -1)
-	}
 	if was == whole {
 		*rs.wholes.At(id) = nil
 	}
@@ -116,11 +118,8 @@ func (rs *columns) write(id lease.ShardID, was form, next *stored) form {
 		for i, name := range own.Quorum.Members {
 			own.Quorum.Members[i] = strings.Clone(name)
 		}
-		rs.writeFlat(id, &stored{})
+		rs.writeFlat(id, &stored{payer: own.payer})
 		*rs.wholes.At(id), in = &own, whole
-	}
-	if payer := rs.payer(id, in); payer != "" {
-		index.Count(rs.paid, payer, +1)
 	}
 	return in
 }
@@ -132,7 +131,9 @@ func (rs *columns) writeFlat(id lease.ShardID, r *stored) {
 	for i, name := range names {
 		rs.roster.replace(&f.members[i], name)
 	}
+	rs.roster.entries[f.payer].paid--
 	rs.roster.replace(&f.payer, r.payer)
+	rs.roster.entries[f.payer].paid++
 	f.kind, f.known, f.final, f.restored = r.Kind, r.Known, r.Final, r.Restored
 	f.bounded, f.maxLag = r.Bounded, r.MaxLag
 	f.quorumSetAt, f.readAt = r.QuorumSetAt, r.ReadAt
@@ -151,11 +152,12 @@ type nameID int32
 
 type rosterEntry struct {
 	name string
-	uses int
+	uses int32
+	paid int32 // How many of those are as a payer.
 }
 
 func newColumns() columns {
-	return columns{paid: map[string]int{}, roster: roster{ids: index.NewNames(), entries: make([]rosterEntry, 1)}}
+	return columns{roster: roster{ids: index.NewNames(), entries: make([]rosterEntry, 1)}}
 }
 
 // replace has one use of a number stand for another name.
@@ -190,7 +192,7 @@ func (r *roster) find(name string) nameID {
 func (r *roster) prefetch(all []string) (sum int) {
 	ids := r.ids.Likely(all)
 	for _, id := range ids {
-		sum += r.entries[id].uses
+		sum += int(r.entries[id].uses)
 	}
 	for _, id := range ids {
 		if id != 0 {

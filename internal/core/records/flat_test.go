@@ -58,7 +58,7 @@ func TestANameIsKeptOnlyWhileARecordHasIt(t *testing.T) {
 	write(1, "b", "e")
 	write(2, "a", "b", "c", "d", "e")
 	write(2, "f")
-	if rs.roster.ids.Len() != 3 || !reflect.DeepEqual(rs.paid, map[string]int{"b": 1, "f": 1}) {
-		t.Errorf("the roster has %v, and the payers are %v", rs.roster.entries, rs.paid)
+	if rs.roster.ids.Len() != 3 || rs.paidBy("a") != 0 || rs.paidBy("b") != 1 || rs.paidBy("e") != 0 || rs.paidBy("f") != 1 {
+		t.Errorf("the roster has %v", rs.roster.entries)
 	}
 }

@@ -245,7 +245,7 @@ func (t *Table) takeReport(r *stored, holder string, news *wire.Reported_Shard, 
 	case wire.Reported_Shard_UNMEASURED:
 		r.Unmeasurable(holder)
 	case wire.Reported_Shard_MEASURED:
-		hasRoom := r.payer == holder || t.records.paid[holder] < t.Limits.Share
+		hasRoom := r.payer == holder || t.records.paidBy(holder) < t.Limits.Share
 		if !hasRoom && !r.Lasting() {
 			return
 		}
@@ -379,7 +379,7 @@ func (t *Table) RecordGrant(id lease.ShardID, n *lease.Node, accepted bool, choi
 		r.Granted(g)
 		if g.MaxLag != nil && r.payer == "" {
 			r.payer = n.Name
-			r.Bounded = r.Bounded && (s.Lasting || t.records.paid[n.Name] < t.Limits.Share)
+			r.Bounded = r.Bounded && (s.Lasting || t.records.paidBy(n.Name) < t.Limits.Share)
 		}
 	})
 }

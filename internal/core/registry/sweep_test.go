@@ -155,3 +155,35 @@ func TestALeaseThatNobodyRenewsEndsThoughElectionsAreFrequent(t *testing.T) {
 		bug.Errorf("it has lasted for five times its ttl")
 	}
 }
+
+func TestLeasesThatWereDoomedAreSparedOnceTheirNodeIsCleared(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	incarnation := applyRequest(table, &pb.RegisterRequest{Node: "n"}).GetRegister().Incarnation
+	tokens := map[string]uint64{}
+	for _, shard := range []string{"renewed", "forgotten"} {
+		tokens[shard] = applyRequest(table, &pb.AcquireRequest{Node: "n", Incarnation: incarnation, Shard: shard, Ttl: durationpb.New(5 * time.Second)}).GetAcquire().Token
+	}
+	o, now := table.TakeOffice(0), mono.Instant(0)
+	run := func(until time.Duration, heard bool) {
+		for ; now.Sub(0) < until; now = now.Add(50 * time.Millisecond) {
+			if heard {
+				o.Renew(now, pb.CallOf(&pb.HeartbeatRequest{Node: "n", Incarnation: incarnation, Tokens: []uint64{tokens["renewed"]}}))
+			}
+			o.Sweep(now, false)
+			for _, cmd := range o.TakeProposals() {
+				table.Apply(now, cmd)
+			}
+		}
+	}
+	if run(2*time.Second, false); !table.NodeNamed("n").Suspected() {
+		t.Fatal("the silent node is not suspected")
+	}
+	run(4*time.Second, true)
+	o.Propose(&wire.Command{Kind: &wire.Command_Warn{Warn: &wire.Warn{Node: "n"}}})
+	now = mono.Instant(6 * time.Second) // The next sweep finds it warned, and one lease run out.
+	table.Apply(now, o.TakeProposals()[0])
+	run(7*time.Second, true)
+	if renewed, forgotten := table.Lease("renewed"), table.Lease("forgotten"); renewed.Token != tokens["renewed"] || forgotten.Token != 0 {
+		t.Errorf("the leases are {%v} and {%v}", renewed, forgotten)
+	}
+}

@@ -29,14 +29,20 @@ type Table struct {
 	orders.Table
 	forgotten forgotten
 
-	history history    // Not replicated.
+	local
+}
+
+// local differs between servers.
+type local struct {
+	history history
 	changes Changes    // Those that no part keeps.
 	scratch wire.Shard // Spares each record an allocation.
 }
 
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard, LoadPage and LoadRecord, in that order, and LoadForgotten fill it.
 func NewTable(head *wire.Head) *Table {
-	t := &Table{forgotten: forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}}, history: history{History: failovers.New()}}
+	t := &Table{forgotten: forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}}}
+	t.history.History = failovers.New()
 	leases := lease.New(head.GetRevision(), observer{t})
 	candidacies := candidacy.New(records.New(embargo.New(former.New(leases), head)), t.enlist)
 	t.Table = orders.New(candidacies, head, t.History())

@@ -41,6 +41,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
 | [five-rules-of-choosing](five-rules-of-choosing.md) | a live replica that may be further is waited for, and planned work loses nothing | in part; see epochs-and-quorums |  |
 | [floors-and-doubts](floors-and-doubts.md) | the log has a holder's last position, and the replicas that a grant may have passed | replaced by epochs-and-quorums |  |
+| [failsafe](failsafe.md) | a holder leads on through an outage by its standbys' promises, until one has retracted | modelled, and not built |  |
 | [epochs-and-quorums](epochs-and-quorums.md) | a replica tells its history by the last token in its data, and a quorum makes a failover lossless | stands | floors and doubts, `f716d47a` |
 | [choosing](choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |
 | [kept-candidacies](kept-candidacies.md) | a node that restarts confirms its candidacies by a digest | stands |  |
@@ -196,7 +197,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
 | [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | fixed |
-| [evidence-goes-unread](bug-evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and are not | fixed |
+| [evidence-goes-unread](bug-evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and were not | fixed |
 | [repeats](bug-repeats.md) | a call with no request id can take effect twice | [an assumption](assumptions.md) |
 | [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
 | [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | fixed |

@@ -54,7 +54,7 @@ type holdCommand struct {
 	MaxLag  *uint64 `placeholder:"N" help:"Promote no replica whose --position is more than this behind the last one known. --position is then also run each second while leading."`
 	Promote string  `placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
 	// PromoteRestarts gains a database that has epochs, and can be promoted only by a restart. It is off because hold cannot tell that from a
-	// crash that loses writes. Turn it on if the hook checks the offset before it stores the token. See journal/restart-in-a-promotion.md.
+	// crash that loses writes. Turn it on if the hook checks the offset before it stores the token. See journal/bug-restart-in-a-promotion.md.
 	PromoteRestarts bool   `help:"--promote restarts the database, and then fails unless that still has $$TENURE_OFFERED_OFFSET."`
 	Follow          string `placeholder:"COMMAND" help:"Points a standby at $$TENURE_HOLDER_ADDRESS. It exits with 65 if the standby needs a rebuild."`
 	// Rebuild gains a standby that comes back with no operator; there is nothing to measure. It is off because it destroys data that may be

@@ -53,3 +53,24 @@ func TestAMistakeInAShardsFileIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAMistakeInADatabasesURLIsNamedWithoutItsPassword(t *testing.T) {
+	const url = "redis://:secret@127.0.0.1:6379"
+	for text, want := range map[string]string{
+		"orders":                             "database=URL on every line",
+		url:                                  "begin the line with the shard's name",
+		"orders " + url:                      "setting 1: a line has one shard",
+		"orders database=" + url + " secret": "setting 2: a line has one shard",
+		"orders database=redis://:secret/x@127.0.0.1":        "percent-encoded",
+		"orders database=redis://:1#secret@127.0.0.1":        "percent-encoded",
+		"orders database=127.0.0.1:6379?password=secret":     "not a URL",
+		"orders database=mongodb://:secret@127.0.0.1":        "no driver for mongodb",
+		"orders database=" + url + "?password-file=/missing": "no such file",
+		"orders database=" + url + "\nusers database=" + url: "line 2: its database is on line 1 too",
+	} {
+		_, err := (&holdCommand{ShardsFile: "shards"}).parseShards(strings.NewReader(text))
+		if got := fmt.Sprint(err); !strings.Contains(got, want) || strings.Contains(got, "secret") {
+			t.Errorf("%q gives %v, want %q", text, err, want)
+		}
+	}
+}

@@ -196,18 +196,6 @@ func TestAWinnerThatLosesItsTailInItsPromotionDoesNotLead(t *testing.T) {
 	}
 }
 
-func TestUnderAQuorumHoldStopsWithoutReadingItsPositionFirst(t *testing.T) {
-	p := newPair(t)
-	p.write("shards", "orders copies=1 members=a\n")
-	a := p.nodeUnder(withShardsFile, "a", "--ttl=60s", "--position", "[ ! -e told ] || [ ! -e a.leads ] || touch read; echo ${TENURE_TOKEN:-$(cat epoch || echo 0)} 5")
-	a.prints("the quorum is set")
-	p.touch("told")
-	terminated(p, a)
-	if a.succeeds(); p.has("read") {
-		t.Error("the demotion waited for the position hook")
-	}
-}
-
 func TestAHoldThatIsRestartedHandsItsShardsOverAndFollows(t *testing.T) {
 	p := newPair(t)
 	a := p.replica("a", 5, "--stop", "touch stopped")
@@ -236,4 +224,16 @@ func TestAWatchKeepsAFileOfHoldersAndRunsACommand(t *testing.T) {
 	watch.signal(syscall.SIGTERM)
 	watch.succeeds()
 	p.tenure("lease", "watch", "--file", p.path("missing/holders")).fails("--file: .*no such file")
+}
+
+func TestHoldRefusesAPasswordOnItsCommandLineAndHooksBesideADriver(t *testing.T) {
+	hold := func(args ...string) *process {
+		return launch(t, nil, append([]string{"hold", "--node=a", "--servers=127.0.0.1:1", "orders"}, args...)...)
+	}
+	typed := hold("--database=redis://:secret@127.0.0.1:1")
+	typed.fails("password-file")
+	neverPrinted(t, typed, "secret")
+	hold("--database=redis://127.0.0.1:1", "--promote=true").fails("no hook but --rebuild")
+	hold("users", "--database=redis://127.0.0.1:1").fails("is for one shard")
+	hold().fails("give --database, or else --promote")
 }

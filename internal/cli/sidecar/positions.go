@@ -39,6 +39,11 @@ func (db replica) read(ctx context.Context, patience time.Duration) (client.Posi
 
 // position answers the cluster's question about the replica.
 func (k *keeper) position(ctx context.Context) (position client.Position, err error) {
+	defer func(began client.Instant) {
+		if err == nil {
+			k.slowestReading.Store(max(k.slowestReading.Load(), int64(client.Now().Sub(began))))
+		}
+	}(client.Now())
 	led, last := ctx.Value(hasLed{}).(bool)
 	switch r := k.serving.Load(); {
 	case !led && (last || k.life.Err() != nil):
@@ -74,7 +79,7 @@ func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) 
 	var trying sync.WaitGroup
 	defer trying.Wait()
 	switch {
-	case vacant && k.db.follows(): // The turn keeps it from following while it is read.
+	case vacant && k.db.follows() && !k.inDoubt(): // The turn keeps it from following while it is read, and so does a doubt.
 		if !k.takeTurnUnless(ctx.Done()) {
 			return client.Position{}, context.Cause(ctx)
 		}
@@ -186,13 +191,11 @@ func (r *reign) breaksBound(ctx context.Context) bool {
 	return answer.GetLease().MaxLag != nil // Another candidate may have asked for one.
 }
 
-// tellPosition comes before a planned demotion, after which the database may give no position for long. The cluster then
+// tellPosition comes before a planned demotion, in which the database may be emptied or this process may die. The cluster then
 // knows at least which replicas are behind. The database still takes writes, so this is not its last position.
 func (r *reign) tellPosition(ctx context.Context) {
-	if r.hasQuorum.Load() { // That keeps every confirmed write, so nothing would be gained by waiting for a hook that may hang.
-		return
-	}
-	position, err := r.db.askPosition(ctx, min(settleTime, r.db.CheckTime))
+	// The last position is waited for anyway, so a hook that takes far longer than it ever has need not hold up the demotion.
+	position, err := r.db.askPosition(ctx, min(settleTime, time.Second+2*time.Duration(r.keeper.slowestReading.Load())))
 	if err != nil || position.Offset == 0 {
 		return
 	}

@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 	"sync"
@@ -38,7 +39,6 @@ func (r *reign) keepQuorum() {
 			}
 		} else if err := r.setQuorum(r.over, wanted); err == nil {
 			told = wanted
-			r.hasQuorum.Store(wanted.Copies > 0)
 			r.db.log().Info("the quorum is set", "copies", wanted.Copies, "members", wanted.Members)
 		} else if pause(r.over, time.Second) == nil {
 			warning.Do(func() { r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err) })
@@ -60,8 +60,11 @@ func (r *reign) setQuorum(ctx context.Context, wanted client.Quorum) error {
 			return err
 		}
 	}
-	r.quorum = wanted // Even a call that fails may take effect.
-	return r.lease.SetQuorum(ctx, wanted)
+	err := r.lease.SetQuorum(ctx, wanted)
+	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		r.quorum = wanted
+	}
+	return err
 }
 
 // keptByBoth returns the strongest quorum that is true whichever of the two the database keeps.

@@ -26,9 +26,7 @@ type reign struct {
 	// unmeasured counts the failures in a row to give a position. A hook that is late counts as checkTries.
 	unmeasured    atomic.Int32
 	firstPosition atomic.Pointer[client.Position]
-	// hasQuorum means that the cluster has been told of one, which is in force.
-	hasQuorum atomic.Bool
-	// quorum is the one that the cluster had for a driver's shard when the reign began.
+	// quorum is the one that the cluster may be relying on, for a driver's shard.
 	quorum client.Quorum
 	// sound has the database's processes at the last check that it passed. It has died if they had all ended before its demotion.
 	sound named
@@ -236,7 +234,7 @@ func (r *reign) stepDown(p *promoter, why error) {
 	} else if err := db.queueingUntil(lease.Context().Done()).tryDemote(timeToSpare); err != nil {
 		db.log().Warn("stopping the database: it was not demoted", "error", err)
 		db.stop()
-		r.died = r.died || db.Driven
+		r.died = r.died || db.Driven && releaseReason(why) != client.Planned // A planned handover waits for its last position.
 	}
 	if !over {
 		db.log().Info("waiting for the processes that the promote hook has left")

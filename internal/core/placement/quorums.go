@@ -97,8 +97,9 @@ func (c *Chooser) refuseQuorum(r *pb.QuorumRequest, each *pb.QuorumRequest_Shard
 	case !c.office.InUse(s):
 		return pb.Refuse(pb.Reason_CONFLICT, "shard %s is not led, and a quorum is set only with its holder's position; try again once it is", each.Shard)
 	}
+	present := c.office.Record(c.office.ShardNamed(each.Shard)).Quorum // One that has left stays a member until it has been replaced.
 	for _, member := range each.Quorum.GetMembers() {
-		if n := c.office.NodeNamed(member); n == nil || !s.Has(n.ID) {
+		if n := c.office.NodeNamed(member); (n == nil || !s.Has(n.ID)) && !present.Has(member) {
 			return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s, so it cannot be a member of its quorum", member, each.Shard)
 		}
 	}

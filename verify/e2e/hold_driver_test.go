@@ -1,0 +1,138 @@
+//go:build linux && acceptance
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// These try what tenure hold does around any driver. Redis is the one that starts soonest.
+
+const password = "pass/word-of-the-test"
+
+// A driven is a Redis under tenure hold. Its number gives it an address.
+type driven struct {
+	*process
+	pair           pair
+	number         int
+	name, database string
+	server         *process
+}
+
+func (d *driven) host() string { return fmt.Sprint(d.pair.subnet, 100+d.number) }
+
+func (p pair) driven(number int, settings string) *driven {
+	d := &driven{pair: p, number: number, name: fmt.Sprint("db-", number)}
+	check(p.t, os.Mkdir(p.path(d.name), 0o700))
+	p.write("password", password+"\n")
+	d.startServer()
+	d.database = "redis://" + d.host() + ":16379?password-file=password"
+	d.configure(settings)
+	script := `tenure=$1; shift 7; exec "$tenure" hold "$@"` // The times are left to their defaults.
+	d.process = p.hold(script, d.name, "--node", d.name, "--ttl=10s", "--address", d.host(), "--shards-file", d.name+"/shards", "--health-listen", p.healthAddress(number))
+	d.prints("standing")
+	return d
+}
+
+func (d *driven) configure(settings string) {
+	d.pair.write(d.name+"/shards", "orders database="+d.database+" "+settings)
+}
+
+func (d *driven) startServer() {
+	d.pair.write(d.name+"/conf", "replicaof 127.0.0.1 0\nappendonly yes\nappendfsync always\nrepl-diskless-sync-delay 0\nrequirepass "+password)
+	cmd := exec.Command("redis-server", "./conf", "--bind", d.host(), "--port", "16379")
+	cmd.Dir = d.pair.path(d.name)
+	d.server = start(d.pair.t, cmd)
+	d.server.prints("Ready to accept")
+}
+
+func (p pair) redisSays(host, port, want string, command ...string) {
+	p.t.Helper()
+	eventually(p.t, fmt.Sprint(command, " to give ", want), func() bool {
+		cmd := exec.CommandContext(within(p.t, patience), "redis-cli", append([]string{"-h", host, "-p", port}, command...)...)
+		cmd.Env = []string{"REDISCLI_AUTH=" + password}
+		printed, _ := cmd.Output() // It is tried again.
+		return strings.Contains(string(printed), want)
+	})
+}
+
+func TestAcceptanceADriversLeaderDoesNotOutliveItsLease(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]fault{"hold is killed": killed, "hold is frozen": frozen, "both are killed": killedWithWatchdog, "both are frozen": frozenWithWatchdog} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			a := p.driven(1, "")
+			a.prints("msg=leading")
+			b := p.driven(2, "")
+			b.prints("msg=following")
+			fault(p, a.process)
+			b.prints("msg=leading")
+			if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", a.server.cmd.Process.Pid)); len(command) > 0 { // A zombie's is empty.
+				t.Error("both databases lead")
+			}
+		})
+	}
+}
+
+func TestAcceptanceADriversStandbyIsNeverKilled(t *testing.T) {
+	p := newPair(t)
+	a := p.driven(1, "")
+	a.prints("msg=leading")
+	b := p.driven(2, "")
+	p.answers(2, "/replica/orders", 200)
+	b.server.freeze()
+	p.answers(2, "/replica/orders", 503)
+	terminated(p, a.process)
+	b.prints("declining|cannot be demoted|demote hook failed")
+	b.server.thaw()
+	b.prints("msg=leading")
+	if !a.server.Running() {
+		t.Error("a database was killed in a planned handover")
+	}
+}
+
+func TestAcceptanceADriversQuorumIsKeptInStep(t *testing.T) {
+	p := newPair(t)
+	const first = "copies=2 members=db-1,db-2"
+	a := p.driven(1, first)
+	a.prints("msg=leading")
+	b := p.driven(2, first)
+	a.prints(`the quorum is set.*\[db-1 db-2\]`)
+	p.redisSays(a.host(), "16379", "\n1", "CONFIG", "GET", "min-replicas-to-write")
+	change := func(settings, logged string) {
+		a.configure(settings)
+		a.signal(syscall.SIGHUP)
+		a.prints(logged)
+	}
+	terminated(p, b.process)
+	b.succeeds()
+	p.driven(3, "")
+	change("copies=2 members=db-1,db-3", `the quorum is set.*\[db-1 db-3\]`)
+	change("", "the quorum is set.* copies=0")
+	p.redisSays(a.host(), "16379", "\n0", "CONFIG", "GET", "min-replicas-to-write")
+	neverPrinted(t, a.process, "stepping down")
+	neverPrinted(t, a.process, "word-of-the-test")
+}
+
+func TestAcceptanceHAProxySendsWritesToThePrimaryAndReadsToStandbys(t *testing.T) {
+	p := newPair(t)
+	a := p.driven(1, "")
+	a.prints("msg=leading")
+	b := p.driven(2, "")
+	proxy := p.subnet + "200"
+	ours := strings.NewReplacer("127.0.0.1", proxy, "db-1.internal", a.host(), "db-2.internal", b.host(), "db-3.internal", p.subnet+"103", "8008", "18008", "6379", "16379")
+	p.write("haproxy.cfg", ours.Replace(string(must(os.ReadFile(root+"/deploy/haproxy.cfg")))))
+	start(t, exec.Command("/usr/sbin/haproxy", "-db", "-f", p.path("haproxy.cfg")))
+	reaches := func(port string, d *driven) { p.redisSays(proxy, port, d.name, "CONFIG", "GET", "dir") }
+	reaches("7000", a)
+	reaches("7001", b)
+	a.server.kill()
+	reaches("7000", b)
+	a.startServer()
+	reaches("7001", a)
+}

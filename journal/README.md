@@ -62,6 +62,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [mariadb](mariadb.md) | MariaDB rolls back what no standby confirmed, and a commit that waits is ended by killing the server | stands |  |
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
 | [one-hold-for-a-machine](one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands |  |
+| [hold-follows](hold-follows.md) | drivers run inside `hold`, a standby follows only a holder that was named since its last reading, and is unfit only when that loses nothing | stands |  |
 | [strays](strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
 | [safe-defaults](safe-defaults.md) | the margin is required, the coroner is asked for, and a file has one guard | stands |  |
 
@@ -191,7 +192,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [positions-run-out-of-time](bug-positions-run-out-of-time.md) | a laggard can win if a sound replica's position is not read in time | fixed |
 | [python-busy-threads](bug-python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
 | [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | by design |
-| [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | open |
+| [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | fixed |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
@@ -749,7 +750,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [repair-hides-an-aside](bug-repair-hides-an-aside.md) | a power cut during a repair left the cluster waiting for the voter that was being replaced | fixed |
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | fixed |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
-| [restart-in-a-promotion](bug-restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | open |
+| [restart-in-a-promotion](bug-restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | fixed |
 | [crashed-standby-understates](bug-crashed-standby-understates.md) | a Redis or MariaDB standby that has crashed offers less than it has | open |
 | [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | fixed |
 | [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md) | after an election, a failed promotion's token passes for a reign | open |

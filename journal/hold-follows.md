@@ -38,7 +38,7 @@ The rest came from checks that share a tick and timers that are stopped, which w
 
 - We first told only a sound database to follow. A PostgreSQL standby may answer no query until it has more of the log, and one with no data must be able to ask for a rebuild.
 - The first test of the watch passed with the watch removed, because a reading for a vacancy also sends the standby to ask. It now uses a pause, in which only the last holder is read.
-- The union of two quorums was refused when the member to be replaced had already left. The servers now accept a node that is a member already.
+- We overlooked that the servers refused a member that does not stand, and so the union whenever the one to be replaced had left. They now accept it in a quorum that drops no member.
 
 ## Left undone
 

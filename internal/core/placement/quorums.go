@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
@@ -97,9 +99,11 @@ func (c *Chooser) refuseQuorum(r *pb.QuorumRequest, each *pb.QuorumRequest_Shard
 	case !c.office.InUse(s):
 		return pb.Refuse(pb.Reason_CONFLICT, "shard %s is not led, and a quorum is set only with its holder's position; try again once it is", each.Shard)
 	}
-	present := c.office.Record(c.office.ShardNamed(each.Shard)).Quorum // One that has left stays a member until it has been replaced.
+	present := c.office.Record(c.office.ShardNamed(each.Shard)).Quorum
+	// A member is replaced by way of a quorum that has both the old and the new, and the old may have left by then.
+	keepsAll := !slices.ContainsFunc(present.Members, func(member string) bool { return !slices.Contains(each.Quorum.GetMembers(), member) })
 	for _, member := range each.Quorum.GetMembers() {
-		if n := c.office.NodeNamed(member); (n == nil || !s.Has(n.ID)) && !present.Has(member) {
+		if n := c.office.NodeNamed(member); (n == nil || !s.Has(n.ID)) && !(keepsAll && present.Has(member)) {
 			return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s, so it cannot be a member of its quorum", member, each.Shard)
 		}
 	}

@@ -186,6 +186,14 @@ func TestAQuorumIsRefused(t *testing.T) {
 	}
 }
 
+func TestAQuorumThatKeepsAllOfItsMembersMayKeepOneThatHasLeft(t *testing.T) {
+	f := synchronous(t)
+	f.withdraw("n2")
+	if refusal := f.set(f.quorumOf(1, "n1", "n2", "n3"), 10); refusal != nil || f.explain().Quorum.GetCopies() != 1 {
+		t.Error(refusal, f.explain())
+	}
+}
+
 func TestAQuorumIsRemovedWithoutAReading(t *testing.T) {
 	f := synchronous(t)
 	if refusal := f.set(f.quorumOf(0)); refusal != nil || f.explain().Quorum != nil {

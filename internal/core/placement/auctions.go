@@ -21,8 +21,9 @@ import (
 type auction struct {
 	best    succession.Position // The highest offer. Until one has reached the known position, it is that.
 	ceiling uint64
-	since   uint64 // As in a vacancy.
-	leader  *Offer // The call that has the highest offer, if one has.
+	since   uint64  // As in a vacancy.
+	leader  *lot    // The one that has the highest offer, if one has...
+	offer   offerID // ...and the call that made it.
 	shard   lease.ShardID
 	margin  margin // Over the next highest offer.
 	era     uint16
@@ -31,16 +32,17 @@ type auction struct {
 	kind       succession.Kind // Of the offers that count.
 	awaited    uint8           // How many candidates have yet to offer.
 	rank       rank            // The leader's.
-	candidates uint8           // How many the shard had when the rule was asked.
-	tries      uint8           // How often some candidate has been read for it in vain.
-
-	anyKind bool // The shard has had no position, so the first offer sets the kind.
-	ordered bool // A policy says so of bare numbers.
-	choice  bool // The log may need a Choice with the grant.
-	probe   bool // The next holder may have to be probed.
-	ended   bool // The last lease ended in this term.
-	asked   bool // A roster has named it.
+	candidates uint8           // How many the shard had when it was planned.
+	tries      uint8           // How often it has been begun again.
+	choice     bool            // The log may need a Choice with the grant.
+	probe      bool            // The next holder may have to be probed.
 }
+
+// anyKind is the kind of an auction whose shard has had no position, until the first offer. No auction is of bare numbers.
+const anyKind = succession.Bare
+
+// maxTries lets a shard's candidates stand one by one, and then bounds the time before it is canvassed by name.
+const maxTries = 2 * timesTold
 
 type auctionStage uint8
 
@@ -48,8 +50,7 @@ const (
 	over     auctionStage = iota
 	prepared              // The shard is still held.
 	open
-	won     // The leader's call is being held, for its other shards.
-	awarded // That call has gone to the log.
+	won // The leader's call is being held for its other shards, or has gone to the log.
 )
 
 // A rank orders candidates at the same position, before their loads do. One of rank zero only shows how far the winner must be.
@@ -57,7 +58,9 @@ type rank uint8
 
 type auctions struct {
 	byShard[auction]
-	vacant int       // Those that are beyond being prepared.
+	vacant int // Those that are beyond being prepared.
+	// The shards whose grants are on their way through the log, and will call for nothing more.
+	sold   shardSet
 	unused []auction // They are allocated in blocks.
 	ahead  queue[preparation]
 
@@ -133,14 +136,14 @@ func (c *Chooser) prepare(now mono.Instant, id lease.ShardID) {
 
 // auctionOff takes a vacancy that is about to ask its candidates, and reports whether an auction has taken its place.
 func (c *Chooser) auctionOff(now mono.Instant, v *vacancy) bool {
-	if v.tries >= timesTold || len(v.decliners) > 0 {
+	if v.tries >= maxTries || len(v.decliners) > 0 {
 		return false
 	}
 	a := c.newAuction(now, v.shard, v.ended)
 	if a == nil {
 		return false
 	}
-	a.since, a.tries, a.ended = v.since, v.tries, v.ended != 0
+	a.since, a.tries = v.since, v.tries
 	v.in = nil
 	c.vacancies.remove(v.shard)
 	c.openAuction(now, a)
@@ -160,15 +163,17 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 	c.auctions.unused = c.auctions.unused[1:]
 	*a = auction{
 		best: plan.known.Position, ceiling: c.ceiling(s), shard: id, era: c.auctions.era, stage: prepared,
-		kind: plan.known.Kind, anyKind: plan.known.Kind == succession.None, ordered: c.office.PolicyOf(s).GetOrdered(),
-		awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), choice: plan.bounded, probe: plan.probe,
+		kind: plan.known.Kind, awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), choice: plan.bounded, probe: plan.probe,
 	}
-	if a.kind == succession.Ordered {
+	switch a.kind {
+	case succession.None:
+		a.kind = anyKind
+	case succession.Ordered:
 		a.best.Epoch = 0
 	}
 	c.auctions.add(id, a)
 	for i, n := range plan.asked {
-		c.lots[n].add(lot{auction: a, rank: plan.ranks[i]}, s.Name)
+		c.addLot(n, lot{auction: a, shard: id, rank: plan.ranks[i]}, s)
 	}
 	return a
 }
@@ -185,20 +190,35 @@ func (c *Chooser) openAuction(now mono.Instant, a *auction) {
 }
 
 // followAuction takes a change to a shard that has one, and reports whether the shard needs no more review.
-func (c *Chooser) followAuction(now mono.Instant, a *auction, touch lease.Touch) (done bool) {
-	s := c.office.Shard(a.shard)
-	switch {
+func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool) {
+	s := c.office.Shard(touch.Shard)
+	if c.auctions.sold.has(touch.Shard) && s.Token != 0 && touch.Ended == 0 { // This is the usual end, and the auction is not even read.
+		c.auctions.sold.remove(touch.Shard)
+		c.auctions.forget(touch.Shard)
+		c.auctions.vacant--
+		c.noteSold(touch.Shard, s)
+		return s.Successor == 0
+	}
+	switch a := c.auctions.at(touch.Shard); {
 	case a.stage == prepared && c.lapsedAsPrepared(now, a, s, touch):
 		delete(c.offered, a.shard)
 		delete(c.promotions.overdue, a.shard)
-		a.since, a.ended = c.office.Revision(), true
+		a.since = c.office.Revision()
 		c.openAuction(now, a)
 		return true
 	case a.stage == prepared:
-		c.endAuction(a)
-		c.prepare(now, a.shard)
+		c.reconsider(now, a)
 	case s.Token != 0:
-		return c.noteSold(now, a, s) && touch.Ended == 0
+		if c.node(s.Holder).tells {
+			if a.stage == won && a.kind == succession.Paired && c.tally(a.offer).node == s.Holder {
+				c.offered[a.shard] = a.best
+			}
+			c.awaitPromotion(now, a.shard)
+		}
+		quiet := a.stage == won && !a.probe
+		c.endAuction(a)
+		c.noteSold(a.shard, s)
+		return quiet && touch.Ended == 0 && s.Successor == 0
 	case touch.Ended == 0 && s.Vacant():
 		c.reconsider(now, a)
 		return true
@@ -214,37 +234,28 @@ func (c *Chooser) lapsedAsPrepared(now mono.Instant, a *auction, s *lease.Shard,
 		a.era == c.auctions.era && !c.office.Reporting(touch.Ended) && c.trouble(a.shard) == nil && !c.failed(now, a.shard, touch.Ended)
 }
 
-// noteSold takes an auction whose shard has been granted, and reports whether there is nothing to ask of its holder.
-func (c *Chooser) noteSold(now mono.Instant, a *auction, s *lease.Shard) (quiet bool) {
-	asAwarded := a.stage == awarded && a.leader.node.id == s.Holder
-	if c.node(s.Holder).tells {
-		if asAwarded && a.kind == succession.Paired {
-			c.offered[a.shard] = a.best
-		}
-		c.awaitPromotion(now, a.shard)
-	}
-	c.endAuction(a)
+// noteSold takes the shard of an auction, which has been granted.
+func (c *Chooser) noteSold(id lease.ShardID, s *lease.Shard) {
 	c.meter.filled++
-	delete(c.respites, a.shard)
-	c.forgetEarlierLeases(a.shard, s.Token)
-	return asAwarded && !a.probe && s.Successor == 0
+	delete(c.respites, id)
+	c.forgetEarlierLeases(id, s.Token)
 }
 
 // reconsider takes an auction whose terms may have changed.
 func (c *Chooser) reconsider(now mono.Instant, a *auction) {
-	switch a.stage {
-	case prepared:
+	switch {
+	case a.stage == prepared:
 		c.endAuction(a)
 		c.prepare(now, a.shard)
-	case awarded: // It is settled once the log has had its say.
+	case c.inLog(a): // It is settled once the log has had its say.
 		a.probe = true
+		c.auctions.sold.remove(a.shard)
 	default:
-		if a.asked {
-			a.tries++
-		}
-		c.reopen(now, a)
+		c.reopen(now, a, a.tries+1)
 	}
 }
+
+func (c *Chooser) inLog(a *auction) bool { return a.stage == won && c.tally(a.offer).closed }
 
 // dissolveFor takes bids by name. An auction has no place for one that answers it, or that is the last holder's last word.
 func (c *Chooser) dissolveFor(now mono.Instant, names []string, bids []*pb.BidRequest_Bid) {
@@ -253,26 +264,20 @@ func (c *Chooser) dissolveFor(now mono.Instant, names []string, bids []*pb.BidRe
 	}
 	for i, id := range c.office.ShardsNamed(names) {
 		a := c.auctions.at(id)
-		if a != nil && (a.stage == open || a.stage == won) && (bids[i].Last || !predates(bids[i], lease.Token(a.since))) {
+		if a != nil && a.stage != prepared && !c.inLog(a) && (bids[i].Last || !predates(bids[i], lease.Token(a.since))) {
 			c.dissolve(now, a)
 		}
 	}
 }
 
 // dissolve has the shard of an auction canvassed by name.
-func (c *Chooser) dissolve(now mono.Instant, a *auction) {
-	a.tries = timesTold
-	c.reopen(now, a)
-}
+func (c *Chooser) dissolve(now mono.Instant, a *auction) { c.reopen(now, a, maxTries) }
 
 // reopen makes a vacancy of an auction whose shard was vacant. If it no longer is, the change that says so is about to be reviewed.
-func (c *Chooser) reopen(now mono.Instant, a *auction) {
+func (c *Chooser) reopen(now mono.Instant, a *auction, tries uint8) {
 	c.endAuction(a)
 	v := c.addVacancy(a.shard, a.since)
-	if v.tries = a.tries; a.ended {
-		v.ended = c.office.Shard(a.shard).LastToken()
-	}
-	if c.office.Shard(a.shard).Vacant() {
+	if v.tries = tries; c.office.Shard(a.shard).Vacant() {
 		c.canvass(now, v)
 	}
 }
@@ -283,6 +288,10 @@ func (c *Chooser) endAuction(a *auction) {
 	if a.stage != prepared {
 		c.auctions.vacant--
 	}
+	if a.stage != won {
+		c.noteStaleLots(a.shard)
+	}
 	a.stage = over
+	c.auctions.sold.remove(a.shard)
 	c.auctions.remove(a.shard)
 }

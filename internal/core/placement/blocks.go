@@ -2,6 +2,7 @@ package placement
 
 import (
 	"iter"
+	"math/bits"
 
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
@@ -50,55 +51,78 @@ func due(q *queue[wait], now mono.Instant, most int) iter.Seq[lease.ShardID] {
 	}
 }
 
+// A shardSet is small enough to stay in the cache.
+type shardSet []uint64
+
+func (s shardSet) has(id lease.ShardID) bool {
+	return int(id/64) < len(s) && s[uint32(id)/64]&(1<<(uint32(id)%64)) != 0
+}
+
+func (s *shardSet) add(id lease.ShardID) {
+	if word := int(id / 64); word >= len(*s) {
+		*s = append(*s, make([]uint64, word+1-len(*s))...)
+	}
+	(*s)[uint32(id)/64] |= 1 << (uint32(id) % 64)
+}
+
+func (s shardSet) remove(id lease.ShardID) {
+	if int(id/64) < len(s) {
+		s[uint32(id)/64] &^= 1 << (uint32(id) % 64)
+	}
+}
+
 // byShard has something for some of the shards.
 type byShard[T any] struct {
+	present shardSet
 	blocks  [][]*T
-	inBlock []int
 	count   int
+	stale   bool // Some blocks still point to what has been forgotten.
 }
 
 func (b *byShard[T]) at(id lease.ShardID) *T {
-	if block := int(uint32(id) / blockSize); block < len(b.blocks) && b.blocks[block] != nil {
-		return b.blocks[block][uint32(id)%blockSize]
+	if !b.present.has(id) {
+		return nil
 	}
-	return nil
-}
-
-// prefetch returns one if there is something for the shard. It is a load that nothing waits for.
-func (b *byShard[T]) prefetch(id lease.ShardID) (found int) {
-	if b.at(id) != nil {
-		found = 1
-	}
-	return found
+	return b.blocks[uint32(id)/blockSize][uint32(id)%blockSize]
 }
 
 func (b *byShard[T]) add(id lease.ShardID, item *T) {
 	block := int(id / blockSize)
 	for len(b.blocks) <= block {
 		b.blocks = append(b.blocks, nil)
-		b.inBlock = append(b.inBlock, 0)
 	}
 	if b.blocks[block] == nil {
 		b.blocks[block] = make([]*T, blockSize)
 	}
 	b.blocks[block][id%blockSize] = item
-	b.inBlock[block]++
+	b.present.add(id)
 	b.count++
 }
 
 func (b *byShard[T]) remove(id lease.ShardID) {
 	b.blocks[id/blockSize][id%blockSize] = nil
-	b.inBlock[id/blockSize]--
+	b.present.remove(id)
 	b.count--
 }
 
-// first returns up to so many of the shards. It looks into no block that is empty.
+// forget is remove without its cache miss. The item's memory is let go once there are no others.
+func (b *byShard[T]) forget(id lease.ShardID) {
+	b.present.remove(id)
+	b.count--
+	b.stale = true
+}
+
+func (b *byShard[T]) tidy() {
+	if b.count == 0 && b.stale {
+		b.blocks, b.stale = nil, false
+	}
+}
+
+// first returns up to so many of the shards.
 func (b *byShard[T]) first(most int) (ids []lease.ShardID) {
-	for block, count := range b.inBlock {
-		for i := 0; count > 0 && i < blockSize && len(ids) < most; i++ {
-			if b.blocks[block][i] != nil {
-				ids = append(ids, lease.ShardID(block*blockSize+i))
-			}
+	for i := 0; i < len(b.present) && len(ids) < min(most, b.count); i++ {
+		for word := b.present[i]; word != 0 && len(ids) < most; word &= word - 1 {
+			ids = append(ids, lease.ShardID(64*i+bits.TrailingZeros64(word)))
 		}
 	}
 	return ids

@@ -22,7 +22,7 @@ const (
 // A node is what the Chooser has to say to one, and expects of it.
 type node struct {
 	id       lease.NodeID
-	invited  int32 // Its invitations and the auctions that it has won, which count as load.
+	invited  int32 // Its invitations, which count as load.
 	standing nodeStanding
 	queued   bool // For its turn.
 	routed   bool // This leader knows the way to it...
@@ -59,6 +59,7 @@ type node struct {
 type column struct {
 	class     class
 	rosterDue bool // It has a turn coming.
+	staleLots bool // Some of its lots may be of auctions that are over.
 }
 
 func (c *Chooser) column(id lease.NodeID) *column {

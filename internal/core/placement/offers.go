@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,28 +24,67 @@ const offerPatience = 50 * time.Millisecond
 
 // An Offer is a call that answers a roster.
 type Offer struct {
+	id      offerID
 	node    *node
 	roster  *roster
 	places  []uint16
 	request uint64
+	era     uint16
 
-	leads, wins int32        // The open auctions in which it is the highest, and those that it has won and that are not over.
-	wonAt       mono.Instant // Its first.
-	until       mono.Instant // It is held no longer, since its node counts the ttl from sending it.
-	ready       bool         // It has been handed back.
-	closed      bool         // It can win no more.
+	wonAt mono.Instant // When it was first seen to have won something.
+	until mono.Instant // It is held no longer, since its node counts the ttl from sending it.
+}
+
+// An offerID is a place in the offers' tables. It is used again once no auction refers to it.
+type offerID int32
+
+// A tally is all that another offer's reading needs of an Offer. A whole fleet's stay in the cache.
+type tally struct {
+	node  lease.NodeID
+	load  int32 // Its node's, with what it has won.
+	leads int16 // The open auctions in which it is the highest.
+
+	won     bool // Something, at some time.
+	ready   bool // It has been handed back, or is about to be.
+	closed  bool // It can win no more.
+	settled bool // It has had its answer from the log.
 }
 
 type offers struct {
-	held    []*Offer // Those that are not closed.
-	ready   []*Offer // Those that are to be handed back.
-	awarded queue[*Offer]
+	all     []*Offer // By id.
+	tallies []tally  // Likewise.
+	free    []offerID
+
+	held       []*Offer // Those that are not closed, oldest first, and some that are.
+	followedAt mono.Instant
+	ready      []*Offer
+	closed     queue[*Offer] // Those that are not settled.
 }
+
+func (c *Chooser) tally(id offerID) *tally { return &c.offers.tallies[id] }
+
+func (os *offers) add(o *Offer, t tally) {
+	if len(os.free) == 0 {
+		os.free = append(os.free, offerID(len(os.all)))
+		os.all, os.tallies = append(os.all, nil), append(os.tallies, tally{})
+	}
+	o.id, os.free = os.free[len(os.free)-1], os.free[:len(os.free)-1]
+	os.all[o.id], os.tallies[o.id] = o, t
+	os.held = append(os.held, o)
+}
+
+func (os *offers) freeIfUnused(id offerID) {
+	if t := os.tallies[id]; t.settled && t.leads == 0 {
+		os.all[id], os.free = nil, append(os.free, id)
+	}
+}
+
+func (os *offers) isClosed(o *Offer) bool { return os.all[o.id] != o || os.tallies[o.id].closed }
 
 // HeldOffers yields those that are not closed, oldest first.
 func (c *Chooser) HeldOffers(yield func(*Offer) bool) {
 	for _, o := range c.offers.held {
-		if !o.closed && !yield(o) {
+		if !c.offers.isClosed(o) && !yield(o) {
 			return
 		}
 	}
@@ -71,78 +111,88 @@ func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRe
 	if !ok || i < 0 || !n.rosters[i].tickOff(readings) {
 		return nil
 	}
-	o := &Offer{node: n, roster: n.rosters[i], places: make([]uint16, len(readings)), request: r.RequestId, until: now.Add(min(r.Ttl.AsDuration()/4, 2*repeatEvery))}
+	o := &Offer{
+		node: n, roster: n.rosters[i], places: make([]uint16, len(readings)), request: r.RequestId, era: c.auctions.era,
+		until: now.Add(min(r.Ttl.AsDuration()/4, 2*repeatEvery)),
+	}
 	n.answered = max(n.answered, o.roster.notice.id)
 	c.window.answered(now, o.roster.notice.id)
 	if o.roster.unanswered == 0 {
 		n.dropRoster(o.roster)
 	}
-	n.offers, c.offers.held = append(n.offers, o), append(c.offers.held, o)
+	load := int32(c.load(now, n))
+	for _, earlier := range n.offers {
+		load = max(load, c.tally(earlier.id).load)
+	}
+	c.offers.add(o, tally{node: n.id, load: load, leads: 1}) // That lead lasts through its readings, or it would seem done before the last.
+	n.offers = append(n.offers, o)
 
-	kind := succession.Kind(r.Offer.Kind)
+	kind, lots, sum := succession.Kind(r.Offer.Kind), o.roster.lots, 0
 	c.noteKind(record, kind)
 	n.tells, n.leadsAtOnce = r.Offer.Following, !r.Offer.Following
 	for i, reading := range readings {
 		o.places[i] = uint16(reading.Place)
-		c.scratch.sum += int(o.roster.lots[reading.Place].auction.stage) // This fetches them, many at a time.
+		sum += int(lots[reading.Place].auction.stage) // This fetches them, many at a time.
 	}
-	o.leads++ // Or it would seem done before its last reading.
+	c.scratch.sum = sum
 	for _, reading := range readings {
 		position := succession.Position{Epoch: reading.Epoch, Offset: reading.Position}
-		c.takeLot(now, o, o.roster.lots[reading.Place], succession.Reading{Position: position, Kind: kind})
+		c.takeLot(now, o, &lots[reading.Place], succession.Reading{Position: position, Kind: kind})
 	}
-	c.stopLeading(o)
+	c.stopLeading(o.id)
 	return o
 }
 
 // tickOff marks the places of some readings as answered, unless one of them is, or is not in the roster.
 func (r *roster) tickOff(readings []pb.OfferedReading) (ok bool) {
 	for i, reading := range readings {
-		if reading.Place >= uint64(len(r.lots)) || r.lots[reading.Place].answered {
+		if reading.Place >= uint64(len(r.lots)) || r.lots[reading.Place].state != unanswered {
 			for _, earlier := range readings[:i] {
-				r.lots[earlier.Place].answered = false
+				r.lots[earlier.Place].state = unanswered
 			}
 			return false
 		}
-		r.lots[reading.Place].answered = true
+		r.lots[reading.Place].state = answered
 	}
 	r.unanswered -= len(readings)
 	return true
 }
 
 // takeLot takes one reading of an offer.
-func (c *Chooser) takeLot(now mono.Instant, o *Offer, l lot, reading succession.Reading) {
-	a := l.auction
+func (c *Chooser) takeLot(now mono.Instant, o *Offer, l *lot, reading succession.Reading) {
+	a, own := l.auction, c.tally(o.id)
+	if a.stage == prepared || a.since > o.roster.revision {
+		panic(fmt.Sprintf("a roster of revision %d has asked for shard %d before it was vacant", o.roster.revision, a.shard))
+	}
 	if a.stage != open {
 		return
 	}
-	again := a.leader != nil && a.leader.node == o.node
+	again := a.leader != nil && c.tally(a.offer).node == own.node
 	if !a.admits(&reading) || again && reading.Below(a.best) {
 		c.dissolve(now, a)
 		return
 	}
 	a.noteMargin(reading.Position, again)
-	if ahead := reading.Compare(a.best); again || ahead > 0 || ahead == 0 && c.outranks(now, o, l.rank, a) {
+	if ahead := reading.Compare(a.best); again || ahead > 0 || ahead == 0 && c.outranks(own, l.rank, a) {
 		c.release(a)
-		a.best, a.leader, a.rank = reading.Position, o, l.rank
-		o.leads++
+		a.best, a.leader, a.offer, a.rank = reading.Position, l, o.id, l.rank
+		own.leads++
 	}
 	if a.awaited--; a.awaited == 0 {
 		c.decide(now, a)
 	}
 }
 
-// admits reports whether a reading is of the sort that the rule was shown, and puts it in the auction's terms.
+// admits reports whether a reading is of the sort that the auction was planned for, and puts it in those terms.
 func (a *auction) admits(r *succession.Reading) bool {
-	if r.Kind == succession.Bare && a.ordered {
-		r.Kind = succession.Ordered
-	}
-	if a.anyKind && r.Kind != succession.Bare {
-		a.kind, a.anyKind, a.choice = r.Kind, false, a.choice || r.Kind != succession.None
+	if a.kind == anyKind {
+		a.kind, a.choice = r.Kind, a.choice || r.Kind != succession.None
 	}
 	switch r.Kind {
 	case succession.None:
 		r.Position = succession.Position{}
+	case succession.Bare:
+		return false
 	case succession.Ordered:
 		r.Epoch = 0
 	}
@@ -150,52 +200,56 @@ func (a *auction) admits(r *succession.Reading) bool {
 }
 
 // outranks takes an offer that is level with the best.
-func (c *Chooser) outranks(now mono.Instant, o *Offer, r rank, a *auction) bool {
-	return a.leader == nil || r > a.rank || r == a.rank && c.load(now, o.node) < c.load(now, a.leader.node)
+func (c *Chooser) outranks(own *tally, r rank, a *auction) bool {
+	return a.leader == nil || r > a.rank || r == a.rank && own.load < c.tally(a.offer).load
 }
 
 // decide takes an auction in which all have made their offers.
 func (c *Chooser) decide(now mono.Instant, a *auction) {
-	switch o := a.leader; {
-	case o == nil, a.rank == 0, o.closed && a.tries >= timesTold:
+	if a.leader == nil || a.rank == 0 {
 		c.dissolve(now, a)
-	case a.era != c.auctions.era:
+		return
+	}
+	switch t := c.tally(a.offer); {
+	case a.era != c.auctions.era, t.closed && a.tries >= maxTries:
 		c.reconsider(now, a)
-	case o.closed:
+	case t.closed:
 		a.awaited, a.tries = 1, a.tries+1
-		c.lots[o.node.id].add(lot{auction: a, rank: a.rank}, c.office.Shard(a.shard).Name)
-		c.awaitRoster(now, o.node.id)
+		c.addLot(t.node, lot{auction: a, shard: a.shard, rank: a.rank}, c.office.Shard(a.shard))
+		c.awaitRoster(now, t.node)
 	default:
-		a.stage, o.wonAt = won, cmp.Or(o.wonAt, now)
-		o.wins++
-		o.node.invited++
-		c.stopLeading(o)
+		if a.stage, a.leader.state = won, winning; a.choice || a.probe {
+			a.leader.state = winningNoted
+		}
+		t.load, t.won = t.load+1, true
+		c.stopLeading(a.offer)
 	}
 }
 
 // release takes an auction from the offer that leads it or has won it, if any has.
 func (c *Chooser) release(a *auction) {
-	switch o := a.leader; {
-	case o == nil:
+	switch {
+	case a.leader == nil:
 	case a.stage == open:
-		c.stopLeading(o)
+		c.stopLeading(a.offer)
 	default:
-		o.wins--
-		o.node.invited--
+		a.leader.state = answered
 	}
 	a.leader = nil
 }
 
-func (c *Chooser) stopLeading(o *Offer) {
-	if o.leads--; o.leads == 0 {
-		c.handBack(o)
+func (c *Chooser) stopLeading(id offerID) {
+	t := c.tally(id)
+	if t.leads--; t.leads == 0 {
+		c.handBack(id)
+		c.offers.freeIfUnused(id)
 	}
 }
 
-func (c *Chooser) handBack(o *Offer) {
-	if !o.ready {
-		o.ready = true
-		c.offers.ready = append(c.offers.ready, o)
+func (c *Chooser) handBack(id offerID) {
+	if t := c.tally(id); !t.ready {
+		t.ready = true
+		c.offers.ready = append(c.offers.ready, c.offers.all[id])
 	}
 }
 
@@ -210,36 +264,50 @@ func (c *Chooser) TakeReady(proceed func(*Offer)) {
 	c.offers.ready = slices.Delete(c.offers.ready, 0, taken)
 }
 
-// followOffers ends the waits that are over, and takes back what the log has not granted.
+// followOffers ends the waits that are over, and auctions again what the log has not granted.
 func (c *Chooser) followOffers(now mono.Instant) {
+	for q := &c.offers.closed; q.len() > 0 && !c.office.Accepting(c.office.Node(q.first().node.id)); {
+		c.settle(now, q.pop())
+	}
+	if now.Sub(c.offers.followedAt) < offerPatience/2 {
+		return
+	}
+	c.offers.followedAt = now
 	patience := offerPatience + 3*c.window.roundTrip
 	c.offers.held = slices.DeleteFunc(c.offers.held, func(o *Offer) bool {
-		switch {
-		case o.closed:
-		case o.ready && now.Sub(o.until) >= timing.Promise: // Its call has been refused on its way to the log.
-			c.Drop(o)
-		case now >= o.until, o.wins > 0 && now.Sub(max(o.wonAt, c.meter.behindAt)) >= patience:
-			c.handBack(o)
+		if c.offers.isClosed(o) {
+			return true
 		}
-		return o.closed
+		t := c.tally(o.id)
+		if t.won {
+			o.wonAt = cmp.Or(o.wonAt, now)
+		}
+		switch {
+		case now.Sub(o.until) >= timing.Promise: // Its call has been refused on its way to the log.
+			c.Drop(o)
+		case now >= o.until, t.won && now.Sub(max(o.wonAt, c.meter.behindAt)) >= patience:
+			c.handBack(o.id)
+		}
+		return false
 	})
-	for q := &c.offers.awarded; q.len() > 0 && (q.first().wins == 0 || !c.office.Accepting(c.office.Node(q.first().node.id))); {
-		o := q.pop()
-		for i := 0; i < len(o.places) && o.wins > 0; i++ {
-			if a := o.roster.lots[o.places[i]].auction; a.leader == o && a.stage >= won {
-				a.tries++
-				c.reopen(now, a)
-			}
+}
+
+func (c *Chooser) settle(now mono.Instant, o *Offer) {
+	for _, place := range o.places {
+		if l := &o.roster.lots[place]; l.state >= winning && c.auctions.at(l.shard) == l.auction {
+			c.reopen(now, l.auction, l.auction.tries+1)
 		}
 	}
+	c.tally(o.id).settled = true
+	c.offers.freeIfUnused(o.id)
 }
 
 // Drop takes an offer whose call has ended. What it has won is auctioned again.
 func (c *Chooser) Drop(o *Offer) {
-	if !o.closed {
-		o.closed = true
+	if !c.offers.isClosed(o) {
+		c.tally(o.id).closed = true
 		o.node.offers = slices.DeleteFunc(o.node.offers, func(each *Offer) bool { return each == o })
-		c.offers.awarded.push(o)
+		c.offers.closed.push(o)
 	}
 }
 
@@ -262,24 +330,28 @@ func (c *Chooser) Award(now mono.Instant, r *pb.AcceptRequest) (narrowed *pb.Acc
 	o := c.heldOffer(n, r)
 	c.Drop(o)
 	narrowed.Shards = make([]string, len(o.places))
-	if o.wins == 0 || !c.office.Live(now, n) || c.office.Draining(n) {
+	if o.era != c.auctions.era || !c.office.Live(now, n) || c.office.Draining(n) {
 		return narrowed, nil
 	}
-	for _, place := range o.places {
-		c.scratch.sum += int(o.roster.lots[place].auction.stage)
-	}
+	c.prefetchNoted(o)
 	for i, place := range o.places {
-		a, name := o.roster.lots[place].auction, o.roster.name(int(place))
-		if a.stage != won || a.leader != o || a.era != c.auctions.era || c.office.Moving(name) || c.office.Halted(name) != "" {
+		l := &o.roster.lots[place]
+		if l.state < winning {
 			continue
 		}
-		if choice := c.choiceOfAuction(now, a); choice.GetKind() == wire.PositionKind_BARE {
-			c.dissolve(now, a) // Its marks depend on the other offers.
+		name := o.roster.name(int(place))
+		if c.office.Moving(name) || c.office.Halted(name) != "" {
+			continue
+		}
+		if l.state == winning && !o.node.tells {
+			c.auctions.sold.add(l.shard)
+		} else if choice := c.choiceOfAuction(now, l.auction); choice.GetKind() == wire.PositionKind_BARE {
+			c.dissolve(now, l.auction) // Its marks depend on the other offers.
 			continue
 		} else if choice != nil {
 			choices = append(choices, choice)
 		}
-		a.stage, narrowed.Shards[i] = awarded, name
+		narrowed.Shards[i] = name
 	}
 	return narrowed, choices
 }
@@ -290,6 +362,6 @@ func (c *Chooser) choiceOfAuction(now mono.Instant, a *auction) *wire.Choice {
 	}
 	s, v := c.office.Shard(a.shard), &c.scratch.vacancy
 	*v = vacancy{name: s.Name, shard: a.shard}
-	v.bids = append(v.room[:0], bid{node: a.leader.node.id, stage: invited, bidden: true, reading: succession.Reading{Position: a.best, Kind: a.kind}})
+	v.bids = append(v.room[:0], bid{node: c.tally(a.offer).node, stage: invited, bidden: true, reading: succession.Reading{Position: a.best, Kind: a.kind}})
 	return c.choiceFor(now, v, s, &v.bids[0])
 }

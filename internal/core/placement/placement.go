@@ -139,7 +139,7 @@ func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 	for batch := range slices.Chunk(changes.Touched, lease.Batch) {
 		c.prefetchTouched(batch)
 		for _, touch := range batch {
-			if a := c.auctions.at(touch.Shard); a == nil || !c.followAuction(now, a, touch) {
+			if !c.auctions.present.has(touch.Shard) || !c.followAuction(now, touch) {
 				c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
 			}
 		}
@@ -222,6 +222,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.noteTerms(false)
 	c.window.expire(now, c.office.Backlog())
 	c.followOffers(now)
+	c.auctions.tidy()
 	c.repeat(now)
 	c.repeatMoves(now)
 	c.followHandovers(now)

@@ -82,7 +82,7 @@ func (c *Chooser) supposeOffers(now mono.Instant, v *vacancy, s *lease.Shard, re
 		case !c.office.Glance(now, n.id).Live:
 			return false
 		case !c.counts(now, v.shard, &s.Candidates[i]):
-		case candidate.Unfit, !c.takesRosters(now, n), n.gives == succession.Bare && !c.office.PolicyOf(s).GetOrdered():
+		case candidate.Unfit, !c.takesRosters(now, n), n.gives == succession.Bare:
 			return false
 		default:
 			v.bids = append(v.bids, bid{node: n.id, stage: offered, bidden: true, reading: reading})

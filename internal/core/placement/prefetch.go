@@ -12,11 +12,12 @@ import (
 
 // scratch is memory that is kept only to spare allocations.
 type scratch struct {
-	shards []lease.ShardID
-	nodes  []lease.NodeID
-	found  []*vacancy
-	ballot ballot
-	record records.RecordCopy // The ballot's.
+	shards   []lease.ShardID
+	nodes    []lease.NodeID
+	found    []*vacancy
+	auctions []*auction
+	ballot   ballot
+	record   records.RecordCopy // The ballot's.
 	// What the rule is asked about in advance.
 	vacancy  vacancy
 	bids     []bid
@@ -61,26 +62,40 @@ func (c *Chooser) vacanciesNamed(names []string) ([]lease.ShardID, []*vacancy) {
 
 // prefetchTouched fetches the vacancies that have been filled, and the candidates of those that have just come about.
 func (c *Chooser) prefetchTouched(batch []lease.Touch) {
-	c.scratch.shards = c.scratch.shards[:0]
+	auctioned, others, sum := c.scratch.auctions[:0], c.scratch.shards[:0], 0
 	for _, touch := range batch {
-		c.scratch.shards = append(c.scratch.shards, touch.Shard)
-	}
-	sum, auctioned := 0, 0
-	for _, id := range c.scratch.shards {
-		auctioned += c.auctions.prefetch(id)
-	}
-	for _, id := range c.scratch.shards {
-		if a := c.auctions.at(id); a != nil {
-			sum += int(a.stage)
+		switch id := touch.Shard; {
+		case c.auctions.sold.has(id):
+		case c.auctions.present.has(id):
+			auctioned = append(auctioned, c.auctions.at(id))
+		default:
+			others = append(others, id)
 		}
 	}
-	if c.scratch.sum = sum; auctioned < len(batch)/2 {
-		if batch[0].Ended != 0 {
-			c.prefetchAuctions(c.scratch.shards)
-		}
-		c.vacanciesOf(c.scratch.shards)
-		c.prefetchCandidates(c.scratch.shards)
+	for _, a := range auctioned {
+		sum += int(a.stage)
 	}
+	c.scratch.auctions, c.scratch.shards, c.scratch.sum = auctioned, others, sum
+	if batch[0].Ended != 0 {
+		c.prefetchAuctions(others)
+	}
+	c.vacanciesOf(others)
+	c.prefetchCandidates(others)
+}
+
+// prefetchNoted fetches what an offer's grants have to read.
+func (c *Chooser) prefetchNoted(o *Offer) {
+	shards, sum := c.scratch.shards[:0], 0
+	for _, place := range o.places {
+		if l := &o.roster.lots[place]; l.state == winningNoted || l.state == winning && o.node.tells {
+			sum += int(l.auction.stage)
+			if l.state == winningNoted {
+				shards = append(shards, l.shard)
+			}
+		}
+	}
+	c.office.PrefetchChoices(shards)
+	c.scratch.shards, c.scratch.sum = shards, sum
 }
 
 // prefetchAuctions fetches what it takes to prepare those of some shards.
@@ -88,7 +103,6 @@ func (c *Chooser) prefetchAuctions(shards []lease.ShardID) {
 	c.office.PrefetchChoices(shards)
 	sum, nodes := 0, c.scratch.nodes[:0]
 	for _, id := range shards {
-		sum += c.auctions.prefetch(id)
 		for _, candidate := range c.office.Shard(id).Candidates {
 			if c.classOf(candidate.Node) != givenUp {
 				nodes = append(nodes, candidate.Node)

@@ -83,9 +83,9 @@ func (c *Chooser) partOf(id lease.ShardID, n lease.NodeID) (_ failovers.Candidat
 	part := failovers.Candidate{Node: c.office.Node(n).Name, Reading: v.reading(n)}
 	took := func(each lease.Candidate) bool { return !c.node(each.Node).standing.givenUp && !each.Unfit }
 	switch b := v.bid(n); {
-	case a != nil && a.stage == awarded && n == s.Holder:
+	case a != nil && a.stage == won && n == s.Holder:
 		part.Reading = succession.Reading{Position: a.best, Kind: a.kind}
-	case a != nil && a.stage == awarded && a.margin != 0 && took(*s.Candidate(n)):
+	case a != nil && a.stage == won && a.margin != 0 && took(*s.Candidate(n)):
 		if a.margin == wideMargin {
 			part.Note = farBehind
 			break

@@ -130,9 +130,16 @@ func (c *Chooser) dropBids(now mono.Instant, id lease.NodeID) {
 
 // dropAllBids takes a shard of which a replica has restarted under a running node. An answer that is on its way may be from before that.
 func (c *Chooser) dropAllBids(now mono.Instant, id lease.ShardID) {
-	if a := c.auctions.at(id); a != nil {
+	switch a := c.auctions.at(id); {
+	case a == nil:
+	case a.stage == prepared:
+		c.reconsider(now, a)
+	case c.inLog(a):
 		a.since = c.office.Revision()
 		c.reconsider(now, a)
+	default:
+		c.endAuction(a)
+		c.addVacancy(id, a.since).tries = a.tries + 1
 	}
 	if v := c.vacancies.at(id); v != nil {
 		v.since, v.lastBids = c.office.Revision(), nil

@@ -2,7 +2,7 @@ package placement
 
 import (
 	"slices"
-	"strings"
+	"unsafe"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
@@ -27,13 +27,23 @@ func (c *Chooser) UseRosters(now mono.Instant, random uint64) {
 	}
 }
 
-// A lot is one candidate's part in an auction.
+// A lot is one candidate's part in an auction. It has all that its grant needs, since a node's lots lie together and auctions do not.
 type lot struct {
-	auction  *auction
-	end      int32 // Of its shard's name, and of the space after that, among the names of its list.
-	rank     rank
-	answered bool
+	auction *auction
+	shard   lease.ShardID
+	end     int32 // Of its shard's name, and of the space after that, among the names of its list.
+	rank    rank
+	state   lotState
 }
+
+type lotState uint8
+
+const (
+	unanswered lotState = iota
+	answered
+	winning      // Its auction is won, and the grant calls for nothing more.
+	winningNoted // Its auction is won, and has to be read at the grant.
+)
 
 // A lotList keeps its shards' names in one place, so that neither a roster nor an accept has to fetch them one by one.
 type lotList struct {
@@ -41,48 +51,63 @@ type lotList struct {
 	names []byte
 }
 
-func (l *lotList) add(next lot, name string) {
-	if len(l.all) == cap(l.all) { // A holder that is suspected again and again must not make it grow for ever.
-		l.take(0)
-		more := max(len(l.all), 32)
-		l.all, l.names = slices.Grow(l.all, more), slices.Grow(l.names, more*(len(name)+2))
+func (c *Chooser) addLot(n lease.NodeID, next lot, s *lease.Shard) {
+	l := &c.lots[n]
+	if len(l.all) == cap(l.all) {
+		if c.columns[n].staleLots { // A holder that is suspected again and again must not make the list grow for ever.
+			c.takeLots(n, 0)
+		}
+		more := max(len(l.all), min(len(c.office.Node(n).Stands)*3/8, maxNamed), 1) // A lost zone has about a third of a node's shards.
+		l.all, l.names = slices.Grow(l.all, more), slices.Grow(l.names, more*(len(s.Name)+2))
 	}
-	l.names = append(append(l.names, name...), ' ')
+	l.names = append(append(l.names, s.Name...), ' ')
 	next.end = int32(len(l.names))
 	l.all = append(l.all, next)
 }
 
-// take removes up to so many lots whose auctions are open, and all whose auctions are over. It reports whether it has left any that is open.
-func (l *lotList) take(most int) (taken roster, more bool) {
+// noteStaleLots takes a shard whose auction is ending before all of its lots may have been in a roster.
+func (c *Chooser) noteStaleLots(id lease.ShardID) {
+	s := c.office.Shard(id)
+	for _, some := range [...][]lease.Candidate{s.Candidates, s.Kept()} {
+		for _, candidate := range some {
+			c.column(candidate.Node).staleLots = true
+		}
+	}
+}
+
+// takeLots removes up to so many of a node's lots whose auctions are open, and all whose auctions are over. It reports whether it has left any that is open.
+func (c *Chooser) takeLots(n lease.NodeID, most int) (taken lotList, more bool) {
+	l := &c.lots[n]
+	if c.auctions.vacant == c.auctions.count && !c.columns[n].staleLots && len(l.all) <= most { // All are open, so none need be read.
+		taken, *l = *l, lotList{}
+		return taken, false
+	}
+	c.columns[n].staleLots = false
 	count := 0
 	for _, each := range l.all { // This also fetches them, many at a time.
 		count += int(each.auction.stage / open)
 	}
-	var names strings.Builder
 	if count = min(count, most); count > 0 {
-		taken.lots = make([]lot, 0, count)
-		names.Grow(len(l.names) * count / len(l.all) * 9 / 8)
+		taken = lotList{make([]lot, 0, count), make([]byte, 0, len(l.names)*count/len(l.all)*9/8)}
 	}
 	kept, begin := lotList{l.all[:0], l.names[:0]}, int32(0)
 	for _, each := range l.all {
-		name := l.names[begin:each.end]
+		name, into := l.names[begin:each.end], &kept
 		switch begin = each.end; {
 		case each.auction.stage == over:
-		case each.auction.stage == open && len(taken.lots) < most:
-			names.Write(name)
-			each.auction.asked, each.end = true, int32(names.Len())
-			taken.lots = append(taken.lots, each)
-		default:
-			more = more || each.auction.stage == open
-			kept.names = append(kept.names, name...)
-			each.end = int32(len(kept.names))
-			kept.all = append(kept.all, each)
+			continue
+		case each.auction.stage == open && len(taken.all) < most:
+			into = &taken
+		case each.auction.stage == open:
+			more = true
 		}
+		into.names = append(into.names, name...)
+		each.end = int32(len(into.names))
+		into.all = append(into.all, each)
 	}
 	if *l = kept; len(l.all) == 0 {
 		*l = lotList{}
 	}
-	taken.names, taken.unanswered = names.String(), len(taken.lots)
 	return taken, more
 }
 
@@ -140,7 +165,7 @@ func (c *Chooser) giveUpLots(now mono.Instant, n *node) {
 	c.lots[n.id], n.rosters = lotList{}, nil
 	c.classify(now, n)
 	for _, each := range lots {
-		if !each.answered && each.auction.stage != over {
+		if each.state == unanswered && c.auctions.at(each.shard) == each.auction {
 			c.reconsider(now, each.auction)
 		}
 	}
@@ -178,13 +203,16 @@ func (c *Chooser) nextRoster(n *node) *roster {
 	if i := slices.IndexFunc(n.rosters, func(r *roster) bool { return r.due }); i >= 0 {
 		return n.rosters[i]
 	}
-	r, more := c.lots[n.id].take(maxNamed)
-	if c.columns[n.id].rosterDue = more; len(r.lots) == 0 {
+	taken, more := c.takeLots(n.id, maxNamed)
+	if c.columns[n.id].rosterDue = more; len(taken.all) == 0 {
 		return nil
 	}
-	r.id, r.revision, r.incarnation = c.rosters.firstID+uint64(c.window.nextID()), c.office.Revision(), n.standing.incarnation
-	n.rosters = append(n.rosters, &r)
-	return &r
+	r := &roster{
+		id: c.rosters.firstID + uint64(c.window.nextID()), revision: c.office.Revision(), incarnation: n.standing.incarnation,
+		lots: taken.all, names: unsafe.String(&taken.names[0], len(taken.names)), unanswered: len(taken.all),
+	}
+	n.rosters = append(n.rosters, r)
+	return r
 }
 
 func (n *node) dropRoster(r *roster) {
@@ -195,7 +223,7 @@ func (n *node) dropRoster(r *roster) {
 // repeatRoster takes one that is overdue. Its last time, each shard is asked for by name, which may then do without the node.
 func (c *Chooser) repeatRoster(now mono.Instant, sent *notice) {
 	n, r := c.node(sent.node), sent.roster
-	wanted := func(each lot) bool { return !each.answered && each.auction.stage == open }
+	wanted := func(each lot) bool { return each.state == unanswered && each.auction.stage == open }
 	if r.notice != sent || r.due {
 		return
 	}

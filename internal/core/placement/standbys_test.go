@@ -303,7 +303,7 @@ func TestAnAuctionKnowsItsRunnerUpInOneCacheLine(t *testing.T) {
 		a := &auction{best: succession.Position{Offset: 10}}
 		for _, offset := range offsets {
 			if a.noteMargin(succession.Position{Offset: offset}, false); offset >= a.best.Offset {
-				a.best.Offset, a.leader = offset, &Offer{}
+				a.best.Offset, a.leader = offset, &lot{}
 			}
 		}
 		var want margin

@@ -138,9 +138,11 @@ func (f *failover) turn() {
 		for _, c := range calls {
 			f.serve(c)
 		}
-		f.chooser.TakeReady(func(o *Offer) {
-			narrowed, _ := f.chooser.Award(f.now, f.offers[o])
-			f.office.Propose(command(pb.CallOf(narrowed)))
+		f.chooser.TakeReady(f.now, func(o *Offer) {
+			r := f.offers[o]
+			r.Offer = nil
+			r.Shards, _ = f.chooser.Award(f.now, o)
+			f.office.Propose(command(pb.CallOf(r)))
 			delete(f.offers, o)
 		})
 		f.chooser.TakeNotices(f.now, func(to lease.NodeID, n *pb.Notice) { f.notices = append(f.notices, addressed{to, n}) })

@@ -6,6 +6,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/succession"
 )
 
@@ -50,9 +51,9 @@ type node struct {
 	// session, and the last that is taken to have gone astray.
 	asked, answered, reroutedAfter, strayed noticeID
 
-	recheck, retell, wake, remeasure walk
-	drainAt                          mono.Instant // When it may next be asked to drain.
-	losses                           losses
+	recheck, retell, wake walk
+	drainAt               mono.Instant // When it may next be asked to drain.
+	losses                losses
 }
 
 // A column has what is needed of a node for each shard of a failover. It is small, so that a whole fleet's stay in the cache.
@@ -91,7 +92,6 @@ func (c *Chooser) addNodes() {
 		n.id = lease.NodeID(len(c.nodes)*nodesInBlock + i)
 		n.recheck = walk{node: n, visit: (*Chooser).recheck}
 		n.retell = walk{node: n, visit: (*Chooser).retell}
-		n.remeasure = walk{node: n, visit: func(c *Chooser, now mono.Instant, _ *node, id lease.ShardID) { c.noteProbes(now, id) }}
 		n.wake = walk{node: n, visit: (*Chooser).wake}
 	}
 	c.nodes = append(c.nodes, block)
@@ -119,8 +119,15 @@ func (c *Chooser) awaitTurn(now mono.Instant, n *node) {
 	}
 }
 
+// backlog leaves out the accepts of offers. Those are paced already, and each roster that they held up would make other offers wait.
+func (c *Chooser) backlog() registry.Backlog {
+	log := c.office.Backlog()
+	log.Weight = max(0, log.Weight-c.offers.inLog)
+	return log
+}
+
 func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
-	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.office.Backlog()); {
+	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
 		n := c.turns.pop()
 		n.queued = false
 		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(c.lots[n.id].all), maxNamed)/4

@@ -10,7 +10,6 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/succession"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -24,16 +23,24 @@ const offerPatience = 50 * time.Millisecond
 
 // An Offer is a call that answers a roster.
 type Offer struct {
+	Request Request
+
 	id      offerID
 	node    *node
 	roster  *roster
 	places  []uint16
-	request uint64
+	awarded []uint16 // Of those, the ones that have gone to the log, by their indexes.
 	era     uint16
 
 	wonAt mono.Instant // When it was first seen to have won something.
 	until mono.Instant // It is held no longer, since its node counts the ttl from sending it.
 }
+
+// A Request is what all copies of an accept have in common.
+type Request struct{ incarnation, id uint64 }
+
+// RequestOf takes any accept.
+func RequestOf(r *pb.AcceptRequest) Request { return Request{r.Incarnation, r.RequestId} }
 
 // An offerID is a place in the offers' tables. It is used again once no auction refers to it.
 type offerID int32
@@ -55,10 +62,11 @@ type offers struct {
 	tallies []tally  // Likewise.
 	free    []offerID
 
-	held       []*Offer // Those that are not closed, oldest first, and some that are.
+	held       []*Offer // Those that are not ready, oldest first, and some that are.
 	followedAt mono.Instant
 	ready      []*Offer
-	closed     queue[*Offer] // Those that are not settled.
+	closed     queue[*Offer] // Those that are not settled...
+	inLog      int           // ...and the weight of their accepts.
 }
 
 func (c *Chooser) tally(id offerID) *tally { return &c.offers.tallies[id] }
@@ -81,27 +89,6 @@ func (os *offers) freeIfUnused(id offerID) {
 
 func (os *offers) isClosed(o *Offer) bool { return os.all[o.id] != o || os.tallies[o.id].closed }
 
-// HeldOffers yields those that are not closed, oldest first.
-func (c *Chooser) HeldOffers(yield func(*Offer) bool) {
-	for _, o := range c.offers.held {
-		if !c.offers.isClosed(o) && !yield(o) {
-			return
-		}
-	}
-}
-
-// Holds reports whether a copy of an accept is being held.
-func (c *Chooser) Holds(n *lease.Node, r *pb.AcceptRequest) bool { return c.heldOffer(n, r) != nil }
-
-func (c *Chooser) heldOffer(n *lease.Node, r *pb.AcceptRequest) *Offer {
-	for _, o := range c.node(n.ID).offers {
-		if o.request == r.RequestId && o.roster.incarnation == r.Incarnation {
-			return o
-		}
-	}
-	return nil
-}
-
 // TakeOffer takes an accept that has one, and holds it until TakeReady hands it back. It returns nil if it does not answer a roster that is open.
 func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRequest) *Offer {
 	n := c.node(record.ID)
@@ -112,7 +99,7 @@ func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRe
 		return nil
 	}
 	o := &Offer{
-		node: n, roster: n.rosters[i], places: make([]uint16, len(readings)), request: r.RequestId, era: c.auctions.era,
+		node: n, roster: n.rosters[i], places: make([]uint16, len(readings)), Request: RequestOf(r), era: c.auctions.era,
 		until: now.Add(min(r.Ttl.AsDuration()/4, 2*repeatEvery)),
 	}
 	n.answered = max(n.answered, o.roster.notice.id)
@@ -254,9 +241,13 @@ func (c *Chooser) handBack(id offerID) {
 }
 
 // TakeReady hands back a few of the offers that have waited long enough. Give each to Award as it goes to the log, or else to Drop.
-func (c *Chooser) TakeReady(proceed func(*Offer)) {
+// It keeps no more grants in the log than a sweep does expiries. The rest can still win more, and hold up no write.
+func (c *Chooser) TakeReady(now mono.Instant, proceed func(*Offer)) {
+	for q := &c.offers.closed; q.len() > 0 && !c.office.Accepting(c.office.Node(q.first().node.id)); {
+		c.settle(now, q.pop())
+	}
 	taken := 0
-	for budget := 4 * sliceSize; budget > 0 && taken < len(c.offers.ready); taken++ {
+	for budget := 4 * sliceSize; budget > 0 && taken < len(c.offers.ready) && c.offers.inLog < lease.MaxExpiring/4; taken++ {
 		o := c.offers.ready[taken]
 		budget -= len(o.places)
 		proceed(o)
@@ -264,35 +255,31 @@ func (c *Chooser) TakeReady(proceed func(*Offer)) {
 	c.offers.ready = slices.Delete(c.offers.ready, 0, taken)
 }
 
-// followOffers ends the waits that are over, and auctions again what the log has not granted.
+// followOffers ends the waits that are over.
 func (c *Chooser) followOffers(now mono.Instant) {
-	for q := &c.offers.closed; q.len() > 0 && !c.office.Accepting(c.office.Node(q.first().node.id)); {
-		c.settle(now, q.pop())
-	}
 	if now.Sub(c.offers.followedAt) < offerPatience/2 {
 		return
 	}
 	c.offers.followedAt = now
 	patience := offerPatience + 3*c.window.roundTrip
 	c.offers.held = slices.DeleteFunc(c.offers.held, func(o *Offer) bool {
-		if c.offers.isClosed(o) {
+		t := c.tally(o.id)
+		if c.offers.isClosed(o) || t.ready {
 			return true
 		}
-		t := c.tally(o.id)
 		if t.won {
 			o.wonAt = cmp.Or(o.wonAt, now)
 		}
-		switch {
-		case now.Sub(o.until) >= timing.Promise: // Its call has been refused on its way to the log.
-			c.Drop(o)
-		case now >= o.until, t.won && now.Sub(max(o.wonAt, c.meter.behindAt)) >= patience:
+		if now >= o.until || t.won && now.Sub(max(o.wonAt, c.meter.behindAt)) >= patience {
 			c.handBack(o.id)
 		}
 		return false
 	})
 }
 
+// settle auctions again what an offer has won, and the log has not granted.
 func (c *Chooser) settle(now mono.Instant, o *Offer) {
+	c.offers.inLog -= o.weight()
 	for _, place := range o.places {
 		if l := &o.roster.lots[place]; l.state >= winning && c.auctions.at(l.shard) == l.auction {
 			c.reopen(now, l.auction, l.auction.tries+1)
@@ -320,19 +307,32 @@ func (o *Offer) Names() []string {
 	return names
 }
 
-// Award returns the accept that is to be logged for one that has an offer. It has a blank for each shard that the offer has not won.
-func (c *Chooser) Award(now mono.Instant, r *pb.AcceptRequest) (narrowed *pb.AcceptRequest, choices []*wire.Choice) {
-	narrowed = &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId}
-	n := c.office.NodeNamed(r.Node)
-	if n == nil || !c.Holds(n, r) {
-		return narrowed, nil
+// Spread takes the tokens of the shards that Award has returned, and returns one for each shard of the offer.
+func (o *Offer) Spread(tokens []uint64) []uint64 {
+	all := make([]uint64, len(o.places))
+	for i, token := range tokens {
+		all[o.awarded[i]] = token
 	}
-	o := c.heldOffer(n, r)
+	return all
+}
+
+// weight is what its accept adds to the log's backlog.
+func (o *Offer) weight() int { return min(len(o.awarded), 1) + len(o.awarded)/4 }
+
+// Award closes an offer, and returns the shards and the choices of the accept that is to be logged for it next.
+func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []*wire.Choice) {
+	if c.offers.isClosed(o) {
+		return nil, nil
+	}
 	c.Drop(o)
-	narrowed.Shards = make([]string, len(o.places))
-	if o.era != c.auctions.era || !c.office.Live(now, n) || c.office.Draining(n) {
-		return narrowed, nil
+	if n := c.office.Node(o.node.id); !c.tally(o.id).won || o.era != c.auctions.era || !c.office.Live(now, n) || c.office.Draining(n) {
+		return nil, nil
 	}
+	count := 0
+	for _, place := range o.places {
+		count += int(o.roster.lots[place].state / winning)
+	}
+	shards, o.awarded = make([]string, 0, count), make([]uint16, 0, count)
 	c.prefetchNoted(o)
 	for i, place := range o.places {
 		l := &o.roster.lots[place]
@@ -351,9 +351,10 @@ func (c *Chooser) Award(now mono.Instant, r *pb.AcceptRequest) (narrowed *pb.Acc
 		} else if choice != nil {
 			choices = append(choices, choice)
 		}
-		narrowed.Shards[i] = name
+		shards, o.awarded = append(shards, name), append(o.awarded, uint16(i))
 	}
-	return narrowed, choices
+	c.offers.inLog += o.weight()
+	return shards, choices
 }
 
 func (c *Chooser) choiceOfAuction(now mono.Instant, a *auction) *wire.Choice {

@@ -130,8 +130,7 @@ func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 	}
 	for _, id := range changes.Unconfirmed {
 		c.dropBids(now, id)
-		n := c.node(id)
-		c.startWalk(&n.remeasure, len(c.office.Node(id).Stands))
+		c.noteRestart(id)
 	}
 	for _, id := range changes.Restarted {
 		c.dropAllBids(now, id)
@@ -227,6 +226,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.repeatMoves(now)
 	c.followHandovers(now)
 	c.repeatProbes(now)
+	c.remeasure(now)
 	c.reviewTroubles(now)
 	c.watchNodes(now)
 	c.dropOrders(now)
@@ -265,9 +265,9 @@ func (c *Chooser) survey(now mono.Instant) {
 		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Record(id).Kind == succession.Bare:
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
-		case c.office.Record(id).Quorum.Set():
-			c.noteProbes(now, id)
-			budget -= skipsPerStep / 4
+		default:
+			c.probes.stale.add(id)
+			c.probes.toVisit = len(c.office.Nodes())
 		}
 	}
 }

@@ -28,6 +28,10 @@ const (
 type probes struct {
 	of     map[lease.ShardID]probe
 	rounds queue[wait] // Each of them, once.
+
+	// The shards that may have come to need a probe in a mass, as when a zone returns. A round of their holders looks for them.
+	stale            shardSet
+	visited, toVisit int
 }
 
 type probe struct {
@@ -45,6 +49,39 @@ func (c *Chooser) noteProbes(now mono.Instant, id lease.ShardID) {
 		return
 	}
 	c.probes.rounds.push(wait{id, now.Add(probeEvery)})
+}
+
+// noteRestart takes a node that has restarted and left its candidacies in place.
+func (c *Chooser) noteRestart(id lease.NodeID) {
+	for _, shard := range c.office.Node(id).Stands {
+		c.probes.stale.add(shard)
+	}
+	c.probes.toVisit = len(c.office.Nodes())
+}
+
+// remeasure goes on with the round, in time that nothing else wants. A shard can wait for this, since it is led, and by going
+// from holder to holder it asks each once for all of its shards.
+func (c *Chooser) remeasure(now mono.Instant) {
+	p, nodes := &c.probes, c.office.Nodes()
+	if c.turns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
+		return
+	}
+	for budget := skipsPerStep * probesPerTick; budget > 0 && p.toVisit > 0; p.toVisit-- {
+		p.visited = (p.visited + 1) % len(nodes)
+		shards := c.scratch.shards[:0]
+		for _, id := range nodes[p.visited].Held {
+			if p.stale.has(id) {
+				p.stale.remove(id)
+				shards = append(shards, id)
+			}
+		}
+		budget -= skipsPerStep/4*(1+len(shards)) + len(nodes[p.visited].Held)/skipsPerStep
+		c.scratch.shards = shards
+		c.office.PrefetchChoices(shards)
+		for _, id := range shards {
+			c.noteProbes(now, id)
+		}
+	}
 }
 
 func (c *Chooser) repeatProbes(now mono.Instant) {

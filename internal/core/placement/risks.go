@@ -15,8 +15,8 @@ import (
 // The rule would rather wait than lose a write. An operator should hear of that while the shard is still led, and can still be mended.
 
 const (
-	// A tick looks at so many shards, in under 0.1 ms. A count of 2 million thus takes 20 s, and the next begins after a rest.
-	risksPerTick = 512
+	// A tick looks at so many shards, which is up to 4% of the loop's time. A count of 2 million thus takes 80 s, and the next begins after a rest.
+	risksPerTick = 128
 	risksRest    = 250 * time.Millisecond
 	// The status names so many shards of each kind.
 	few, barePrefixes = 5, 16

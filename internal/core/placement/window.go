@@ -30,7 +30,10 @@ const (
 
 // weigh returns the weight of the calls that will answer a notice.
 func weigh(n *pb.Notice) int {
-	return messageWeight + len(n.Canvass)/8 + len(n.Invite)/4 + len(n.Roster.GetShards())/512
+	if n.Roster != nil { // It takes one call, and little for each shard.
+		return messageWeight/2 + len(n.Roster.Shards)/2048
+	}
+	return messageWeight + len(n.Canvass)/8 + len(n.Invite)/4
 }
 
 // A pace is when the calls that notices have asked for will have had their time.

@@ -30,3 +30,8 @@ func (s *Spec) named(call *pb.Call) *pb.Call {
 	r.Offer = nil
 	return call
 }
+
+// awards reports whether the step is the accept that was logged for the window's offer, and allows a. That names only what the offer won.
+func (st *step) awards(w Window, a *pb.Answer) bool {
+	return w.offered && st.request == w.request && st.current(actor(w.call)) && st.tellsWon(actor(w.call), w.call.GetAccept(), a)
+}

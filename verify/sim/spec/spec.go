@@ -205,7 +205,7 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 		return true
 	}
 	for i, st := range s.steps[w.from:] {
-		if i > 0 && st.answers(w, a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) || s.mayKeepOut(&st.state, w, a.GetRefusal().GetReason()) {
+		if i > 0 && (st.answers(w, a) || st.awards(w, a)) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) || s.mayKeepOut(&st.state, w, a.GetRefusal().GetReason()) {
 			return true
 		}
 	}

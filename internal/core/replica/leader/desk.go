@@ -38,7 +38,7 @@ type desk struct {
 	tally    tally
 	balancer *balance.Balancer
 	routes   map[lease.NodeID]route
-	offers   map[*placement.Offer]*requests.Call
+	offers   offers
 
 	room       room
 	window     backpressure.Window[*requests.Call]
@@ -53,7 +53,7 @@ type desk struct {
 func newDesk(t *Term) *desk {
 	d := &desk{
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
-		routes: map[lease.NodeID]route{}, offers: map[*placement.Offer]*requests.Call{}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
+		routes: map[lease.NodeID]route{}, offers: offers{byRequest: map[placement.Request]*heldOffer{}}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
@@ -239,7 +239,7 @@ func (d *desk) commandFor(c *pb.Call) *wire.Command {
 // narrow returns an accept with a blank for each shard that it may not win.
 func (d *desk) narrow(r *pb.AcceptRequest) (narrowed *pb.AcceptRequest, choices []*wire.Choice) {
 	if r.Offer != nil {
-		return d.chooser.Award(d.now(), r)
+		return d.award(r)
 	}
 	narrowed = d.office.Narrow(d.now(), r, func(shards []lease.ShardID, n lease.NodeID) (verdicts []bool) {
 		verdicts, choices = d.permits(shards, n)
@@ -302,6 +302,8 @@ func (d *desk) conclude(c *requests.Call, a *pb.Answer) {
 	case c.Answered():
 	case a == nil: // An acquire of a lease that the node turns out to hold.
 		d.readIndex.add(c)
+	case c.GetAccept().GetOffer() != nil:
+		d.concludeOffer(c, a)
 	case d.office.MakeRoom(d.now(), c.Call, a.GetRefusal()):
 		d.readIndex.add(c)
 	case c.GetDrain().GetZone() != "" && a.GetRefusal() == nil:

@@ -3,57 +3,128 @@ package leader
 import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/placement"
+	"tenure/internal/core/queue"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/wire"
 )
 
 // An accept that has an offer waits here until the chooser has decided what it wins. It then goes the way of any other.
+
+type offers struct {
+	byRequest map[placement.Request]*heldOffer
+	inOrder   []*heldOffer // Those, and some that are finished.
+}
+
+// A heldOffer lasts until its call has been answered.
+type heldOffer struct {
+	*placement.Offer
+	call *requests.Call
+	// A node that finds us slow sends its calls again by another server. Those copies only wait, and share the answer.
+	copies  []*requests.Call
+	started bool
+}
 
 // holdOffer takes an accept, and reports whether it has to wait or has been refused.
 func (d *desk) holdOffer(c *requests.Call) bool {
 	r := c.GetAccept()
 	n, stale := d.office.Current(r.Node, r.Incarnation)
-	switch {
-	case stale != nil, d.estranged(c): // It is refused as any accept would be.
+	switch h := d.offers.byRequest[placement.RequestOf(r)]; {
+	case stale != nil, d.estranged(c), h == nil && r.Offer == nil, h != nil && h.call == c: // It goes as any accept would.
 		return false
-	case d.chooser.Holds(n, r): // This copy will be told what that one has won.
+	case h != nil && r.Offer == nil:
 		d.block(c)
-		return true
-	case r.Offer == nil:
-		return false
-	}
-	if o := d.chooser.TakeOffer(d.now(), n, r); o != nil {
-		d.offers[o] = c
-	} else {
-		d.Requests.Refuse(c, pb.Refuse(pb.Reason_CONFLICT, "the roster is not open for those shards; name them"))
+	case h != nil:
+		c.InDoubt = true
+		h.copies = append(h.copies, c)
+	default:
+		if o := d.chooser.TakeOffer(d.now(), n, r); o == nil {
+			d.askForNames(c)
+		} else {
+			h = &heldOffer{Offer: o, call: c}
+			d.offers.byRequest[o.Request], d.offers.inOrder = h, append(d.offers.inOrder, h)
+		}
 	}
 	return true
 }
 
-// releaseOffers starts the accepts that the chooser is done with.
-func (d *desk) releaseOffers() {
-	d.chooser.TakeReady(func(o *placement.Offer) {
-		c := d.offers[o]
-		delete(d.offers, o)
-		if !c.Answered() && d.office.MayRepeat(c.GetAccept()) { // A copy that names its shards may have got here first.
-			r := c.GetAccept()
-			named := pb.CallOf(&pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId, Shards: o.Names()})
-			if d.office.Repeats(named) {
-				d.Requests.Refuse(c, pb.Refuse(pb.Reason_CONFLICT, "the request has been overtaken; name its shards"))
-			}
-		}
-		if !c.Answered() {
-			d.startOrWait(c)
-		}
-		if c.Answered() {
-			d.chooser.Drop(o)
-		}
-	})
+func (d *desk) askForNames(c *requests.Call) {
+	d.Requests.Refuse(c, pb.Refuse(pb.Reason_CONFLICT, "the roster is not open for those shards; name them"))
 }
 
-// heldOffers returns those accepts, in the order in which they came.
+// releaseOffers starts the accepts that the chooser is done with.
+func (d *desk) releaseOffers() {
+	d.chooser.TakeReady(d.now(), func(o *placement.Offer) {
+		h := d.offers.byRequest[o.Request]
+		if h == nil || h.Offer != o {
+			return
+		}
+		for h.started = true; h.call.Answered() && len(h.copies) > 0; {
+			h.call = queue.Shift(&h.copies)
+		}
+		switch c := h.call; {
+		case c.Answered():
+		case d.overtaken(o, c.GetAccept()):
+			d.askForNames(c)
+		default:
+			d.startOrWait(c)
+		}
+	})
+	for all := &d.offers.inOrder; len(*all) > 0 && (*all)[0].started && (*all)[0].call.Answered(); {
+		d.finishOffer(queue.Shift(all))
+	}
+}
+
+// overtaken reports whether a copy that names its shards, or a later request for some of them, has been to the log first.
+func (d *desk) overtaken(o *placement.Offer, r *pb.AcceptRequest) bool {
+	return d.office.MayRepeat(r) && d.office.Repeats(pb.CallOf(&pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, RequestId: r.RequestId, Shards: o.Names()}))
+}
+
+// award returns what to log for an accept that has an offer. It names no shard unless the chooser has been given that very call.
+func (d *desk) award(r *pb.AcceptRequest) (*pb.AcceptRequest, []*wire.Choice) {
+	logged := &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId}
+	var choices []*wire.Choice
+	if h := d.offers.byRequest[placement.RequestOf(r)]; h != nil && h.call.GetAccept() == r {
+		logged.Shards, choices = d.chooser.Award(d.now(), h.Offer)
+	}
+	return logged, choices
+}
+
+// concludeOffer takes what the log has made of that.
+func (d *desk) concludeOffer(c *requests.Call, a *pb.Answer) {
+	h := d.offers.byRequest[placement.RequestOf(c.GetAccept())]
+	if h == nil || h.call != c || a.GetAccept() == nil {
+		d.Requests.Answer(c, a)
+		return
+	}
+	a.GetAccept().Tokens = h.Spread(a.GetAccept().Tokens)
+	for _, other := range h.copies {
+		d.Requests.Answer(other, &pb.Answer{Response: a.Response})
+	}
+	d.Requests.Answer(c, a)
+	d.finishOffer(h)
+}
+
+// finishOffer may be called twice.
+func (d *desk) finishOffer(h *heldOffer) {
+	if d.offers.byRequest[h.Request] == h {
+		delete(d.offers.byRequest, h.Request)
+	}
+	d.chooser.Drop(h.Offer)
+	for _, c := range h.copies {
+		if !c.Answered() {
+			d.askForNames(c)
+		}
+	}
+	h.copies = nil
+}
+
+// heldOffers returns the calls that wait here, in the order in which they came.
 func (d *desk) heldOffers() (calls []*requests.Call) {
-	for o := range d.chooser.HeldOffers {
-		calls = append(calls, d.offers[o])
+	for _, h := range d.offers.inOrder {
+		if !h.started {
+			calls = append(calls, h.call)
+		}
+		calls = append(calls, h.copies...)
 	}
 	return calls
 }

@@ -38,3 +38,16 @@ The price is that a broken primary whose standbys are also stuck keeps its shard
 
 If the furthest replica is in a forbidden zone, the shard can go to it and then move, or wait. It waits, since an operator who says "never" may have a law to keep. The rule already had the role for it, from pauses.
 The last holder is exempt, or a handover out of that zone that failed would leave the shard unled.
+
+## What it costs
+
+These are Go benchmarks on two cores of a busy machine, run alternately with the commit before, three times each.
+
+| | before | after |
+|---|---|---|
+| the history's work for a shard of a lost zone (`BenchmarkLostZone`) | 42 to 61 ns | 60 to 70 ns |
+| a tick's share of the count of risks, while the fleet changes (`BenchmarkCountOfRisks`, a million shards with no quorum) | 148 to 161 µs, 1,023 allocations | 180 to 247 µs, none |
+| the same, at rest | the same | nothing |
+
+The first version of the count took 440 to 480 µs a tick for ever, which is a tenth of the leader's loop, since each shard's record escaped to the heap. It now copies the record into one place, and begins
+only when a command, an answer or a node's silence has changed something. The explaining of lines is too small to show in `BenchmarkFailover`, whose runs differed by a quarter.

@@ -29,6 +29,7 @@ type node struct {
 	routed   bool // This leader knows the way to it...
 	byName   bool // ...and that is no good for rosters.
 
+	seenSilent  bool // At the last look that was taken for the count of risks.
 	missed      bool // Some vacancy sleeps for want of it.
 	positioned  bool // Its last bid had a position.
 	tells       bool // Of its promotions. Until it has made an offer, neither this nor the next is known.

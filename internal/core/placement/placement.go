@@ -121,6 +121,7 @@ func New(now mono.Instant, office *registry.Office, reachable func(lease.NodeID)
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 	c.explainGrants(now)
+	c.risks.note(&changes)
 	c.paused.note(now, changes)
 	c.noteTerms(changes.Policies != nil)
 	for _, record := range changes.Nodes {
@@ -282,6 +283,7 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 			c.startWalk(&n.recheck, len(record.Stands))
 		}
 		c.classify(now, n)
+		c.noteLife(n, c.office.Glance(now, n.id).Live)
 		c.watchLots(now, n, record)
 		if n.missed && c.office.Glance(now, n.id).Live && !c.office.Embargoed() && !n.wake.queued {
 			n.missed = false

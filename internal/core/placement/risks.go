@@ -15,7 +15,7 @@ import (
 // The rule would rather wait than lose a write. An operator should hear of that while the shard is still led, and can still be mended.
 
 const (
-	// A tick looks at so many shards, which is up to 4% of the loop's time. A count of 2 million thus takes 80 s, and the next begins after a rest.
+	// A tick looks at so many shards, which is up to 4% of the loop's time. A count of 2 million thus takes 80 s. The next begins after a rest, if anything has changed.
 	risksPerTick = 128
 	risksRest    = 250 * time.Millisecond
 	// The status names so many shards of each kind.
@@ -27,6 +27,20 @@ type risks struct {
 	last, next *pb.Risks // The last is never changed.
 	counted    lease.ShardID
 	restUntil  mono.Instant
+	current    bool             // Nothing that bears on a count has changed since the last one began.
+	record     lease.RecordCopy // That of the shard which is being looked at.
+}
+
+// note takes what commands have done.
+func (r *risks) note(changes *lease.Changes) {
+	r.current = r.current && len(changes.Touched)+len(changes.Nodes)+len(changes.Records) == 0 && changes.Policies == nil
+}
+
+// noteLife takes a look at a node, since no command tells of a standby's silence.
+func (c *Chooser) noteLife(n *node, live bool) {
+	if n.seenSilent == live {
+		n.seenSilent, c.risks.current = !live, false
+	}
 }
 
 // Risks returns the last count, or nil if there has been none.
@@ -34,11 +48,11 @@ func (c *Chooser) Risks() *pb.Risks { return c.risks.last }
 
 func (c *Chooser) countRisks(now mono.Instant) {
 	r := &c.risks
-	if now < r.restUntil || c.turns.len() > 0 && r.last != nil { // Failovers go first.
+	if now < r.restUntil || r.current && r.next == nil || c.turns.len() > 0 && r.last != nil { // Failovers go first.
 		return
 	}
 	if r.next == nil {
-		r.next = &pb.Risks{}
+		r.next, r.current = &pb.Risks{}, true
 	}
 	for end := min(r.counted+risksPerTick, c.office.LastShard()); r.counted < end; {
 		r.counted++
@@ -49,7 +63,7 @@ func (c *Chooser) countRisks(now mono.Instant) {
 	}
 	if r.counted == c.office.LastShard() {
 		slices.Sort(r.next.BarePrefixes)
-		*r = risks{last: r.next, restUntil: now.Add(risksRest)}
+		*r = risks{last: r.next, restUntil: now.Add(risksRest), current: r.current}
 	}
 }
 
@@ -130,15 +144,15 @@ type muster struct {
 }
 
 // muster leaves out the nodes that are gone.
-func (c *Chooser) muster(now mono.Instant, id lease.ShardID, gone func(lease.NodeID) bool) (m muster) {
-	s, record := c.office.Shard(id), c.office.Record(id)
+func (c *Chooser) muster(now mono.Instant, id lease.ShardID, record *succession.Record, gone func(lease.NodeID) bool) (m muster) {
+	s := c.office.Shard(id)
 	count := func(each lease.Candidate) {
 		if gone(each.Node) {
 			return
 		}
-		n, condition := c.office.Node(each.Node), c.conditionOf(now, id, each)
-		member := record.Quorum.Set() && record.Quorum.Has(n.Name)
-		if member && each.Node != s.Holder && condition != pb.Replica_DOWN && !c.office.RestartedSinceRead(record, n.ID) {
+		condition := c.conditionOf(now, id, each)
+		member := record.Quorum.Set() && record.Quorum.Has(c.office.Node(each.Node).Name)
+		if member && each.Node != s.Holder && condition != pb.Replica_DOWN && !c.office.RestartedSinceRead(record, each.Node) {
 			m.voters++
 		}
 		if condition != 0 {
@@ -164,14 +178,15 @@ func (c *Chooser) muster(now mono.Instant, id lease.ShardID, gone func(lease.Nod
 // riskOf returns nil unless the shard is led, and one more failure might stop it. The result puts the reason into words. A shard that
 // was given only one replica, or a quorum of all, is as its owner wants it.
 func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
-	s, record := c.office.Shard(id), c.office.Record(id)
+	s := c.office.Shard(id)
 	if s.Token == 0 || s.Retired {
 		return nil
 	}
-	if risk := c.riskToChoice(now, id); risk != nil {
+	record := c.office.CopyRecord(id, &c.risks.record)
+	if risk := c.riskToChoice(now, id, record); risk != nil {
 		return risk
 	}
-	m, quorum := c.muster(now, id, func(lease.NodeID) bool { return false }), &record.Quorum
+	m, quorum := c.muster(now, id, record, func(lease.NodeID) bool { return false }), &record.Quorum
 	standbys := len(s.Candidates) + len(s.Kept())
 	if s.Has(s.Holder) {
 		standbys--
@@ -199,8 +214,8 @@ func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
 }
 
 // riskToChoice is riskOf for what would make the rule wait, though the standbys are there.
-func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID) func() string {
-	s, record := c.office.Shard(id), c.office.Record(id)
+func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID, record *succession.Record) func() string {
+	s := c.office.Shard(id)
 	if record.Kind == succession.None && record.Unmeasured == "" {
 		return nil
 	}

@@ -71,6 +71,7 @@ func (c *Chooser) misfit(id lease.ShardID) *answer {
 
 // keepAnswer takes the condition that a bid has shown.
 func (c *Chooser) keepAnswer(now mono.Instant, id lease.ShardID, n lease.NodeID, reading succession.Reading, condition pb.Replica_Condition) {
+	c.risks.current = false // It may also have shown which kind of position its node gives.
 	if c.inquiries[id].answer(n) != nil || condition != 0 && c.office.Shard(id).Candidate(n) != nil {
 		*c.answerOf(now, id, n) = answer{node: n, reading: reading, condition: condition}
 	}
@@ -140,6 +141,7 @@ func (c *Chooser) pruneInquiry(now mono.Instant, id lease.ShardID) *inquiry {
 	if q == nil || now.Sub(q.askedAt) < 2*probeEvery {
 		return q
 	}
+	c.risks.current = false
 	q.answers = slices.DeleteFunc(q.answers, func(a answer) bool {
 		candidate := s.Candidate(a.node)
 		return a.condition == 0 || a.node == s.Holder || candidate == nil || candidate.Unfit // The last is not asked, and speaks for itself.
@@ -170,6 +172,7 @@ func (c *Chooser) inquire(now mono.Instant, id lease.ShardID) {
 func (c *Chooser) conditionOf(now mono.Instant, id lease.ShardID, candidate lease.Candidate) pb.Replica_Condition {
 	switch last := c.inquiries[id].answer(candidate.Node); {
 	case !c.office.Glance(now, candidate.Node).Live:
+		c.noteLife(c.node(candidate.Node), false) // So a count that has met a brief silence is made again.
 		return pb.Replica_DOWN
 	case candidate.Condition == 0 && last != nil && candidate.Node != c.office.Shard(id).Holder:
 		return last.condition

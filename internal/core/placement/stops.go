@@ -39,7 +39,7 @@ func (c *Chooser) WhyNotStop(now mono.Instant, id lease.ShardID, stop Stop) stri
 		return ""
 	}
 	// A drained node is about to be stopped too, so two drains cannot each count on the other's node.
-	left := c.muster(now, id, func(n lease.NodeID) bool { return stop.Nodes[n] || n != s.Holder && c.office.Glance(now, n).Drained })
+	left := c.muster(now, id, record, func(n lease.NodeID) bool { return stop.Nodes[n] || n != s.Holder && c.office.Glance(now, n).Drained })
 	var why string
 	switch keep := max(stop.Keep, 1); {
 	case left.members < record.Quorum.Copies:

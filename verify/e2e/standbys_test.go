@@ -41,6 +41,7 @@ func TestAStandbyThatIsDownIsShownAndKeepsOthersFromStopping(t *testing.T) {
 	c.tenure("lease", "list", "--degraded").succeeds(`orders +a +d is down`)
 	matches(t, c.leadersMetrics(), `(?m)^tenure_bad_standbys{condition="down"} 1$`, `(?m)^tenure_degraded_shards 1$`, `(?m)^tenure_at_risk_shards 1$`)
 	eventually(t, "the servers to be healthy", func() bool { return c.tenure("health", "--strict", "--only-servers").exitCode() == 0 })
+	c.tenure("lease", "move", "orders", "d").fails("on node d is down")
 	c.tenure("node", "can-stop", "d").succeeds("safe")
 	refused := c.tenure("node", "can-stop", "b")
 	refused.fails("not safe")

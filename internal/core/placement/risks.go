@@ -9,6 +9,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/records"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/succession"
 )
 
@@ -27,12 +29,12 @@ type risks struct {
 	last, next *pb.Risks // The last is never changed.
 	counted    lease.ShardID
 	restUntil  mono.Instant
-	current    bool             // Nothing that bears on a count has changed since the last one began.
-	record     lease.RecordCopy // That of the shard which is being looked at.
+	current    bool               // Nothing that bears on a count has changed since the last one began.
+	record     records.RecordCopy // That of the shard which is being looked at.
 }
 
 // note takes what commands have done.
-func (r *risks) note(changes *lease.Changes) {
+func (r *risks) note(changes *registry.Changes) {
 	r.current = r.current && len(changes.Touched)+len(changes.Nodes)+len(changes.Records) == 0 && changes.Policies == nil
 }
 
@@ -109,6 +111,15 @@ func (c *Chooser) barePrefix(id lease.ShardID) string {
 }
 
 var conditions = [...]string{pb.Replica_DOWN: "down", pb.Replica_NEEDS_REBUILD: "in need of a rebuild", pb.Replica_BEHIND: "behind"}
+
+// WhyUnfit returns the condition for which a standby stands as unfit, if its node has given one.
+func (c *Chooser) WhyUnfit(shard, node string) string {
+	s, n := c.office.Shard(c.office.ShardNamed(shard)), c.office.NodeNamed(node)
+	if n == nil || n.ID == s.Holder || s.Candidate(n.ID) == nil || !s.Candidate(n.ID).Unfit {
+		return ""
+	}
+	return conditions[s.Candidate(n.ID).Condition]
+}
 
 // WhyDegraded names a led shard's standbys that are in a bad condition, if it has any.
 func (c *Chooser) WhyDegraded(now mono.Instant, id lease.ShardID) string {

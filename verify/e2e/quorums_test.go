@@ -329,7 +329,7 @@ func TestPoliciesAreListedAndRemoved(t *testing.T) {
 	c.call("lease/policy", object{"policy": object{"prefix": "orders/", "ordered": true}})
 	equal(t, len(result(c.tenure("lease", "policy", "--json"), &pb.StatusResponse{}).Policies), 3)
 	c.tenure("lease", "policy", "", "--remove").succeeds()
-	c.tenure("lease", "policy", "orders/17").succeeds(`^PREFIX +ORDERED\norders/ +true\n$`)
+	c.tenure("lease", "policy", "orders/17").succeeds(`^PREFIX +ORDERED +PREFER ZONE +NEVER ZONES\norders/ +true +- +-\n$`)
 }
 
 func TestAShardWhoseLastPositionWasNotReadWaitsForThatNode(t *testing.T) {

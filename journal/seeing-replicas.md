@@ -46,7 +46,7 @@ These are Go benchmarks on two cores of a busy machine, run alternately with the
 | | before | after |
 |---|---|---|
 | the history's work for a shard of a lost zone (`BenchmarkLostZone`) | 42 to 61 ns | 60 to 70 ns |
-| a tick's share of the count of risks, while the fleet changes (`BenchmarkCountOfRisks`, a million shards with no quorum) | 148 to 161 µs, 1,023 allocations | 180 to 247 µs, none |
+| 512 shards of the count of risks, while the fleet changes (`BenchmarkCountOfRisks`, a million shards with no quorum) | 148 to 161 µs, 1,023 allocations | 180 to 247 µs, none |
 | the same, at rest | the same | nothing |
 
 The first version of the count took 440 to 480 µs a tick for ever, which is a tenth of the leader's loop, since each shard's record escaped to the heap. It now copies the record into one place, and begins

@@ -37,7 +37,7 @@ type driver struct {
 	*server
 	node string
 	log  *slog.Logger
-	// markedAt is the primary's offset just after its last mark. It is used only within a visit.
+	// markedAt is the primary's offset just after its last mark. It belongs with the connection.
 	markedAt uint64
 }
 
@@ -137,7 +137,30 @@ func (v *visit) forgetStandbys() error {
 	return err
 }
 
+// isIdle reports whether the server still leads, and has taken no write since its last mark. That costs far less than a visit.
+func (d *driver) isIdle(ctx context.Context) bool {
+	v := &visit{}
+	select {
+	case v.conn = <-d.idle:
+		defer func() { d.idle <- v.conn }()
+	default:
+		return false
+	}
+	var role string
+	var offset uint64
+	return v.conn != nil && d.stored.Tick > 0 && !d.stored.Last && v.until(ctx, func() error {
+		reply, err := redis.Values(v.conn.Do("ROLE"))
+		if err == nil {
+			_, err = redis.Scan(reply, &role, &offset)
+		}
+		return err
+	}) == nil && role == "master" && offset == d.markedAt
+}
+
 func (d *driver) Check(ctx context.Context) error {
+	if d.isIdle(ctx) {
+		return nil
+	}
 	return d.visitLoaded(ctx, func(v *visit) error {
 		switch {
 		case !v.isMaster():

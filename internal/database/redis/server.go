@@ -23,7 +23,7 @@ type server struct {
 	// idle has the connection, which may be nil, while no visit has it.
 	idle    chan redis.Conn
 	process local.Process
-	// stored is the last mark that we have sent. It is used only within a visit.
+	// stored is the last mark that we have sent, unless the server has been seen not to lead since. It belongs with the connection.
 	stored mark
 }
 
@@ -85,6 +85,8 @@ func (s *server) visit(ctx context.Context, do func(*visit) error) (err error) {
 	if err == nil {
 		if v.isMaster() && s.stored.Run == v.info["run_id"] && !s.stored.Last {
 			v.mark, v.erased = s.stored, v.mark != s.stored
+		} else {
+			s.stored = mark{}
 		}
 		err = v.until(ctx, func() error { return do(v) })
 	}

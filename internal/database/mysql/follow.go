@@ -18,7 +18,8 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 	return d.visit(ctx, func(v *visit) error {
 		host, port := holder.HostPort(v.row("SELECT @@port AS port")["port"])
 		status := v.row("SHOW SLAVE STATUS")
-		if d.followed.Load() == holder.Token && status["Master_Host"] == host && status["Master_Port"] == port && v.receives(status) {
+		pointed := d.followed.Load() == holder.Token && status["Master_Host"] == host && status["Master_Port"] == port
+		if pointed && v.receives(status) && !v.isAsAtStart("SERVER_ID") { // One that has restarted may share its id with another.
 			return nil
 		}
 		if err := cmp.Or(v.err, d.awaitPromotion(ctx, net.JoinHostPort(host, port), holder.Token)); err != nil {

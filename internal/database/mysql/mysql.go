@@ -114,6 +114,7 @@ func (v *visit) isWritable() bool { return v.is("NOT @@read_only") }
 // replica would reach it.
 func (v *visit) confirmedPosition() client.Position {
 	others := v.gtids()
+	v.useNewestID()
 	v.do("UPDATE tenure.epoch SET readings = readings + 1")
 	return client.Position{Epoch: v.epoch(), Offset: others.with(v.row("SELECT @@last_gtid AS gtid")["gtid"]).sum()}
 }
@@ -178,6 +179,8 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 func (v *visit) storeToken(token uint64, first bool) {
 	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0")
 	v.takeNewID()
+	// A session keeps the id that it began with. A standby that restarts may have that id too, and would skip the session's writes.
+	v.kill("CONNECTION", "user NOT IN (substring_index(user(), '@', 1), 'system user', 'event_scheduler')")
 	if first {
 		v.do("CREATE DATABASE IF NOT EXISTS tenure")
 		v.do("CREATE TABLE IF NOT EXISTS tenure.epoch (id INT PRIMARY KEY, token BIGINT UNSIGNED, readings BIGINT UNSIGNED) ENGINE = InnoDB")
@@ -187,7 +190,18 @@ func (v *visit) storeToken(token uint64, first bool) {
 
 func (v *visit) takeNewID() {
 	v.do("SET GLOBAL server_id = ?", 1+rand.Uint32N(math.MaxUint32))
-	v.do("SET SESSION server_id = @@global.server_id")
+	v.useNewestID()
+}
+
+func (v *visit) useNewestID() { v.do("SET SESSION server_id = @@global.server_id") }
+
+// kill ends a CONNECTION or a QUERY of each other session that meets a condition.
+func (v *visit) kill(what, condition string) {
+	for _, session := range v.rows("SELECT id FROM information_schema.processlist WHERE id <> connection_id() AND " + condition) {
+		if v.do("KILL " + what + " " + session["id"]); isError(v.err, errNoSuchThread) {
+			v.err = nil
+		}
+	}
 }
 
 // forever is thirty years, in milliseconds.
@@ -237,16 +251,11 @@ func (v *visit) demote() error {
 	if !v.isWritable() {
 		return nil
 	}
-	if v.is("global_value_origin <> 'SQL' FROM information_schema.system_variables WHERE variable_name = 'READ_ONLY'") {
+	if v.isAsAtStart("READ_ONLY") {
 		v.do("SET GLOBAL init_slave = ?", startedWritable)
 	}
 	// The change waits for statements that are running, so long ones are ended. One that waits for a standby would commit if it were.
-	for _, long := range v.rows(`SELECT id FROM information_schema.processlist WHERE command IN ('Query', 'Execute') AND time_ms > 100
-		AND id <> connection_id() AND state NOT LIKE '%semi-sync%' AND state <> 'Commit'`) {
-		if v.do("KILL QUERY " + long["id"]); isError(v.err, errNoSuchThread) {
-			v.err = nil
-		}
-	}
+	v.kill("QUERY", "command IN ('Query', 'Execute') AND time_ms > 100 AND state NOT LIKE '%semi-sync%' AND state <> 'Commit'")
 	v.do("SET GLOBAL read_only = 1")
 	return nil
 }

@@ -45,7 +45,7 @@ func TestMariaDB(t *testing.T) {
 	empty := t.TempDir()
 	users := exec.Command("mariadbd", append(flags(empty), "--bootstrap")...)
 	users.Stdin = strings.NewReader(fmt.Sprintf("FLUSH PRIVILEGES;\nCREATE USER tenure IDENTIFIED BY %q;\nGRANT ALL ON *.* TO tenure;\n"+
-		"CREATE DATABASE app;\nCREATE TABLE app.written (n INT PRIMARY KEY);\n", password))
+		"CREATE USER app;\nGRANT ALL ON app.* TO app;\nCREATE DATABASE app;\nCREATE TABLE app.written (n INT PRIMARY KEY);\n", password))
 	if err := errors.Join(rig.Run(exec.Command("mariadb-install-db", append(flags(empty), "--skip-test-db")...)), rig.Run(users)); err != nil {
 		t.Fatal(err)
 	}
@@ -53,6 +53,7 @@ func TestMariaDB(t *testing.T) {
 		"a standby counts what it has received":           standbyCountsWhatItHasReceived,
 		"a commit that nobody answers is rolled back":     unansweredCommitIsRolledBack,
 		"a primary that crashes keeps what it confirmed":  crashKeepsWhatWasConfirmed,
+		"no write has the id that a server starts with":   noWriteHasTheFirstID,
 		"a fork needs a rebuild":                          forkNeedsARebuild,
 		"an old disk is refused, and then catches up":     oldDiskCatchesUp,
 		"a lease resumes, and a quorum comes and goes":    leaseResumesAndQuorumChanges,
@@ -235,6 +236,25 @@ func crashKeepsWhatWasConfirmed(a, b, c *replica) {
 	a.awaitRows(2)
 	if p, behind := a.position(true), c.position(true); p.Offset <= behind.Offset || a.Check(a.ctx()) == nil {
 		a.t.Fatalf("it is at %v and the third at %v, and its check gives %v", p, behind, a.Check(a.ctx()))
+	}
+}
+
+// A standby that restarts goes on by itself under that id, and skips such a write.
+func noWriteHasTheFirstID(a, b, _ *replica) {
+	a.kill()
+	a.start()
+	config := a.config.Clone()
+	config.User, config.Passwd = "app", ""
+	app, err := connect(config)
+	a.must(err)
+	defer app.Close()
+	a.must(app.PingContext(a.ctx())) // The connection is kept.
+	a.lead(6, b)
+	var gtid string
+	_, err = app.ExecContext(a.ctx(), "INSERT INTO app.written VALUES (2)")
+	a.must(errors.Join(err, app.QueryRowContext(a.ctx(), "SELECT @@gtid_binlog_pos").Scan(&gtid)))
+	if strings.HasPrefix(gtid, "0-1-") {
+		a.t.Fatalf("the write is %s", gtid)
 	}
 }
 

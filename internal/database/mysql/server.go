@@ -131,6 +131,11 @@ func (v *visit) is(expression string) bool {
 	return false
 }
 
+// isAsAtStart reports whether no statement has set a variable.
+func (v *visit) isAsAtStart(name string) bool {
+	return v.row("SELECT global_value_origin AS origin FROM information_schema.system_variables WHERE variable_name = ?", name)["origin"] != "SQL"
+}
+
 func (v *visit) status(name string) string { return v.row("SHOW GLOBAL STATUS LIKE ?", name)["Value"] }
 
 func refusalOf(err error) *mysql.MySQLError {

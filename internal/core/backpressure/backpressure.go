@@ -134,7 +134,7 @@ func (p *Policy) Overdue() *pb.Refusal {
 	return p.refuse("the cluster is serving, but was too far behind to get to this call")
 }
 
-// Costly is the refusal of a call that would take its node beyond its allowance of the leader's time. See lease.Office.Afford.
+// Costly is the refusal of a call that would take its node beyond its allowance of the leader's time. See registry.Office.Afford.
 func (p *Policy) Costly() *pb.Refusal {
 	return p.refuse("the node has sent too many calls that go through all of its leases or candidacies")
 }

@@ -6,6 +6,7 @@ import (
 	"runtime/pprof"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,7 +25,6 @@ func (s staller) Started(op *client.Op) {
 func (staller) Finished(*client.Op)     {}
 func (staller) Lease(client.LeaseEvent) {}
 
-// Heartbeats wait for the same lock, in the order of arrival.
 func TestPositionsThatComeTogetherTakeOneTurnAtTheNodesLock(t *testing.T) {
 	const shards = 300
 	c := loneCluster(t)
@@ -62,5 +62,37 @@ func TestPositionsThatComeTogetherTakeOneTurnAtTheNodesLock(t *testing.T) {
 	}
 	for range shards {
 		receive(t, leases)
+	}
+}
+
+// A dawdler keeps the node's lock for a while for each read, as a starved process would, until a heartbeat has been answered.
+type dawdler struct{ reads, beforeAnswer atomic.Int64 }
+
+func (d *dawdler) Started(op *client.Op) {
+	if op.Call.GetGetMeta() != nil && d.beforeAnswer.Load() == 0 {
+		d.reads.Add(1)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (d *dawdler) Finished(op *client.Op) {
+	if op.Call.GetHeartbeat() != nil && d.reads.Load() > 10 { // By then all the callers are waiting.
+		d.beforeAnswer.CompareAndSwap(0, d.reads.Load())
+	}
+}
+
+func (*dawdler) Lease(client.LeaseEvent) {}
+
+func TestAHeartbeatsAnswerDoesNotWaitForTheCallersAtTheNodesLock(t *testing.T) {
+	const callers = 1000
+	slow := new(dawdler)
+	node := newCluster(t).join(t, client.Config{Name: "a", TTL: time.Minute, Tuning: client.Tuning{Observer: slow}})
+	var all sync.WaitGroup
+	for range callers {
+		all.Go(func() { node.Get(patient(t), "orders", "key") })
+	}
+	all.Wait()
+	if before := slow.beforeAnswer.Load(); before == 0 || before == callers {
+		t.Errorf("no heartbeat was answered until all %d callers had had the lock", callers)
 	}
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"testing"
 	"time"
@@ -31,4 +32,33 @@ func TestASessionIsNotTakenForDeadWhileALargeAnswerArrives(t *testing.T) {
 	check(t, err)
 	_, err = node.Get(patient(t), "orders", "k")
 	check(t, err)
+}
+
+// A mute connection is accepted, and says nothing. It tells of the first keep-alive that is asked of it.
+type mute struct {
+	net.Conn
+	probed chan net.KeepAliveConfig
+}
+
+func (m mute) SetKeepAliveConfig(config net.KeepAliveConfig) error {
+	select {
+	case m.probed <- config:
+	default:
+	}
+	return nil
+}
+
+// A machine that has restarted resets the connection when the probe arrives.
+func TestASilentHandshakeIsProbed(t *testing.T) {
+	t.Parallel()
+	probed := make(chan net.KeepAliveConfig, 1)
+	way := client.Cluster{Servers: []string{"s1:1"}, ID: "ours", Log: quiet, TLS: &tls.Config{ServerName: "s1"}}
+	way.Dialer = func(context.Context, string) (net.Conn, error) {
+		ours, _ := net.Pipe()
+		return mute{ours, probed}, nil
+	}
+	go client.Join(t.Context(), client.Config{Name: "a", Cluster: way})
+	if config := receive(t, probed); !config.Enable || config.Idle > 2*time.Second {
+		t.Errorf("the probe is %+v", config)
+	}
 }

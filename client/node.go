@@ -45,7 +45,7 @@ type Node struct {
 	kept    atomic.Int64 // The deadline of the Leases that share one.
 	strayed atomic.Bool  // Held has ended one of them.
 
-	mu         sync.Mutex
+	mu         nodeLock
 	core       *holder.Node
 	servers    *pb.Configuration // The newest heard of.
 	hearsay    []string          // What the source has last named.
@@ -309,13 +309,20 @@ func await(ctx context.Context, done <-chan struct{}) error {
 	}
 }
 
-func (n *Node) tick() { n.step(func(Instant) { n.wake = 0 }) }
+func (n *Node) tick() { n.stepAhead(func(Instant) { n.wake = 0 }) }
 
 // step runs an event and carries out what follows from it. The clock is read under the lock, so
 // time never runs backwards for the core, and before anything is sent, so no deadline is too late.
 func (n *Node) step(event func(now Instant)) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mu.line.Lock()
+	defer n.mu.line.Unlock()
+	n.stepAhead(event)
+}
+
+// stepAhead is step for the timer and the sessions, on which renewals depend.
+func (n *Node) stepAhead(event func(now Instant)) {
+	n.mu.ahead.Lock()
+	defer n.mu.ahead.Unlock()
 	now := Now()
 	event(now)
 	n.flush(now)
@@ -406,7 +413,7 @@ func (n *Node) setTimer(now, wake Instant) {
 
 func (n *Node) discover() {
 	addresses, err := n.cfg.Cluster.discover(n.life)
-	n.step(func(now Instant) {
+	n.stepAhead(func(now Instant) {
 		if err != nil && n.core.Err() == nil {
 			n.complain(now, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 
@@ -28,6 +29,20 @@ type session struct {
 	// conn never keeps a writer waiting. Its backlog is bounded by the core, which hangs up on a session that does not answer.
 	conn  net.Conn
 	early []*pb.Calls // What was sent while conn was nil.
+
+	socket prober // Nil if the connection is not TCP's.
+}
+
+// A prober can send a packet while TLS can send nothing.
+type prober interface {
+	SetKeepAliveConfig(net.KeepAliveConfig) error
+}
+
+// probeAfter takes zero for Go's usual time. A failure only leaves the handshake to run out.
+func (s *session) probeAfter(idle time.Duration) {
+	if s.socket != nil {
+		_ = s.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idle})
+	}
 }
 
 func (n *Node) driveSessions(out *holder.Effects) {
@@ -41,7 +56,7 @@ func (n *Node) driveSessions(out *holder.Effects) {
 		n.sessions[dial.Session] = s
 		go func() {
 			err := n.runSession(ctx, dial, s)
-			n.step(func(now Instant) { n.core.Broke(now, dial.Session, err) })
+			n.stepAhead(func(now Instant) { n.core.Broke(now, dial.Session, err) })
 		}()
 	}
 	for _, send := range out.Sends {
@@ -56,22 +71,23 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, closer(conn))()
-	n.step(func(now Instant) { n.core.Reached(now, dial.Session) })
+	n.stepAhead(func(now Instant) {
+		s.socket, _ = conn.(prober)
+		n.core.Reached(now, dial.Session)
+	})
 
 	conn, err = n.cfg.Cluster.greet(ctx, dial.Address, spool.Over(conn))
 	if err != nil {
 		return err
 	}
-	n.mu.Lock()
-	s.open(conn)
-	n.mu.Unlock()
+	n.stepAhead(func(Instant) { s.open(conn) })
 	in := bufio.NewReaderSize(conn, sessionBuffer)
 	buf := make([]byte, 0, sessionBuffer)
 	delivery, err := n.cfg.Cluster.readFirstDelivery(in, buf)
-	var parts io.Reader = partReader{in, func() { n.step(func(now Instant) { n.core.Receiving(now, dial.Session) }) }}
+	var parts io.Reader = partReader{in, func() { n.stepAhead(func(now Instant) { n.core.Receiving(now, dial.Session) }) }}
 	for ; err == nil; delivery, err = readDelivery(parts, buf) {
 		expired := takeUnauthenticated(delivery)
-		n.step(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
+		n.stepAhead(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
 		if expired != nil {
 			return expired
 		}
@@ -173,6 +189,9 @@ var frames = sync.Pool{New: func() any { return new([]byte) }}
 // open sends what has waited for the handshake.
 func (s *session) open(conn net.Conn) {
 	s.conn = conn
+	if len(s.early) > 0 {
+		s.probeAfter(0)
+	}
 	for _, calls := range s.early {
 		s.send(calls)
 	}
@@ -182,6 +201,7 @@ func (s *session) open(conn net.Conn) {
 func (s *session) send(calls *pb.Calls) {
 	if s.conn == nil {
 		s.early = append(s.early, calls)
+		s.probeAfter(time.Second) // The core is knocking, to draw a reset from a machine that has restarted.
 		return
 	}
 	buf := frames.Get().(*[]byte)

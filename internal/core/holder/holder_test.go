@@ -259,7 +259,7 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 		w.node.Submit(w.now, put("k", pb.MaxValueBytes))
 	}
 	w.quiesce()
-	if total < calls.MaxWriteBytes || total > calls.MaxWriteBytes+pb.MaxValueBytes {
+	if total < calls.MaxOpenBytes || total > calls.MaxOpenBytes+pb.MaxValueBytes {
 		t.Errorf("%d bytes are in flight", total)
 	}
 }

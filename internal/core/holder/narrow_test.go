@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/verify/known"
 )
 
 // A narrowLink brings the answers of some servers. Their sessions share it evenly, and each keeps its order.
@@ -86,7 +85,7 @@ func TestANodesOwnReadsOnANarrowLinkCostItNoLease(t *testing.T) {
 
 func TestANodesOwnReadsOnAVeryNarrowLinkCostItNoLease(t *testing.T) {
 	own := narrowLink{servers: []string{"s1", "s2", "s3"}, mbits: 2}
-	own.read(known.Bug(t, "own-reads-cost-the-lease"), warmedUp(t, 1, Config{TTL: time.Second}), 3)
+	own.read(t, warmedUp(t, 1, Config{TTL: time.Second}), 3)
 }
 
 func TestLargeReadsLeaveAServerWhoseLinkIsNarrow(t *testing.T) {
@@ -121,7 +120,6 @@ func TestALargeReadThatTricklesKeepsNoWriteFromAnotherServer(t *testing.T) {
 }
 
 func TestSeveralLargeReadsKeepNoWriteFromAnotherServer(t *testing.T) {
-	bug := known.Bug(t, "large-read-pins-a-bad-follower")
 	w := warmedUp(t, 1, Config{TTL: 10 * time.Second})
 	w.hold("a", 7)
 	bad := narrowLink{servers: []string{w.follower()}, mbits: 20, brought: map[*link]int{}}
@@ -146,6 +144,6 @@ func TestSeveralLargeReadsKeepNoWriteFromAnotherServer(t *testing.T) {
 		t.Fatal("no read went by the narrow link")
 	}
 	if !write.Done() || write.Err != nil {
-		bug.Errorf("after 2 s the write is done: %v, with the error %v", write.Done(), write.Err)
+		t.Errorf("after 2 s the write is done: %v, with the error %v", write.Done(), write.Err)
 	}
 }

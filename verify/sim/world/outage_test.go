@@ -8,7 +8,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
-	"tenure/verify/known"
 )
 
 // Half of the nodes only renew, so that nothing but their own heartbeats can tell them of the loss.
@@ -107,7 +106,7 @@ func TestANodeThatIsPatientWithStarvedServersFindsThatTheyHaveRestarted(t *testi
 
 func TestANodeThatIsShakingHandsWithEveryServerFindsThatTheyHaveRestarted(t *testing.T) {
 	t.Parallel()
-	bug, w := known.Bug(t, "restarted-servers-are-waited-for"), New(1)
+	w := New(1)
 	w.Found("s1", "s2", "s3")
 	w.Run(time.Second)
 	for _, s := range w.Servers {
@@ -118,7 +117,7 @@ func TestANodeThatIsShakingHandsWithEveryServerFindsThatTheyHaveRestarted(t *tes
 	if took := timeToServeAfterReboots(w); took >= time.Minute || w.Err() != nil {
 		t.Fatalf("the node is not served: %v", w.Err())
 	} else if took > knockAndDial {
-		bug.Errorf("the node is served after %v", took)
+		t.Errorf("the node is served after %v", took)
 	}
 }
 

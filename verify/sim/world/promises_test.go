@@ -66,9 +66,8 @@ func TestABurstOfWritesWithinTheWindowIsNotRefused(t *testing.T) {
 	if count := refused(1 << 10); count > 0 {
 		t.Errorf("%d small writes were refused", count)
 	}
-	bug := known.Bug(t, "large-writes-refused")
 	if count := refused(256 << 10); count > 0 {
-		bug.Errorf("%d large writes were refused", count)
+		t.Errorf("%d large writes were refused", count)
 	}
 }
 

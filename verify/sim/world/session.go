@@ -139,6 +139,7 @@ type session struct {
 	id       uint64
 	server   *Server
 	up, down pipe
+	known    bool // The server's process has accepted it.
 	closed   bool // At the server's end.
 
 	unsentBytes int
@@ -181,7 +182,7 @@ func (s *Server) open(from *Machine, reached func(), delivered func(*pb.Delivery
 			c.close()
 			return
 		}
-		s.sessions = append(s.sessions, c)
+		s.sessions, c.known = append(s.sessions, c), true
 		if p := s.host.poller; p != nil {
 			c.down.send(reached) // The kernel accepts it, however busy the server is.
 			p.accept(c)
@@ -200,7 +201,7 @@ func (c *session) show(view *pb.View) {
 
 func (c *session) send(calls *pb.Calls) {
 	c.up.send(func() {
-		if c.closed {
+		if c.closed || !c.known {
 			c.close() // A machine that has come back resets a connection from before.
 			return
 		}

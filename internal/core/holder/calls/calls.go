@@ -83,26 +83,24 @@ type Table struct {
 	unfinished int // Apart from renewals, which never run out.
 
 	credit     *pb.Credit // Of the stream that last carried reads and writes.
+	maxBytes   int        // Likewise.
 	gates      [classes - reading]gate
 	admittedAt mono.Instant
 	renewedAt  mono.Instant // When renewals last left.
 
-	writes  writeWindow
-	reads   readWindow
-	backlog readBacklog
-	stands  queue[*Op] // Only the first is under way, so they apply in order.
-	kept    int        // How many more candidacies may be worth a digest.
+	writes writeWindow
+	stands queue[*Op] // Only the first is under way, so they apply in order.
+	kept   int        // How many more candidacies may be worth a digest.
 
 	ready     [classes]queue[*Op]
 	heldUntil [classes]mono.Instant // By a retry hint.
 	budgets   [classes]retryBudget
-	rereads   slowStart
 	streams   streamSet // Those that are open.
 }
 
 // New returns a Table that notes in out what it does.
 func New(cfg Config, alarm *mono.Alarm, out *Traffic) *Table {
-	return &Table{cfg: cfg, alarm: alarm, out: out, stamp: cfg.Stamp}
+	return &Table{cfg: cfg, alarm: alarm, out: out, stamp: cfg.Stamp, maxBytes: bulkBytes}
 }
 
 // Stamp names the history that the node has been told of. It may be empty.
@@ -163,9 +161,6 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 	case op.purpose == ForCaller:
 		op.giveUpAt = now.Add(t.cfg.CallerTimeout)
 		t.callers.push(op)
-		if op.class == reading {
-			t.backlog.young.push(op)
-		}
 	default:
 		op.giveUpAt = now.Add(t.cfg.Timeout)
 		t.mortal.push(op)
@@ -179,7 +174,7 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 		}
 	case op.class.Lane() == Data:
 		op.weight = op.Call.Kind().Weight
-		t.gateOf(op.class).enter(op)
+		t.gateOf(op.class).enter(now, op)
 	default:
 		t.enqueue(op)
 	}
@@ -204,7 +199,6 @@ func (t *Table) enqueue(op *Op) {
 // resend asks for another copy of an Op, on whichever stream is sent to next.
 func (t *Table) resend(op *Op) {
 	if op.purpose != ToProbe {
-		t.rereads.resent(op)
 		t.enqueue(op)
 	}
 }
@@ -227,7 +221,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 		t.served(now, op)
 	}
 	if refusal == nil && op.class == reading && op.purpose != ToProbe {
-		t.reads.answered(answer)
+		t.gateOf(reading).answered(answer)
 	}
 	switch {
 	case op.purpose == ToProbe:
@@ -242,9 +236,6 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 		t.hold(c.Sent, op.class, refusal)
 	} else if op.turnedAway {
 		t.hold(now, op.class, refusal)
-	}
-	if op.turnedAway && op.class == reading {
-		t.backlog.turnedAway(now, Hint(refusal))
 	}
 	if (op.purpose == ToStand || op.purpose == ToOffer) && refusal.GetReason() == pb.Reason_CONFLICT {
 		t.nameShards(op)
@@ -281,14 +272,13 @@ func (t *Table) served(now mono.Instant, op *Op) {
 }
 
 // outOfPatience reports whether a transient refusal is for the caller to hear, and not a reason to ask again. A write that
-// may not be shed is asked again for as long as a copy is in doubt: nothing else can tell its caller what became of that. A read
-// is asked again until refuseBacklog ends it, since it is usually refused only because its node's earlier answers are still on their way.
+// may not be shed is asked again for as long as a copy is in doubt: nothing else can tell its caller what became of that.
 func (op *Op) outOfPatience(now mono.Instant) bool {
 	heldBack := now.Sub(op.Started) >= timing.HeldBack
 	switch {
 	case op.Shed:
 		return op.turnedAway || heldBack
-	case op.class != writing, op.Unaccounted, op.on != 0:
+	case op.class.Lane() != Data, op.Uncertain(), op.on != 0:
 		return false
 	}
 	// One refusal may mean only that it has waited through an election, and grown too old to be served.
@@ -309,7 +299,11 @@ func (t *Table) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {
 		t.hold(now, op.class, refusal)
 	}
 	op.refusal = refusal
-	t.resend(op)
+	if op.class == reading && op.turnedAway && op.on == 0 && !op.queued {
+		t.gateOf(reading).reenter(now, op)
+	} else {
+		t.resend(op)
+	}
 }
 
 // Hint is how long a refusal asks to be left alone, within bounds.
@@ -362,10 +356,7 @@ func (t *Table) finish(now mono.Instant, op *Op, err error) {
 		t.unfinished--
 	}
 	if op.class.Lane() == Data {
-		t.gateOf(op.class).finished(op)
-	}
-	if op.class == reading {
-		t.readFinished(op)
+		t.gateOf(op.class).leave(op)
 	}
 	if op.purpose.persistent() {
 		i := slices.Index(t.immortal, op)

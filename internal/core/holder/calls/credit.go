@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -11,21 +12,63 @@ import (
 // Reads and writes leave only as the server's pb.Credit allows. What it cannot take is refused here, where that costs
 // it nothing.
 
-// A gap is for calls that would otherwise travel alone. This many are worth a message whenever they come.
-const fullBatch = 32
+const (
+	// A gap is for calls that would otherwise travel alone. This many are worth a message whenever they come.
+	fullBatch = 32
+	// Reads, or writes, of more than this together are bulk, and need a stream that carries no renewals. It is 2 ms at a gigabit.
+	bulkBytes = maxPackBytes
+	// On such a stream this much of each may be open. That is a caller's share of a server's writes, and half of the answers that
+	// a server keeps for a session, which leaves room for a guess that is too low.
+	MaxOpenBytes = 4 * pb.MaxValueBytes
+)
 
-// A gate is where reads, or writes, wait for credit. Its weights are by pb.Kind.Weight.
+// A gate is where reads, or writes, wait for credit.
 type gate struct {
 	// Those that may be shed come last, so a flood of them leaves the others no queue.
 	patient, hasty queue[*Op]
-	waiting        int // The weight of those.
-	open           int // The weight of the unfinished ones that have passed.
+	waiting, open  load // The open ones have passed, and are unfinished.
+	// Nobody knows the size of an answer beforehand, so each is expected to be like the last ones. This is a moving mean, which one
+	// large value among small ones soon leaves.
+	answerBytes int
+	// Those that a server has turned away come back by a slow start: so many may be open, and each answer allows one more.
+	retries int
+}
+
+// A load is some calls. Their weight is by pb.Kind.Weight, and their bytes are those of the values that they carry.
+type load struct{ calls, weight, bytes int }
+
+func (l *load) add(op *Op, sign int) {
+	l.calls += sign
+	l.weight += sign * op.weight
+	l.bytes += sign * len(op.Call.GetPut().GetValue())
+}
+
+// bytesOf includes the answers.
+func (g *gate) bytesOf(l load) int { return l.bytes + l.calls*g.answerBytes }
+
+func (g *gate) answered(a *pb.Answer) {
+	g.answerBytes += (a.SizeVT() - g.answerBytes) / 4
+	g.retries++
+}
+
+// reenter takes a read that has been turned away, perhaps for want of room for its answer. If all such reads were sent again
+// together, they would be read again for a few to be delivered.
+func (g *gate) reenter(now mono.Instant, op *Op) {
+	g.leave(op)
+	g.enter(now, op)
+	g.retries = 1
+}
+
+// Bulky reports whether the node has so much to read or write that a renewal should not wait behind it.
+func (t *Table) Bulky() bool {
+	return slices.ContainsFunc(t.gates[:], func(g gate) bool { return g.bytesOf(g.waiting)+g.bytesOf(g.open) > bulkBytes })
 }
 
 func (t *Table) gateOf(c Class) *gate { return &t.gates[c-reading] }
 
-func (g *gate) enter(op *Op) {
-	g.waiting += op.weight
+func (g *gate) enter(now mono.Instant, op *Op) {
+	op.gatedAt = now
+	g.waiting.add(op, +1)
 	if op.Shed {
 		g.hasty.push(op)
 	} else {
@@ -46,35 +89,50 @@ func (g *gate) next() *queue[*Op] {
 func (g *gate) pass(q *queue[*Op]) *Op {
 	op := q.pop()
 	op.admitted = true
-	g.waiting -= op.weight
-	g.open += op.weight
+	g.waiting.add(op, -1)
+	g.open.add(op, +1)
 	return op
 }
 
-func (g *gate) finished(op *Op) {
+// leave takes an Op that has finished, or is to enter again.
+func (g *gate) leave(op *Op) {
 	if op.admitted {
-		g.open -= op.weight
+		g.open.add(op, -1)
 	} else {
-		g.waiting -= op.weight
+		g.waiting.add(op, -1)
+	}
+	op.admitted = false
+}
+
+// watch finds how many bytes the stream that carries reads and writes may have open. A call that is given up makes room, but its bytes
+// still travel, so on a narrow link all could come too late. A stream that has fallen behind with bulk therefore gets none until it has caught up.
+func (t *Table) watch(now mono.Instant, s *Stream, carriesRenewals bool) {
+	t.credit = s.credit
+	s.backedUp = s.Laden && !s.Idle() && (s.backedUp || now.Sub(s.OwedSince()) > timing.HeldBack)
+	switch {
+	case s.backedUp:
+		t.maxBytes = 0
+	case carriesRenewals:
+		t.maxBytes = bulkBytes
+	default:
+		t.maxBytes = MaxOpenBytes
 	}
 }
 
 // admit lets through as many reads and writes as there is credit for. They leave together, and so share a message.
 // They wait out no gap if a message is leaving in any case.
 func (t *Table) admit(now mono.Instant, leaving bool) {
-	waiting := t.gateOf(reading).waiting + t.gateOf(writing).waiting
+	waiting := t.gateOf(reading).waiting.weight + t.gateOf(writing).waiting.weight
 	t.writes.slide()
 	if waiting == 0 || waiting < fullBatch && !leaving && !t.alarm.Due(now, t.admittedAt.Add(t.gap(now))) {
 		return
 	}
 	for c := reading; c < classes; c++ {
 		g := t.gateOf(c)
-		for q := g.next(); q != nil && t.hasRoom(c); q = g.next() {
+		for q := g.next(); q != nil && t.hasRoom(now, q.first()); q = g.next() {
 			op := g.pass(q)
 			if c == writing {
 				t.writes.number(op)
-			} else {
-				t.reads.open++
 			}
 			t.enqueue(op)
 			t.admittedAt = now
@@ -85,22 +143,29 @@ func (t *Table) admit(now mono.Instant, leaving bool) {
 // gap is the server's, if it has asked for one. A starved server is slow to ask, and meanwhile its node sends pings and hedges on top
 // of all else. So writes that follow a late one, and would only wait behind it, share messages unasked. A read may yet be prompt.
 func (t *Table) gap(now mono.Instant) time.Duration {
-	if t.gateOf(reading).waiting == 0 && t.writes.late(now) {
+	if t.gateOf(reading).waiting.calls == 0 && t.writes.late(now) {
 		return max(t.credit.Gap(), lateWrite)
 	}
 	return t.credit.Gap()
 }
 
-func (t *Table) hasRoom(c Class) bool {
-	return t.credit.Allows(t.gateOf(c).open) && (c == writing && t.writes.hasRoom() || c == reading && t.reads.hasRoom())
+func (t *Table) hasRoom(now mono.Instant, op *Op) bool {
+	switch g := t.gateOf(op.class); {
+	case !t.credit.Allows(g.open.weight), g.bytesOf(g.open) >= t.maxBytes:
+		return false
+	case op.class == writing:
+		return t.writes.hasRoom()
+	default:
+		return !t.Held(now, reading) && (!op.turnedAway || g.open.calls < g.retries)
+	}
 }
 
 // refuseHeld fails the reads and writes that have waited too long to be sent, so that none waits unseen.
 func (t *Table) refuseHeld(now mono.Instant) {
 	for i := range t.gates {
 		for _, q := range []*queue[*Op]{&t.gates[i].patient, &t.gates[i].hasty} {
-			for dropFinished(q); q.len() > 0 && t.alarm.Due(now, q.first().Started.Add(timing.HeldBack)); dropFinished(q) {
-				t.finish(now, q.pop(), t.noCredit(0))
+			for dropFinished(q); q.len() > 0 && t.alarm.Due(now, q.first().gatedAt.Add(timing.HeldBack)); dropFinished(q) {
+				t.finish(now, q.pop(), t.noCredit(t.heldUntil[reading+Class(i)].Sub(now)))
 			}
 		}
 	}
@@ -111,7 +176,7 @@ func (t *Table) refuseShed(now mono.Instant, c Class) *pb.Refusal {
 	if pause := t.heldUntil[c].Sub(now); pause > 0 {
 		return t.noCredit(pause)
 	}
-	if c >= reading && !t.credit.Allows(t.gateOf(c).open+t.gateOf(c).waiting) {
+	if c >= reading && !t.credit.Allows(t.gateOf(c).open.weight+t.gateOf(c).waiting.weight) {
 		return t.noCredit(0)
 	}
 	return nil

@@ -41,8 +41,9 @@ type Op struct {
 	class      Class
 	weight     int
 	giveUpAt   mono.Instant
-	on         streamSet // Where a copy awaits its answer.
-	admitted   bool      // It has passed its gate.
+	gatedAt    mono.Instant // When it last came to its gate.
+	on         streamSet    // Where a copy awaits its answer.
+	admitted   bool         // It has passed its gate.
 	queued     bool
 	done       bool
 	refusal    *pb.Refusal // The last transient one.

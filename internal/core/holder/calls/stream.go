@@ -62,8 +62,9 @@ type Stream struct {
 	quietSince mono.Instant
 	credit     *pb.Credit
 
-	// BusyUntil is in the future while large answers are arriving, behind which all others wait.
-	BusyUntil mono.Instant
+	// Laden says that the stream carries bulk, behind which all else waits.
+	Laden    bool
+	backedUp bool // See Table.watch.
 }
 
 // Idle reports whether the stream owes nothing.
@@ -147,10 +148,8 @@ func (t *Table) Waiting(c Class) bool { return t.ready[c].len() > 0 }
 // Send puts the calls that are ready on the stream that streamFor gives for their class, for as long as it gives one.
 func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 	if s := streamFor(writing); s != nil {
-		t.credit = s.credit
-		t.reads.watch(now, s)
+		t.watch(now, s, s == streamFor(enabling))
 	}
-	t.refuseBacklog(now)
 	t.admit(now, false)
 	t.refuseHeld(now)
 	var p parcel
@@ -173,7 +172,7 @@ func (t *Table) sendReady(now mono.Instant, c Class, streamFor func(Class) *Stre
 	q := &t.ready[c]
 	for dropFinished(q); q.len() > 0; dropFinished(q) {
 		op, s := q.first(), streamFor(c)
-		if s == nil || !t.budgetAllows(s, op) || !t.rereads.take(op) {
+		if s == nil || !t.budgetAllows(s, op) {
 			return
 		}
 		q.pop()

@@ -179,11 +179,11 @@ func (r *Router) deadAt(s *session) mono.Instant {
 	return min(at, s.stream.OwedSince().Add(deadCall))
 }
 
-// knockAt is when a silent session that is still waited for is sent an empty message. A machine that has restarted resets
+// knockAt is when a silent session or handshake that is still waited for is sent an empty message. A machine that has restarted resets
 // a connection from before only when something arrives by it, and its address is not dialed while the session lasts.
 func (r *Router) knockAt(s *session) mono.Instant {
-	at := max(s.stream.QuietSince(), s.knockedAt).Add(deadSilence)
-	if s.idle() || r.deadAt(s) < at.Add(dialPatience) { // It is about to be hung up anyway.
+	at := max(s.dialed, s.stream.QuietSince(), s.knockedAt).Add(deadSilence)
+	if s.idle() && s.view != nil || r.deadAt(s) < at.Add(dialPatience) { // It is about to be hung up anyway.
 		return mono.Never
 	}
 	return at

@@ -78,6 +78,7 @@ const (
 	needAny          // No session is sound.
 	needRefuge       // Every session is to a server that is leaving.
 	needLeader       // Reads and writes are stuck at every follower.
+	needThird        // Bulk needs a session to itself.
 	needBetter       // Only one is sound, or there is none to a home.
 )
 
@@ -250,6 +251,8 @@ func (r *Router) needs(now mono.Instant) need {
 		return needRefuge
 	case r.count(func(s *session) bool { return now >= r.stuckAt(s) }) > 0:
 		return needLeader
+	case r.wantsThird(now):
+		return needThird
 	case sound == 1, slices.ContainsFunc(r.homes[:], func(home uint64) bool { return home != 0 && r.lacks(home) }):
 		return needBetter
 	}
@@ -321,7 +324,7 @@ func (r *Router) dialGap() time.Duration {
 	switch r.need {
 	case needAny:
 		return r.between(stagger/2, stagger*3/2)
-	case needRefuge:
+	case needRefuge, needThird:
 		return r.between(stagger, maxRefugeDelay)
 	}
 	return r.between(minJitter, maxJitter+jitterRoundTrips*r.renewals.usual())
@@ -333,7 +336,7 @@ func (r *Router) pickPlace(now mono.Instant, knownOnly bool) (best *place) {
 		if knownOnly && !p.known || !r.suits(p) || r.count(func(s *session) bool { return s.at(p) }) > 0 || !r.alarm.Due(now, p.retryAt) {
 			continue
 		}
-		if r.need == needBetter && !r.alarm.Due(now, p.crowdedUntil) {
+		if r.need >= needThird && !r.alarm.Due(now, p.crowdedUntil) {
 			continue
 		}
 		if best == nil || r.prefers(p, best) {
@@ -355,6 +358,8 @@ func (r *Router) suits(p *place) bool {
 		return p.member != nil && !p.member.Leaving
 	case needLeader:
 		return p.member.GetId() == r.leader
+	case needThird:
+		return p.member != nil && r.lacks(p.member.Id)
 	}
 	return p.member != nil && r.lacks(p.member.Id) && (r.isHome(p.member.Id) || r.count((*session).isSound) == 1)
 }

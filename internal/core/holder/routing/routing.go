@@ -50,7 +50,7 @@ type Heart interface {
 	Beat(now mono.Instant) (started bool)
 }
 
-// A Router has a node's sessions. Its carriers are among the open ones, and are nil if none of those is sound, or busy with large answers.
+// A Router has a node's sessions. Its carriers are among the open ones, and are nil if none of those is sound, or laden.
 type Router struct {
 	cfg      Config
 	patience time.Duration
@@ -62,6 +62,7 @@ type Router struct {
 
 	open      []*session
 	carrier   [calls.Lanes]*session
+	bulk      bulk
 	noticesBy *session // The leader's notices follow the latest heartbeat. It may have been closed.
 
 	leader, term uint64 // From the view with the highest term.
@@ -103,6 +104,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table 
 func (r *Router) Route(now mono.Instant) {
 	r.noticePause(now)
 	r.judge(now)
+	r.weigh(now)
 	r.makeRoom(now)
 	for l := range calls.Lanes {
 		r.steer(now, l)
@@ -140,9 +142,8 @@ func (r *Router) judge(now mono.Instant) {
 
 // steer gives a lane to the session that ranks highest, and with it the calls that beaten ones owe.
 func (r *Router) steer(now mono.Instant, l calls.Lane) {
-	if s := r.carrier[l]; l == calls.Data && s != nil && s.usable() && !s.refusing && now < s.stream.BusyUntil {
-		// The narrow link may be the node's own. Its reads would then fill the other session too, and leave renewals no way.
-		r.alarm.Set(s.stream.BusyUntil)
+	if l == calls.Data && r.carrier[l].laden() {
+		r.steerBulk(now)
 		return
 	}
 	var best *session
@@ -174,11 +175,14 @@ func (r *Router) steer(now mono.Instant, l calls.Lane) {
 // rank is higher for a sound session that would carry a lane's calls better. One that is late with renewals is no good for anything.
 func (r *Router) rank(s *session, l calls.Lane) int {
 	rank := r.preference(s)
-	if !s.ways[calls.Leases].beaten {
+	if !s.laden() {
 		rank += preferences
 	}
-	if !s.ways[l].beaten {
+	if !s.ways[calls.Leases].beaten {
 		rank += 2 * preferences
+	}
+	if !s.ways[l].beaten {
+		rank += 4 * preferences
 	}
 	return rank
 }
@@ -260,12 +264,13 @@ func (r *Router) setAlarm(now mono.Instant) {
 	}
 	for _, s := range r.open {
 		set(r.deadAt(s))
+		set(r.knockAt(s))
 		if s.idle() {
 			continue
 		}
-		set(r.knockAt(s))
 		set(r.silentAt(s))
 		set(r.stuckAt(s))
+		set(r.cloggedAt(s))
 		for l := range calls.Lanes {
 			set(r.checkAt(s, l))
 			for _, other := range r.open {

@@ -7,7 +7,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/timing"
 )
 
 type session struct {
@@ -77,13 +76,11 @@ func (r *Router) session(id calls.SessionID) *session {
 	return nil
 }
 
-// Receiving takes a part of a large message. The rest is expected for long enough that TCP can repair a loss. But calls wait
-// behind one message for only so long, since it may be the server's link that is bad.
+// Receiving takes a part of a large message.
 func (r *Router) Receiving(now mono.Instant, id calls.SessionID) {
 	if s := r.session(id); s != nil {
 		s.stream.Heard(now)
 		s.partsSince = cmp.Or(s.partsSince, now)
-		s.stream.BusyUntil = min(now.Add(dialPatience), s.partsSince.Add(timing.HeldBack))
 	}
 }
 
@@ -107,7 +104,6 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 	}
 	s.stream.Credited(d.Credit)
 	s.partsSince = 0
-	s.stream.BusyUntil = min(s.stream.BusyUntil, now.Add(r.limit(r.renewals.usual())))
 	s.crowded = d.Crowded
 	if led {
 		s.stream.Heard(now)

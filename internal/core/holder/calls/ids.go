@@ -5,10 +5,6 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// MaxWriteBytes is about how much a renewal queues behind on its stream. That is 8 ms at a gigabit, but most
-// of a second at a saturated server, which reads 64 KB from each node in turn.
-const MaxWriteBytes = pb.MaxValueBytes
-
 // A write is late after this long. Unlike a renewal, it has disks to wait for.
 const lateWrite = 2 * prompt
 
@@ -19,13 +15,11 @@ const lateWrite = 2 * prompt
 type writeWindow struct {
 	numbered queue[*Op]
 	retired  uint64
-	bytes    int // Of the values in numbered.
 }
 
 func (w *writeWindow) slide() {
 	for w.numbered.len() > 0 && w.numbered.first().done {
-		op := w.numbered.pop()
-		w.bytes -= len(op.Call.GetPut().GetValue())
+		w.numbered.pop()
 		w.retired++
 	}
 }
@@ -35,9 +29,7 @@ func (w *writeWindow) late(now mono.Instant) bool {
 	return w.numbered.len() > 0 && w.numbered.first().Copies > 0 && now.Sub(w.numbered.first().FirstSent) > lateWrite
 }
 
-func (w *writeWindow) hasRoom() bool {
-	return w.numbered.len() < pb.WriteWindow && w.bytes < MaxWriteBytes
-}
+func (w *writeWindow) hasRoom() bool { return w.numbered.len() < pb.WriteWindow }
 
 func (w *writeWindow) number(op *Op) {
 	w.numbered.push(op)
@@ -46,7 +38,6 @@ func (w *writeWindow) number(op *Op) {
 	case *pb.Call_Put:
 		r.Put.RequestId = id
 		r.Put.SettledBelow = w.retired + 1
-		w.bytes += len(r.Put.Value)
 	case *pb.Call_Delete:
 		r.Delete.RequestId = id
 		r.Delete.SettledBelow = w.retired + 1

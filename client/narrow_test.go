@@ -57,7 +57,7 @@ func TestASilentHandshakeIsProbed(t *testing.T) {
 		ours, _ := net.Pipe()
 		return mute{ours, probed}, nil
 	}
-	go client.Join(t.Context(), client.Config{Name: "a", Cluster: way})
+	go client.Join(t.Context(), client.Config{Name: "a", Cluster: way, Margin: client.NoMargin})
 	if config := receive(t, probed); !config.Enable || config.Idle > 2*time.Second {
 		t.Errorf("the probe is %+v", config)
 	}

@@ -25,7 +25,7 @@ func retryHint() time.Duration { return policy.RetryHint() }
 
 // The inbox is a hosting.Inbox that any goroutine may put calls in.
 type inbox struct {
-	taken hosting.Intake // Only the loop touches it.
+	taken []hosting.Arrival // Only the loop touches it.
 
 	mu      sync.Mutex
 	waiting hosting.Inbox
@@ -62,20 +62,13 @@ func (in *inbox) empty() bool {
 	return in.waiting.Empty()
 }
 
-// drain hands over one intake, the more urgent classes first, and reports whether more is waiting.
-func (in *inbox) drain(now mono.Instant, shardsChanged int, take func(pb.Class, []hosting.Arrival)) (more bool) {
+// take is hosting.Inbox.Take. The arrivals are good until the next call.
+func (in *inbox) take(now mono.Instant, class pb.Class, weight int) (_ []hosting.Arrival, more bool) {
+	clear(in.taken)
 	in.mu.Lock()
-	in.waiting.Take(now, policy.Turn, shardsChanged, &in.taken)
-	more = !in.waiting.Empty()
-	in.mu.Unlock()
-	for class := range pb.Classes {
-		if len(in.taken[class]) > 0 {
-			take(class, in.taken[class])
-		}
-		clear(in.taken[class])
-		in.taken[class] = in.taken[class][:0]
-	}
-	return more
+	defer in.mu.Unlock()
+	in.taken, more = in.waiting.Take(now, class, weight, in.taken[:0])
+	return in.taken, more
 }
 
 func (in *inbox) open()  { in.set(true) }

@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -143,19 +141,25 @@ func (h *host) takeIn() (more bool) {
 	reading, writing := h.poller.Lag()
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
-	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []hosting.Arrival) {
-		waited := now.Sub(slices.MinFunc(arrivals, func(a, b hosting.Arrival) int { return cmp.Compare(a.Arrived, b.Arrived) }).Arrived)
-		h.metrics.TookIn(class, waited)
-		lag = max(lag, hosting.Lag(class, waited))
+	var waited [pb.Classes]time.Duration // Zero if none was taken.
+	more = h.intake.Turn(policy.Batch, h.now, func(class pb.Class, weight int) bool {
+		arrivals, more := h.inbox.take(now, class, weight)
 		for _, a := range arrivals {
+			waited[class] = max(waited[class], now.Sub(a.Arrived), 1)
 			if a.Relayed == nil {
 				h.replica.Submit(now, a.Request)
 			} else if h.ending == nil {
 				h.replica.Receive(now, a.Relayed)
 			}
 		}
+		return more
 	})
-	h.shardsChanged = 0
+	for class := range pb.Classes {
+		if waited[class] > 0 {
+			h.metrics.TookIn(class, waited[class])
+			lag = max(lag, hosting.Lag(class, waited[class]))
+		}
+	}
 	h.replica.Lagging(lag)
 	return more
 }

@@ -11,18 +11,10 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// shares divide the loop among the classes that have calls waiting. Renewals come nearly first, since those that expire unserved
-// come again, and cost leases. Nothing is shut out, and what one class leaves goes to the others.
-var shares = [pb.Classes]float64{pb.Renewals: 16, pb.Grants: 2, pb.Metadata: 1}
-
-// atIntake is the part of a call's weight that taking it in costs. A grant's is mostly spent on applying it, which the log's window paces.
-var atIntake = [pb.Classes]float64{pb.Renewals: 1, pb.Grants: 0.25, pb.Metadata: 1}
-
 // An Inbox holds calls until the loop takes them in, whether they come from this server's callers or are relayed by another.
-// It serves the classes by their shares, and within a class the callers in turn.
+// Within a class it serves the callers in turn.
 type Inbox struct {
 	classes [pb.Classes]classQueue
-	served  [pb.Classes]float64 // What each class has cost, over its share. The least goes next.
 }
 
 // An Arrival is a caller's request, or else an envelope of relayed calls and replies, of which only Arrived is set.
@@ -89,37 +81,64 @@ func wantedAt(now mono.Instant) func(Arrival) bool {
 	}
 }
 
-// An Intake is what one turn of the loop takes in.
-type Intake [pb.Classes][]Arrival
-
-// Take adds a turn's worth to an intake. A turn that follows much applying takes in as much again, since
-// applying is a queue too, and would otherwise have nearly all of the loop.
-func (in *Inbox) Take(now mono.Instant, turn, shardsChanged int, taken *Intake) {
-	wanted := wantedAt(now)
-	for room := float64(turn + shardsChanged); room > 0 && !in.Empty(); {
-		class := in.nextClass()
-		if a, cost, ok := in.classes[class].next(wanted); ok {
-			taken[class] = append(taken[class], a)
-			work := float64(cost) * atIntake[class]
-			in.served[class] += work / shares[class]
-			room -= work
+// Take appends the next arrivals of a class, until they have the weight. It reports whether more are waiting.
+func (in *Inbox) Take(now mono.Instant, class pb.Class, weight int, taken []Arrival) (_ []Arrival, more bool) {
+	waiting, wanted := &in.classes[class], wantedAt(now)
+	for weight > 0 && waiting.Cost() > 0 {
+		if a, cost, ok := waiting.next(wanted); ok {
+			taken = append(taken, a)
+			weight -= cost
 		}
 	}
+	return taken, waiting.Cost() > 0
 }
 
-// nextClass also keeps a class from saving up turns while it has nothing waiting.
-func (in *Inbox) nextClass() pb.Class {
-	next := pb.Classes
-	for class := range pb.Classes {
-		if in.classes[class].Cost() > 0 && (next == pb.Classes || in.served[class] < in.served[next]) {
-			next = class
+const (
+	// A turn takes renewals in for this long, which is enough for thousands, and too short to keep the loop from Raft.
+	renewalsTime = 32 * time.Millisecond
+	// Grants are taken in for this long, and so is metadata.
+	othersTime = time.Millisecond
+	// Beside long flushes each of the two has this part of the loop instead. While renewals are left waiting, it has no more.
+	othersPart = 12
+)
+
+// An Intake divides the loop among the classes. It goes by the clock and not by weights, since what a call costs depends on the table, the
+// cache and the machine. So however dear the other calls are, each turn takes all of a fleet's renewals, unless the server is starved.
+type Intake struct {
+	leftAt mono.Instant                   // When the last turn left calls waiting, or zero.
+	paces  [pb.Classes]backpressure.Pacer // Of the other classes, beside waiting renewals.
+}
+
+// Turn has take hand calls to the replica, a batch at a time, and reports whether any are left. take is as Inbox.Take.
+func (in *Intake) Turn(batch int, now func() mono.Instant, take func(class pb.Class, weight int) (more bool)) (left bool) {
+	at := now()
+	takeFor := func(class pb.Class, lasts time.Duration) (more bool) {
+		until := at.Add(lasts)
+		for more = true; more && at < until; at = now() {
+			more = take(class, batch)
+		}
+		return more
+	}
+	lasts := othersTime
+	if in.leftAt != 0 {
+		lasts = max(lasts, at.Sub(in.leftAt)/othersPart)
+	}
+	starved := takeFor(pb.Renewals, renewalsTime)
+	left = starved
+	for class := pb.Grants; class < pb.Classes; class++ {
+		pace, began := &in.paces[class], at
+		if !starved {
+			*pace = backpressure.Pacer{}
+		}
+		if pace.Debt(at) == 0 {
+			left = takeFor(class, lasts) || left
+			pace.Spend(began, othersPart*at.Sub(began))
 		}
 	}
-	least := in.served[next]
-	for class := range in.served {
-		in.served[class] = max(0, in.served[class]-least)
+	if in.leftAt = 0; left {
+		in.leftAt = at
 	}
-	return next
+	return left
 }
 
 func (in *Inbox) Empty() bool {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
@@ -11,7 +12,6 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 var (
@@ -30,74 +30,91 @@ func (in *Inbox) relay(now mono.Instant, e *wire.Envelope) {
 	in.PutRelayed(now, e, class, cost)
 }
 
-func (in *Inbox) turn(now mono.Instant, shardsChanged int) (taken Intake) {
-	in.Take(now, policy.Turn, shardsChanged, &taken)
+// A loop takes calls from an inbox, and each costs it a microsecond for each of its weight, or so much for a grant.
+type loop struct {
+	Inbox
+	intake Intake
+	now    mono.Instant
+	grant  time.Duration
+}
+
+func (l *loop) turn() (taken [pb.Classes][]Arrival) {
+	l.intake.Turn(policy.Batch, func() mono.Instant { return l.now }, func(class pb.Class, weight int) (more bool) {
+		before, each := l.classes[class].Cost(), time.Microsecond
+		if class == pb.Grants {
+			each = l.grant
+		}
+		taken[class], more = l.Take(l.now, class, weight, taken[class])
+		l.now = l.now.Add(time.Duration(before-l.classes[class].Cost()) * each)
+		return more
+	})
 	return taken
 }
+
+func (in *Inbox) take(now mono.Instant, class pb.Class) []Arrival {
+	taken, _ := in.Take(now, class, some, nil)
+	return taken
+}
+
+const some = 640
 
 func heartbeats(n int) *wire.Envelope {
 	return &wire.Envelope{From: 2, Lane: uint32(wire.Relay), Calls: slices.Repeat([]*wire.RelayedCall{{Call: callOf[pb.Renewals]}}, n)}
 }
 
-func TestRenewalsHaveNearlyAllOfATurnAndShutNothingOut(t *testing.T) {
-	var in Inbox
+func TestATurnTakesEveryRenewalAndShutsNothingOut(t *testing.T) {
+	l := loop{grant: time.Microsecond}
 	for class := range pb.Classes {
-		in.fill(1, class, 10_000)
+		l.fill(1, class, 10_000)
 	}
-	taken := in.turn(0, 0)
-	if r, g, m := len(taken[pb.Renewals]), len(taken[pb.Grants]), len(taken[pb.Metadata]); r < policy.Turn*4/5 || g < m || m < policy.Turn/25 {
+	taken := l.turn()
+	if r, g, m := len(taken[pb.Renewals]), len(taken[pb.Grants]), len(taken[pb.Metadata]); r != 10_000 || min(g, m) < 500 || max(g, m) > r/8 {
 		t.Errorf("a turn took %d renewals, %d grants and %d writes", r, g, m)
 	}
 }
 
+// A fleet renews 20,000 times a second, each flush takes 30 ms, and its grants are forty times as dear as their weight says.
 func TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting(t *testing.T) {
-	for _, c := range []struct{ renewals, grants, writes, shardsChanged int }{{800, 30_000, 1000, 4000}, {1800, 4000, 2200, 16_000}} {
-		var in Inbox
-		in.fill(1, pb.Renewals, c.renewals)
-		in.fill(1, pb.Grants, c.grants)
-		in.fill(1, pb.Metadata, c.writes)
-		if taken := in.turn(0, c.shardsChanged); len(taken[pb.Renewals]) != c.renewals || len(taken[pb.Metadata]) != c.writes {
-			t.Errorf("%+v: after a long turn of applying, the next took %d renewals and %d writes", c, len(taken[pb.Renewals]), len(taken[pb.Metadata]))
+	l := loop{grant: 40 * time.Microsecond}
+	l.fill(1, pb.Grants, 30_000)
+	for turn, took := 0, time.Duration(0); turn < 100; turn++ {
+		began := l.now
+		l.fill(2, pb.Renewals, int(20_000*took.Seconds()))
+		l.fill(2, pb.Metadata, int(50_000*took.Seconds()))
+		grants := len(l.turn()[pb.Grants])
+		l.now = l.now.Add(30 * time.Millisecond)
+		took = l.now.Sub(began)
+		if r, w := l.classes[pb.Renewals].Cost(), l.classes[pb.Metadata].Cost(); r+w > 0 || grants == 0 || took > 45*time.Millisecond {
+			t.Fatalf("turn %d took %v and %d grants, and left %d renewals and %d writes", turn, took, grants, r, w)
 		}
 	}
 }
 
-func TestAStormThatHasYetToBeAppliedLeavesNoRenewalOrWriteWaiting(t *testing.T) {
-	const renewals, grants, writes = 1800, 4000, 2200
-	bug := known.Bug(t, "burst-takes-several-turns")
-	var in Inbox
-	in.fill(1, pb.Renewals, renewals)
-	in.fill(1, pb.Grants, grants)
-	in.fill(1, pb.Metadata, writes)
-	for turn := 1; !in.Empty(); turn++ {
-		in.turn(0, 0)
-		if r, w := in.classes[pb.Renewals].Cost(), in.classes[pb.Metadata].Cost(); r+w > 0 {
-			bug.Errorf("turn %d left %d renewals and %d writes waiting", turn, r, w)
-		}
+func TestAStormThatHasYetToBeAppliedLeavesNoRenewalWaiting(t *testing.T) {
+	l := loop{grant: 40 * time.Microsecond}
+	l.fill(1, pb.Renewals, 1800)
+	l.fill(1, pb.Grants, 4000)
+	l.fill(1, pb.Metadata, 2200)
+	if l.turn(); l.classes[pb.Renewals].Cost() > 0 {
+		t.Error("the first turn left renewals waiting")
+	}
+	l.turn()
+	if l.turn(); l.classes[pb.Metadata].Cost() > 0 || l.now > mono.Instant(15*time.Millisecond) {
+		t.Errorf("after %v, %d writes are waiting", l.now, l.classes[pb.Metadata].Cost())
 	}
 }
 
 // While 16,000 candidacies are applied, a zone that returns sends five times as many, counting the copies of those that have timed out.
+// To take one in is only to put it in the log's window.
 func TestStandsLeaveTheInboxFasterThanTheyAreApplied(t *testing.T) {
 	const nodes, applied = 800, 16_000
-	var in Inbox
+	l := loop{grant: 50 * time.Nanosecond}
 	stand := pb.CallOf(&pb.StandRequest{Candidacies: make([]*pb.Candidacy, 5*applied/nodes)})
 	for node := range uint64(nodes) {
-		in.Put(policy, node, replica.Request{Session: node, Call: stand})
+		l.Put(policy, node, replica.Request{Session: node, Call: stand})
 	}
-	if taken := len(in.turn(0, applied)[pb.Grants]); taken != nodes {
+	if taken := len(l.turn()[pb.Grants]); taken != nodes {
 		t.Errorf("a turn takes %d of the %d that wait", taken, nodes)
-	}
-}
-
-func TestAClassSavesUpNoTurnsWhileItIsIdle(t *testing.T) {
-	var in Inbox
-	for in.fill(1, pb.Renewals, 30_000); !in.Empty(); in.turn(0, 0) {
-	}
-	in.fill(1, pb.Renewals, 100)
-	in.fill(1, pb.Metadata, 10_000)
-	if taken := len(in.turn(0, 0)[pb.Renewals]); taken != 100 {
-		t.Errorf("a turn took %d of 100 renewals", taken)
 	}
 }
 
@@ -106,7 +123,7 @@ func TestAFloodWaitsBehindItselfAlone(t *testing.T) {
 	in.fill(1, pb.Metadata, 30_000)
 	in.fill(2, pb.Metadata, 100)
 	others := 0
-	for _, a := range in.turn(0, 0)[pb.Metadata] {
+	for _, a := range in.take(0, pb.Metadata) {
 		others += int(a.Session - 1)
 	}
 	if others != 100 {
@@ -119,12 +136,12 @@ func TestNeitherARelayNorOurOwnCallersOutnumberTheOther(t *testing.T) {
 		var in Inbox
 		caller, relayed, all := uint64(0), 0, 0
 		for all < 20_000 {
-			for range policy.Turn / each { // Twice what a turn takes.
+			for range some / each { // Twice what a turn takes.
 				caller++
 				in.fill(caller, pb.Renewals, each)
 				in.relay(0, heartbeats(each))
 			}
-			for _, a := range in.turn(0, 0)[pb.Renewals] {
+			for _, a := range in.take(0, pb.Renewals) {
 				relayed += len(a.Relayed.GetCalls())
 				all += max(1, len(a.Relayed.GetCalls()))
 			}
@@ -141,7 +158,7 @@ func TestRepliesWaitBehindNoFlood(t *testing.T) {
 		in.fill(caller, pb.Metadata, 100)
 	}
 	in.relay(0, &wire.Envelope{From: 2, Lane: uint32(wire.Bulk), Replies: []*wire.RelayedReply{{}}})
-	if in.turn(0, 0)[pb.Metadata][0].Relayed == nil {
+	if in.take(0, pb.Metadata)[0].Relayed == nil {
 		t.Error("a turn began with a new call")
 	}
 }
@@ -149,12 +166,12 @@ func TestRepliesWaitBehindNoFlood(t *testing.T) {
 func TestRelayedCallsThatTheirRelayWillGiveUpTakeNoRoomInATurn(t *testing.T) {
 	var in Inbox
 	now := mono.Instant(timing.CallTimeout)
-	for range 10 * policy.Turn {
+	for range 10 * some {
 		in.relay(0, heartbeats(1))
 	}
 	in.relay(0, &wire.Envelope{From: 2, Replies: []*wire.RelayedReply{{}}})
 	in.relay(now/2, heartbeats(1))
-	if taken := len(in.turn(now, 0)[pb.Renewals]); taken != 2 {
+	if taken := len(in.take(now, pb.Renewals)); taken != 2 {
 		t.Errorf("a turn took %d envelopes, and not the replies and the fresh calls", taken)
 	}
 }
@@ -171,12 +188,12 @@ func TestAbandonedCallsLeaveTheInboxThoughTheLoopIsHeldUp(t *testing.T) {
 
 func BenchmarkInbox(b *testing.B) {
 	var in Inbox
-	var taken Intake
+	var taken []Arrival
 	for i := 0; b.Loop(); i++ {
 		in.fill(uint64(i%20_000), pb.Class(i%2*2), 1)
 		if i%100 == 0 {
-			in.Take(0, policy.Turn, 0, &taken)
-			taken = Intake{taken[0][:0], nil, taken[2][:0]}
+			taken, _ = in.Take(0, pb.Renewals, some, taken[:0])
+			taken, _ = in.Take(0, pb.Metadata, some, taken)
 		}
 	}
 }

@@ -91,6 +91,12 @@ func (c *cpu) rate() float64 {
 	return (1 - c.stolen) * min(1, float64(c.w.Hardware.Cores)/float64(len(c.jobs)))
 }
 
+// takes is how long one more job would take as things stand. A slice in which the server is frozen counts as a thousandth of its speed.
+func (c *cpu) takes(cost time.Duration) time.Duration {
+	rate := max(1-c.stolen, 0.001) * min(1, float64(c.w.Hardware.Cores)/float64(len(c.jobs)+1))
+	return time.Duration(float64(cost) / rate)
+}
+
 func (c *cpu) advance() {
 	for i := range c.jobs {
 		work := c.rate() * float64(c.w.now-c.at)

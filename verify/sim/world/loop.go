@@ -5,6 +5,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
+	"tenure/internal/core/hosting"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
@@ -12,9 +14,8 @@ import (
 // A loop is the thread that runs the replica of a host with Hardware. It takes its work in the order in which
 // package server's does, and must be changed when that is.
 type loop struct {
-	shardsChanged int // Since the last intake.
-
-	h *host
+	h      *host
+	intake hosting.Intake
 
 	events  []func() // Raft's messages, the disks' news, and ticks.
 	rung    bool     // The inbox has calls.
@@ -79,7 +80,6 @@ func (l *loop) endTurn() {
 	for _, send := range fx.Sends {
 		l.debt += envelopeCost + h.w.Hardware.scaled(time.Duration(relayedIn(send.Envelope))*codingCost)
 	}
-	l.shardsChanged += fx.ShardsChanged()
 	if h.carryOut(fx); h.host != h {
 		return
 	}
@@ -90,22 +90,31 @@ func (l *loop) endTurn() {
 	l.wake()
 }
 
+// takeIn chooses a turn's calls before they are paid for, so it reads the clock as it will be by then.
 func (l *loop) takeIn() (cost time.Duration, take func()) {
-	taken := l.h.take(l.h.policy.Turn, l.shardsChanged)
-	l.shardsChanged = 0
-	l.rung = !l.h.inbox.Empty()
-	for _, a := range taken {
-		if a.Relayed == nil {
-			cost += costOf(a.Call)
-			continue
+	h := l.h
+	var taken []hosting.Arrival
+	now := func() mono.Instant { return h.Clock().Add(h.cpu.takes(h.w.Hardware.scaled(cost))) }
+	l.rung = l.intake.Turn(h.policy.Batch, now, func(class pb.Class, weight int) (more bool) {
+		before := len(taken)
+		taken, more = h.inbox.Take(h.Clock(), class, weight, taken)
+		for _, a := range taken[before:] {
+			cost += costOfArrival(a)
 		}
-		cost += time.Duration(relayedIn(a.Relayed)) * codingCost
-		for _, relayed := range a.Relayed.Calls {
-			cost += costOf(relayed.Call)
-		}
-		cost += costOfRenewals(a.Relayed)
+		return more
+	})
+	return cost, func() { h.hand(taken) }
+}
+
+func costOfArrival(a hosting.Arrival) time.Duration {
+	if a.Relayed == nil {
+		return costOf(a.Call)
 	}
-	return cost, func() { l.h.hand(taken) }
+	cost := time.Duration(relayedIn(a.Relayed))*codingCost + costOfRenewals(a.Relayed)
+	for _, relayed := range a.Relayed.Calls {
+		cost += costOf(relayed.Call)
+	}
+	return cost
 }
 
 func relayedIn(e *wire.Envelope) int {

@@ -2,7 +2,6 @@ package world
 
 import (
 	"math"
-	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
@@ -18,12 +17,12 @@ func (h *host) enqueue(req replica.Request) *pb.Refusal {
 }
 
 // takeIn empties the inbox. The more urgent classes go first, so calls that were sent together change places.
-func (h *host) takeIn() { h.hand(h.take(math.MaxInt, 0)) }
-
-func (h *host) take(turn, shardsChanged int) []hosting.Arrival {
-	var taken hosting.Intake
-	h.inbox.Take(h.Clock(), turn, shardsChanged, &taken)
-	return slices.Concat(taken[:]...)
+func (h *host) takeIn() {
+	var taken []hosting.Arrival
+	for class := range pb.Classes {
+		taken, _ = h.inbox.Take(h.Clock(), class, math.MaxInt, taken)
+	}
+	h.hand(taken)
 }
 
 func (h *host) hand(arrivals []hosting.Arrival) {

@@ -73,7 +73,6 @@ type host struct {
 	workload      workload
 	stoppingSince mono.Instant
 	publishedAt   mono.Instant
-	intake        hosting.Intake
 }
 
 // An ending is why a replica ended: at most one of these, or none if the server is stopping.

@@ -234,7 +234,7 @@ func TestAVerdictOnTheDiskOutranksEveryOtherEnding(t *testing.T) {
 }
 
 func TestEveryCallIsAnsweredThoughItsReplicaEnds(t *testing.T) {
-	calls := 30 * policy.Batch
+	calls := 3 * policy.Turn
 	r := newRig(t)
 	waiting, late := r.connect("reader", "r"), r.connect("reader", "r")
 	release := r.hold(func() { r.finish(&ending{snapshot: "staged"}) })

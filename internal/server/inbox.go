@@ -63,12 +63,12 @@ func (in *inbox) empty() bool {
 }
 
 // take is hosting.Inbox.Take. The arrivals are good until the next call.
-func (in *inbox) take(now mono.Instant, class pb.Class, weight int) (_ []hosting.Arrival, more bool) {
+func (in *inbox) take(now mono.Instant, weight int, withGrants bool) (_ []hosting.Arrival, took int) {
 	clear(in.taken)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.taken, more = in.waiting.Take(now, class, weight, in.taken[:0])
-	return in.taken, more
+	in.taken, took = in.waiting.Take(now, weight, withGrants, in.taken[:0])
+	return in.taken, took
 }
 
 func (in *inbox) open()  { in.set(true) }

@@ -142,17 +142,17 @@ func (h *host) takeIn() (more bool) {
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
 	var waited [pb.Classes]time.Duration // Zero if none was taken.
-	more = h.intake.Turn(policy.Batch, h.now, func(class pb.Class, weight int) bool {
-		arrivals, more := h.inbox.take(now, class, weight)
+	more = hosting.TakeIn(policy.Turn, h.now, func(weight int, withGrants bool) int {
+		arrivals, took := h.inbox.take(now, weight, withGrants)
 		for _, a := range arrivals {
-			waited[class] = max(waited[class], now.Sub(a.Arrived), 1)
+			waited[a.Class] = max(waited[a.Class], now.Sub(a.Arrived), 1)
 			if a.Relayed == nil {
 				h.replica.Submit(now, a.Request)
 			} else if h.ending == nil {
 				h.replica.Receive(now, a.Relayed)
 			}
 		}
-		return more
+		return took
 	})
 	for class := range pb.Classes {
 		if waited[class] > 0 {

@@ -68,7 +68,7 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 		if err := c.Receive(wire.Encode(&pb.Calls{Calls: []*pb.Call{{Id: 7, Request: &pb.Call_Put{Put: &pb.PutRequest{Node: "n"}}}}})); err != nil {
 			t.Fatal(err)
 		}
-		taken, _ := s.inbox.take(0, pb.Metadata, math.MaxInt)
+		taken, _ := s.inbox.take(0, math.MaxInt, true)
 		got := make([]pb.Reason, len(taken))
 		for _, answer := range delivered(t, c) {
 			got = append(got, answer.GetRefusal().GetReason())
@@ -127,10 +127,8 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 		c := s.openStream(newConn(), nil, func() {}, nil)
 		err := c.Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
 		taken := len(delivered(t, c)) // Those beyond its share.
-		for class := range pb.Classes {
-			some, _ := s.inbox.take(0, class, math.MaxInt)
-			taken += len(some)
-		}
+		some, _ := s.inbox.take(0, math.MaxInt, true)
+		taken += len(some)
 		if taken != want || (err == nil) != (want > 0) {
 			t.Errorf("%d of %d calls were taken in, with %v", taken, calls, err)
 		}

@@ -35,8 +35,8 @@ type Bounds struct {
 	BacklogBytes int
 	UnsentBytes  int
 
-	// Batch is how much the loop takes from the inbox between two looks at the clock.
-	Batch int
+	// Turn is the least that one turn of the loop takes from the inbox.
+	Turn int
 	// LogPace is about how much the log applies and stores in a second. It sizes the Window.
 	LogPace int
 }
@@ -56,7 +56,9 @@ var DefaultBounds = &Bounds{
 	BacklogBytes: MaxBacklogBytes,
 	// Half is for large reads. The rest holds small answers to twice the 16,384 calls that a node may have open.
 	UnsentBytes: 16 << 20,
-	Batch:       64, // About 100 µs of writes, or 2 ms of bids.
+	// A millisecond or two, so that a burst cannot keep the loop from Raft. A renewal waits through several turns, which at a starved
+	// server are fifty times as long.
+	Turn: 640,
 	// 300,000 grants, 600,000 candidacies or 75 MB of values.
 	LogPace: 75_000,
 }

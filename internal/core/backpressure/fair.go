@@ -149,3 +149,21 @@ func (q *Fair[Caller, T]) All(yield func(T) bool) {
 		}
 	}
 }
+
+// Neediest divides something among a few classes by fixed shares. Each is to add to served what it gets, over its share. It returns the class
+// that has had least among those that wait, if any does, and keeps the others from saving up turns meanwhile.
+func Neediest[T ~int64 | ~float64](served []T, waits func(class int) bool) (next int, any bool) {
+	for class := range served {
+		if waits(class) && (!any || served[class] < served[next]) {
+			next, any = class, true
+		}
+	}
+	if !any {
+		return 0, false
+	}
+	least := served[next]
+	for class := range served {
+		served[class] = max(0, served[class]-least)
+	}
+	return next, true
+}

@@ -11,16 +11,22 @@ import (
 	"tenure/internal/core/wire"
 )
 
+// shares divide the loop among the classes that have calls waiting. Renewals come nearly first, since those that expire unserved
+// come again, and cost leases. Nothing is shut out, and what one class leaves goes to the others.
+var shares = [pb.Classes]float64{pb.Renewals: 16, pb.Grants: 4, pb.Metadata: 1}
+
 // An Inbox holds calls until the loop takes them in, whether they come from this server's callers or are relayed by another.
-// Within a class it serves the callers in turn.
+// It serves the classes by their shares, and within a class the callers in turn.
 type Inbox struct {
 	classes [pb.Classes]classQueue
+	served  [pb.Classes]float64 // What each class has cost, over its share. The least goes next.
 }
 
 // An Arrival is a caller's request, or else an envelope of relayed calls and replies, of which only Arrived is set.
 type Arrival struct {
 	replica.Request
 	Relayed *wire.Envelope
+	Class   pb.Class // Take sets it.
 }
 
 // A classQueue serves a leader's replies before any call. They end work that has been paid for, and are no more than we have relayed.
@@ -65,7 +71,7 @@ func (in *Inbox) PutRelayed(now mono.Instant, e *wire.Envelope, class pb.Class, 
 	}
 	waiting.Trim(from, wantedAt(now)) // A starved server's turn can last for seconds.
 	if waiting.Cost()+cost <= backpressure.RelayedBound(class) {
-		waiting.Add(from, true, Arrival{replica.Request{Arrived: now}, e}, cost)
+		waiting.Add(from, true, Arrival{Request: replica.Request{Arrived: now}, Relayed: e}, cost)
 	}
 }
 
@@ -81,64 +87,49 @@ func wantedAt(now mono.Instant) func(Arrival) bool {
 	}
 }
 
-// Take appends the next arrivals of a class, until they have the weight. It reports whether more are waiting.
-func (in *Inbox) Take(now mono.Instant, class pb.Class, weight int, taken []Arrival) (_ []Arrival, more bool) {
-	waiting, wanted := &in.classes[class], wantedAt(now)
-	for weight > 0 && waiting.Cost() > 0 {
-		if a, cost, ok := waiting.next(wanted); ok {
+// Take appends the next arrivals, until they have the weight or none is left. It returns the weight that they have.
+func (in *Inbox) Take(now mono.Instant, weight int, withGrants bool, taken []Arrival) (_ []Arrival, took int) {
+	wanted := wantedAt(now)
+	waits := func(class int) bool {
+		return in.classes[class].Cost() > 0 && (withGrants || pb.Class(class) != pb.Grants)
+	}
+	for took < weight {
+		class, any := backpressure.Neediest(in.served[:], waits)
+		if !any {
+			break
+		}
+		if a, cost, ok := in.classes[class].next(wanted); ok {
+			a.Class = pb.Class(class)
 			taken = append(taken, a)
-			weight -= cost
+			in.served[class] += float64(cost) / shares[class]
+			took += cost
 		}
 	}
-	return taken, waiting.Cost() > 0
+	return taken, took
 }
 
 const (
-	// A turn takes renewals in for this long, which is enough for thousands, and too short to keep the loop from Raft.
-	renewalsTime = 32 * time.Millisecond
-	// Grants are taken in for this long, and so is metadata.
-	othersTime = time.Millisecond
-	// Beside long flushes each of the two has this part of the loop instead. While renewals are left waiting, it has no more.
-	othersPart = 12
+	// In each of its halves, a turn takes calls in for this long. That is thousands, and keeps the loop from Raft for no longer than a flush does.
+	halfTurn = 2 * time.Millisecond
+	// It looks at the clock this often within the least weight that it takes.
+	batches = 8
 )
 
-// An Intake divides the loop among the classes. It goes by the clock and not by weights, since what a call costs depends on the table, the
-// cache and the machine. So however dear the other calls are, each turn takes all of a fleet's renewals, unless the server is starved.
-type Intake struct {
-	leftAt mono.Instant                   // When the last turn left calls waiting, or zero.
-	paces  [pb.Classes]backpressure.Pacer // Of the other classes, beside waiting renewals.
-}
-
-// Turn has take hand calls to the replica, a batch at a time, and reports whether any are left. take is as Inbox.Take.
-func (in *Intake) Turn(batch int, now func() mono.Instant, take func(class pb.Class, weight int) (more bool)) (left bool) {
-	at := now()
-	takeFor := func(class pb.Class, lasts time.Duration) (more bool) {
-		until := at.Add(lasts)
-		for more = true; more && at < until; at = now() {
-			more = take(class, batch)
-		}
-		return more
-	}
-	lasts := othersTime
-	if in.leftAt != 0 {
-		lasts = max(lasts, at.Sub(in.leftAt)/othersPart)
-	}
-	starved := takeFor(pb.Renewals, renewalsTime)
-	left = starved
-	for class := pb.Grants; class < pb.Classes; class++ {
-		pace, began := &in.paces[class], at
-		if !starved {
-			*pace = backpressure.Pacer{}
-		}
-		if pace.Debt(at) == 0 {
-			left = takeFor(class, lasts) || left
-			pace.Spend(began, othersPart*at.Sub(began))
+// TakeIn has take hand one turn's calls to the replica, and reports whether any may be left. take is as Inbox.Take.
+//
+// A grant may cost the loop a hundred times what its weight says, in this turn or in the flush. So renewals and metadata go first, by the
+// clock, and however long turns become, each takes all of those that have gathered. A turn also has a least weight, or a starved
+// server would spend its time on the overhead of turns.
+func TakeIn(least int, now func() mono.Instant, take func(weight int, withGrants bool) (took int)) (more bool) {
+	batch := max(1, least/batches)
+	for _, withGrants := range []bool{false, true} {
+		until := now().Add(halfTurn)
+		for more = true; more && (now() < until || withGrants && least > 0); {
+			took := take(batch, withGrants)
+			least, more = least-took, took >= batch
 		}
 	}
-	if in.leftAt = 0; left {
-		in.leftAt = at
-	}
-	return left
+	return more
 }
 
 func (in *Inbox) Empty() bool {

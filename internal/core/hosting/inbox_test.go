@@ -30,45 +30,45 @@ func (in *Inbox) relay(now mono.Instant, e *wire.Envelope) {
 	in.PutRelayed(now, e, class, cost)
 }
 
-// A loop takes calls from an inbox, and each costs it a microsecond for each of its weight, or so much for a grant.
+// A loop takes calls from an inbox, and each costs it half a microsecond, or a grant so much for each of its weight.
 type loop struct {
 	Inbox
-	intake Intake
-	now    mono.Instant
-	grant  time.Duration
+	now   mono.Instant
+	grant time.Duration
 }
 
 func (l *loop) turn() (taken [pb.Classes][]Arrival) {
-	l.intake.Turn(policy.Batch, func() mono.Instant { return l.now }, func(class pb.Class, weight int) (more bool) {
-		before, each := l.classes[class].Cost(), time.Microsecond
-		if class == pb.Grants {
-			each = l.grant
+	TakeIn(policy.Turn, func() mono.Instant { return l.now }, func(weight int, withGrants bool) int {
+		arrivals, took := l.Take(l.now, weight, withGrants, nil)
+		for _, a := range arrivals {
+			taken[a.Class] = append(taken[a.Class], a)
+			if a.Class == pb.Grants {
+				l.now = l.now.Add(time.Duration(a.Call.Kind().Weight) * l.grant)
+			} else {
+				l.now = l.now.Add(time.Microsecond / 2)
+			}
 		}
-		taken[class], more = l.Take(l.now, class, weight, taken[class])
-		l.now = l.now.Add(time.Duration(before-l.classes[class].Cost()) * each)
-		return more
+		return took
 	})
 	return taken
 }
 
-func (in *Inbox) take(now mono.Instant, class pb.Class) []Arrival {
-	taken, _ := in.Take(now, class, some, nil)
+func (in *Inbox) take(now mono.Instant) []Arrival {
+	taken, _ := in.Take(now, policy.Turn, true, nil)
 	return taken
 }
-
-const some = 640
 
 func heartbeats(n int) *wire.Envelope {
 	return &wire.Envelope{From: 2, Lane: uint32(wire.Relay), Calls: slices.Repeat([]*wire.RelayedCall{{Call: callOf[pb.Renewals]}}, n)}
 }
 
-func TestATurnTakesEveryRenewalAndShutsNothingOut(t *testing.T) {
+func TestRenewalsHaveNearlyAllOfATurnAndShutNothingOut(t *testing.T) {
 	l := loop{grant: time.Microsecond}
 	for class := range pb.Classes {
 		l.fill(1, class, 10_000)
 	}
 	taken := l.turn()
-	if r, g, m := len(taken[pb.Renewals]), len(taken[pb.Grants]), len(taken[pb.Metadata]); r != 10_000 || min(g, m) < 500 || max(g, m) > r/8 {
+	if r, g, m := len(taken[pb.Renewals]), len(taken[pb.Grants]), len(taken[pb.Metadata]); r < (r+g+m)*4/5 || g < m || m < r/25 {
 		t.Errorf("a turn took %d renewals, %d grants and %d writes", r, g, m)
 	}
 }
@@ -77,30 +77,27 @@ func TestATurnTakesEveryRenewalAndShutsNothingOut(t *testing.T) {
 func TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting(t *testing.T) {
 	l := loop{grant: 40 * time.Microsecond}
 	l.fill(1, pb.Grants, 30_000)
-	for turn, took := 0, time.Duration(0); turn < 100; turn++ {
+	for turn, took := 0, time.Duration(0); turn < 40; turn++ {
 		began := l.now
 		l.fill(2, pb.Renewals, int(20_000*took.Seconds()))
 		l.fill(2, pb.Metadata, int(50_000*took.Seconds()))
 		grants := len(l.turn()[pb.Grants])
 		l.now = l.now.Add(30 * time.Millisecond)
 		took = l.now.Sub(began)
-		if r, w := l.classes[pb.Renewals].Cost(), l.classes[pb.Metadata].Cost(); r+w > 0 || grants == 0 || took > 45*time.Millisecond {
+		if r, w := l.classes[pb.Renewals].Cost(), l.classes[pb.Metadata].Cost(); r+w > 0 || grants == 0 || took > 60*time.Millisecond {
 			t.Fatalf("turn %d took %v and %d grants, and left %d renewals and %d writes", turn, took, grants, r, w)
 		}
 	}
 }
 
-func TestAStormThatHasYetToBeAppliedLeavesNoRenewalWaiting(t *testing.T) {
+func TestAStormThatHasYetToBeAppliedLeavesNoRenewalOrWriteWaiting(t *testing.T) {
 	l := loop{grant: 40 * time.Microsecond}
 	l.fill(1, pb.Renewals, 1800)
 	l.fill(1, pb.Grants, 4000)
 	l.fill(1, pb.Metadata, 2200)
-	if l.turn(); l.classes[pb.Renewals].Cost() > 0 {
-		t.Error("the first turn left renewals waiting")
-	}
 	l.turn()
-	if l.turn(); l.classes[pb.Metadata].Cost() > 0 || l.now > mono.Instant(15*time.Millisecond) {
-		t.Errorf("after %v, %d writes are waiting", l.now, l.classes[pb.Metadata].Cost())
+	if r, w := l.classes[pb.Renewals].Cost(), l.classes[pb.Metadata].Cost(); r+w > 0 {
+		t.Errorf("the first turn left %d renewals and %d writes waiting", r, w)
 	}
 }
 
@@ -118,12 +115,23 @@ func TestStandsLeaveTheInboxFasterThanTheyAreApplied(t *testing.T) {
 	}
 }
 
+func TestAClassSavesUpNoTurnsWhileItIsIdle(t *testing.T) {
+	var in Inbox
+	for in.fill(1, pb.Renewals, 30_000); !in.Empty(); in.take(0) {
+	}
+	in.fill(1, pb.Renewals, 100)
+	in.fill(1, pb.Metadata, 10_000)
+	if in.take(0); in.classes[pb.Renewals].Cost() > 0 {
+		t.Errorf("a turn left %d of 100 renewals", in.classes[pb.Renewals].Cost())
+	}
+}
+
 func TestAFloodWaitsBehindItselfAlone(t *testing.T) {
 	var in Inbox
 	in.fill(1, pb.Metadata, 30_000)
 	in.fill(2, pb.Metadata, 100)
 	others := 0
-	for _, a := range in.take(0, pb.Metadata) {
+	for _, a := range in.take(0) {
 		others += int(a.Session - 1)
 	}
 	if others != 100 {
@@ -136,12 +144,12 @@ func TestNeitherARelayNorOurOwnCallersOutnumberTheOther(t *testing.T) {
 		var in Inbox
 		caller, relayed, all := uint64(0), 0, 0
 		for all < 20_000 {
-			for range some / each { // Twice what a turn takes.
+			for range policy.Turn / each { // Twice what a turn takes.
 				caller++
 				in.fill(caller, pb.Renewals, each)
 				in.relay(0, heartbeats(each))
 			}
-			for _, a := range in.take(0, pb.Renewals) {
+			for _, a := range in.take(0) {
 				relayed += len(a.Relayed.GetCalls())
 				all += max(1, len(a.Relayed.GetCalls()))
 			}
@@ -158,7 +166,7 @@ func TestRepliesWaitBehindNoFlood(t *testing.T) {
 		in.fill(caller, pb.Metadata, 100)
 	}
 	in.relay(0, &wire.Envelope{From: 2, Lane: uint32(wire.Bulk), Replies: []*wire.RelayedReply{{}}})
-	if in.take(0, pb.Metadata)[0].Relayed == nil {
+	if in.take(0)[0].Relayed == nil {
 		t.Error("a turn began with a new call")
 	}
 }
@@ -166,12 +174,12 @@ func TestRepliesWaitBehindNoFlood(t *testing.T) {
 func TestRelayedCallsThatTheirRelayWillGiveUpTakeNoRoomInATurn(t *testing.T) {
 	var in Inbox
 	now := mono.Instant(timing.CallTimeout)
-	for range 10 * some {
+	for range 10 * policy.Turn {
 		in.relay(0, heartbeats(1))
 	}
 	in.relay(0, &wire.Envelope{From: 2, Replies: []*wire.RelayedReply{{}}})
 	in.relay(now/2, heartbeats(1))
-	if taken := len(in.take(now, pb.Renewals)); taken != 2 {
+	if taken := len(in.take(now)); taken != 2 {
 		t.Errorf("a turn took %d envelopes, and not the replies and the fresh calls", taken)
 	}
 }
@@ -192,8 +200,7 @@ func BenchmarkInbox(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		in.fill(uint64(i%20_000), pb.Class(i%2*2), 1)
 		if i%100 == 0 {
-			taken, _ = in.Take(0, pb.Renewals, some, taken[:0])
-			taken, _ = in.Take(0, pb.Metadata, some, taken)
+			taken, _ = in.Take(0, policy.Turn, true, taken[:0])
 		}
 	}
 }

@@ -89,7 +89,7 @@ func scaledBounds(scale int) *backpressure.Bounds {
 	for class := range b.Open {
 		b.Open[class] /= scale
 	}
-	b.Batch = max(1, b.Batch/scale)
+	b.Turn = max(1, b.Turn/scale)
 	b.BacklogBytes /= scale
 	b.LogPace /= scale
 	return &b

@@ -14,8 +14,7 @@ import (
 // A loop is the thread that runs the replica of a host with Hardware. It takes its work in the order in which
 // package server's does, and must be changed when that is.
 type loop struct {
-	h      *host
-	intake hosting.Intake
+	h *host
 
 	events  []func() // Raft's messages, the disks' news, and ticks.
 	rung    bool     // The inbox has calls.
@@ -95,13 +94,13 @@ func (l *loop) takeIn() (cost time.Duration, take func()) {
 	h := l.h
 	var taken []hosting.Arrival
 	now := func() mono.Instant { return h.Clock().Add(h.cpu.takes(h.w.Hardware.scaled(cost))) }
-	l.rung = l.intake.Turn(h.policy.Batch, now, func(class pb.Class, weight int) (more bool) {
+	l.rung = hosting.TakeIn(h.policy.Turn, now, func(weight int, withGrants bool) (took int) {
 		before := len(taken)
-		taken, more = h.inbox.Take(h.Clock(), class, weight, taken)
+		taken, took = h.inbox.Take(h.Clock(), weight, withGrants, taken)
 		for _, a := range taken[before:] {
 			cost += costOfArrival(a)
 		}
-		return more
+		return took
 	})
 	return cost, func() { h.hand(taken) }
 }

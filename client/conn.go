@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
 )
@@ -26,8 +27,6 @@ import (
 const (
 	// How long the search for the leader waits for it to speak up before any member will do.
 	leaderGrace = 300 * time.Millisecond
-	// Without a hint, the backoff between attempts doubles between these, less up to half.
-	minBackoff, maxBackoff = 25 * time.Millisecond, time.Second
 	// The largest that gRPC would choose. To choose, it would send a ping after each message of a watch, which the server must answer.
 	streamWindow = 16 << 20
 )
@@ -121,7 +120,7 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 		conn, err := c.cluster.channel(address, opened.dialer(&c.cluster),
 			grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(streamWindow),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: minBackoff, Multiplier: 2, Jitter: 0.3, MaxDelay: maxBackoff},
+				Backoff:           backoff.Config{BaseDelay: backpressure.MinRetry, Multiplier: 2, Jitter: 0.3, MaxDelay: backpressure.MaxRetry},
 				MinConnectTimeout: 2 * timing.ClientAttempt,
 			}))
 		if err != nil {
@@ -303,9 +302,9 @@ func retryDelay(failures int, refusal *pb.Refusal) time.Duration {
 	case refusal.GetLeader() != "" && failures < 2:
 		return 0
 	case refusal.GetRetryAfter() != nil:
-		return max(refusal.RetryAfter.AsDuration(), minBackoff)
+		return max(refusal.RetryAfter.AsDuration(), backpressure.MinRetry)
 	}
-	longest := min(minBackoff<<min(failures, 8), maxBackoff)
+	longest := backpressure.Backoff(backpressure.MinRetry, backpressure.MaxRetry, failures)
 	return longest - rand.N(longest/2)
 }
 

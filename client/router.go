@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tenure/internal/core/backpressure"
 	"tenure/internal/routes"
 )
 
@@ -47,7 +48,7 @@ func (r *Router) run(ctx context.Context, c *Conn, prefix string) {
 	err := c.Follow(ctx, prefix, r.apply)
 	for errors.Is(err, ErrSupplanted) && ctx.Err() == nil { // It goes on looking, since the cluster may only have moved.
 		r.forget(err)
-		pause(ctx, maxBackoff)
+		pause(ctx, backpressure.MaxRetry)
 		err = c.Follow(ctx, prefix, r.apply)
 	}
 	r.mu.Lock()

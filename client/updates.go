@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/timing"
 	"tenure/internal/routes"
@@ -206,7 +207,7 @@ func (f *following) hear(h hearing) error {
 	if h.tap != f.source {
 		f.source = h.tap
 		h.since = time.Now()
-	} else if time.Since(h.since) > maxBackoff {
+	} else if time.Since(h.since) > backpressure.MaxRetry {
 		f.beginRound(0)
 	}
 	f.hedge.Reset(f.conn.cluster.silenceBorne())

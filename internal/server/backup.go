@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/server/budget"
@@ -21,8 +22,6 @@ const (
 	backupHeldBytes  = 2*backupChunkBytes + store.BulkBytes // A chunk, the records that are being gathered for the next, and those read ahead.
 	// A backup comes from one view of the store, which a caller that has stopped reading may hold for this long.
 	maxBackupStall = time.Minute
-	// What it costs to read, hash and encode one byte.
-	backupByteCost = 3 * time.Nanosecond
 )
 
 // currentView returns a view that has all that was acknowledged before the call. The leader has confirmed its index with a majority.
@@ -92,7 +91,7 @@ func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingS
 		} else if err != nil {
 			return pb.Refuse(pb.Reason_OVERLOADED, "the backup was cut short: %v", err).After(retryHint())
 		}
-		if err := s.budget.Wait(stream.Context(), conn, budget.Bulk, budget.Cost{Time: time.Duration(n) * backupByteCost, Bytes: n}); err != nil {
+		if err := s.budget.Wait(stream.Context(), conn, budget.Bulk, budget.Cost{Time: time.Duration(n) * backpressure.CodingCost, Bytes: n}); err != nil {
 			return err
 		}
 		conn.Prepay(n)

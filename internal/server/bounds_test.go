@@ -27,7 +27,6 @@ import (
 	"tenure/internal/storage/disk/disktest"
 	"tenure/internal/storage/store"
 	"tenure/verify/bubble"
-	"tenure/verify/known"
 )
 
 func TestUnknownFieldsAreDroppedAtTheDoor(t *testing.T) {
@@ -261,7 +260,6 @@ func TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead(t *testing.T) {
 }
 
 func TestAFloodInPlainTextLeavesRoomAtItsRelay(t *testing.T) {
-	bug := known.Bug(t, "large-reads")
 	s, err := store.Create(disk.Real(slog.New(slog.DiscardHandler)), t.TempDir()+"/state")
 	disktest.Must(t, err)
 	defer s.Close()
@@ -285,6 +283,6 @@ func TestAFloodInPlainTextLeavesRoomAtItsRelay(t *testing.T) {
 		read("flood")
 	}
 	if refusal := read("other").GetRefusal(); refusal != nil {
-		bug.Errorf("a read of another shard ends with %v", refusal)
+		t.Errorf("a read of another shard ends with %v", refusal)
 	}
 }

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/server/budget"
 )
-
-// listByteCost is what it costs to encode one byte of a page.
-const listByteCost = 4 * time.Nanosecond
 
 // listed is unary for a page of a list.
 func listed[T any](ctx context.Context, s *server, call *pb.Call, response func(*pb.Answer) *T) (*T, error) {
@@ -33,7 +31,7 @@ func (s *server) payForPage(ctx context.Context, began time.Time, size int) erro
 	ctx, cancel := context.WithDeadline(ctx, began.Add(s.status.Load().CallTimeout))
 	defer cancel()
 	conn := connOf(ctx)
-	if s.budget.Wait(ctx, conn, budget.Bulk, budget.Cost{Time: time.Duration(size) * listByteCost, Bytes: size}) != nil {
+	if s.budget.Wait(ctx, conn, budget.Bulk, budget.Cost{Time: time.Duration(size) * backpressure.CodingCost, Bytes: size}) != nil {
 		return s.refused(pb.Refuse(pb.Reason_OVERLOADED, "this server is sending as many lists as it can").After(retryHint()))
 	}
 	conn.Prepay(size)

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"strings"
 	"sync"
 
 	pb "tenure/api/tenure/v1"
@@ -8,11 +10,11 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// noRoomAtRelay gives a relay the room of one session for anybody's large answers, and that of another for certificates that have had few.
+// noRoomAtRelay gives a relay the room of one session for anybody's large answers, and that of another for callers that have had few.
 func (h *host) noRoomAtRelay(q replica.Query) *pb.Refusal {
 	ahead := h.unreported.of(q.Via) + h.links.UnsentTo(q.Via, wire.Bulk)
 	refusal := policy.AtOutbox(q.Call.Kind(), nil, ahead).GetRefusal()
-	if refusal != nil && q.Call.Certificate != nil && !h.unreported.servedLately(q) {
+	if refusal != nil && !h.unreported.servedLately(q) {
 		return policy.AtOutbox(q.Call.Kind(), nil, ahead/relayRooms).GetRefusal()
 	}
 	return refusal
@@ -20,7 +22,7 @@ func (h *host) noRoomAtRelay(q replica.Query) *pb.Refusal {
 
 const (
 	relayRooms = 2
-	// A certificate is taken to have its part of a relay's room if it has had over an eighth of so many latest large answers.
+	// A caller is taken to have its part of a relay's room if it has had over an eighth of so many latest large answers.
 	latestServed = 64
 )
 
@@ -31,7 +33,11 @@ type tally struct {
 	served []string // The callers of the latest large ones.
 }
 
+// callerOf takes the shard for the caller in plain text, where a relay does not say who asks.
 func callerOf(q replica.Query) string {
+	if q.Call.Certificate == nil {
+		return strings.Clone(cmp.Or(q.Call.GetGetMeta().GetShard(), q.Call.GetListMeta().GetShard()))
+	}
 	return q.Call.Certificate.GetRole() + " " + q.Call.Certificate.GetName()
 }
 

@@ -10,3 +10,6 @@ func Backoff(first, most time.Duration, failures int) time.Duration {
 	}
 	return min(wait, most)
 }
+
+// MinRetry and MaxRetry bound a client's wait between attempts at a server that has given no hint.
+const MinRetry, MaxRetry = 25 * time.Millisecond, time.Second

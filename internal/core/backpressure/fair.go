@@ -1,6 +1,10 @@
 package backpressure
 
-import "tenure/internal/core/queue"
+import (
+	"cmp"
+
+	"tenure/internal/core/queue"
+)
 
 // quantum is what a caller may cost in a round. A session's usual message is within it, and so stays together.
 const quantum = 16
@@ -8,6 +12,9 @@ const quantum = 16
 // A Fair queue serves its callers by deficit round robin, and each caller's items in order. So one that sends more than
 // can be served waits behind its own items, and nobody else does. Costs are by pb.Kind.Weight. The zero Fair is empty.
 type Fair[Caller comparable, T any] struct {
+	// Quantum is for costs in another unit. Zero means the usual one.
+	Quantum int
+
 	flows map[Caller]*flow[Caller, T]
 	round []*flow[Caller, T] // Those that have items. It is the turn of the first.
 	spare []*flow[Caller, T]
@@ -53,7 +60,7 @@ func (q *Fair[Caller, T]) begin(from Caller, crowd bool) *flow[Caller, T] {
 	}
 	f := q.spare[len(q.spare)-1]
 	q.spare = q.spare[:len(q.spare)-1]
-	f.caller, f.crowd, f.deficit, f.singly = from, crowd, quantum, q.singly
+	f.caller, f.crowd, f.deficit, f.singly = from, crowd, cmp.Or(q.Quantum, quantum), q.singly
 	q.flows[from] = f
 	q.round = append(q.round, f)
 	return f
@@ -76,7 +83,7 @@ func (q *Fair[Caller, T]) Next(wanted func(T) bool) (item T, cost int, ok bool) 
 		case len(f.items) == 0: // Trim has emptied it.
 			q.endFirst()
 		case f.deficit <= 0:
-			f.deficit += quantum
+			f.deficit += cmp.Or(q.Quantum, quantum)
 			q.round = append(q.round, f)
 			queue.Shift(&q.round)
 		default:
@@ -119,6 +126,16 @@ func (q *Fair[Caller, T]) endFirst() {
 		q.spare = append(q.spare, f)
 	}
 }
+
+// Charge adds to what a caller has cost, for an item whose cost was not known beforehand. One that has no more waiting owes nothing.
+func (q *Fair[Caller, T]) Charge(from Caller, cost int) {
+	if f := q.flows[from]; f != nil {
+		f.deficit -= cost
+	}
+}
+
+// Callers is how many are waiting.
+func (q *Fair[Caller, T]) Callers() int { return len(q.round) }
 
 // Trim drops a caller's oldest items for as long as they are not wanted.
 func (q *Fair[Caller, T]) Trim(from Caller, wanted func(T) bool) {

@@ -30,8 +30,9 @@ const (
 	PageCost     = time.Millisecond      // The metrics, or a file of the status page.
 	RequestCost  = 30 * time.Microsecond // A unary call, or the opening of a stream.
 	TransferCost = 5 * time.Microsecond  // A read or a write of a socket.
-	ByteCost     = time.Nanosecond
-	FieldCost    = 100 * time.Nanosecond // Decoding one.
+	ByteCost     = time.Nanosecond       // Copying, encrypting and sending one.
+	CodingCost   = 4 * time.Nanosecond   // Encoding or decoding a byte of a page, a backup or an answer of etcd's.
+	FieldCost    = 100 * time.Nanosecond // Decoding one, or looking at one item of many.
 	WeightCost   = time.Microsecond      // Answering a call, for each of its pb.Kind.Weight, even with a refusal.
 )
 

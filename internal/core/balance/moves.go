@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
@@ -35,11 +36,10 @@ const (
 	overdueAfter = 5 * time.Second
 
 	// A move that has failed is retried after this long, and twice as long after each further failure, up to 43 minutes.
-	firstRest    = 10 * time.Second
-	maxDoublings = 8
+	firstRest, longestRest = 10 * time.Second, 2560 * time.Second
 	// A node that was behind for so many moves in a row is left out of plans, so that the others get its share. That lasts until a
 	// retry succeeds, or none has been made for longer than any rest.
-	shunAfter, shunFor = 8, 2 * firstRest << maxDoublings
+	shunAfter, shunFor = 8, 2 * longestRest
 )
 
 // A plan is the moves that have yet to begin, and the load at which they leave each node.
@@ -94,7 +94,7 @@ type mover struct {
 	underWay []*move
 	byShard  map[lease.ShardID]*move
 	traffic  map[lease.NodeID]traffic
-	nextAt   mono.Instant
+	pacer    backpressure.Pacer
 	rests    map[lease.ShardID]rest
 	laggards map[lease.NodeID]laggard
 	forgiven mono.Instant // Earlier failures to lead count against no target.
@@ -172,9 +172,8 @@ func (mv *mover) begin(now mono.Instant, rate int) {
 	if p.stuck >= len(p.moves) || now.Sub(p.adopted) > planLife {
 		p.moves = nil
 	}
-	mv.nextAt = max(mv.nextAt, now.Add(-burst))
 	idle := !mv.awaitsAny(now)
-	for tries := min(triesPerTick, len(p.moves)); tries > 0 && now >= mv.nextAt && len(mv.underWay) < rate; tries-- {
+	for tries := min(triesPerTick, len(p.moves)); tries > 0 && mv.pacer.Debt(now) == 0 && len(mv.underWay) < rate; tries-- {
 		next := queue.Shift(&p.moves)
 		s, cameBack := mv.office.Shard(next.shard), cameBackAt(mv.office.Node(next.to))
 		switch {
@@ -191,7 +190,7 @@ func (mv *mover) begin(now mono.Instant, rate int) {
 			p.putOff(next, false)
 		default:
 			p.stuck, idle = 0, false
-			mv.nextAt = mv.nextAt.Add(time.Second / time.Duration(rate))
+			mv.pacer.Spend(now.Add(-burst), time.Second/time.Duration(rate))
 			mv.start(now, next)
 		}
 	}
@@ -374,7 +373,7 @@ func (mv *mover) awaitGrant(now mono.Instant, m *move, s *lease.Shard) (ended bo
 
 func (mv *mover) rest(now mono.Instant, id lease.ShardID, token lease.Token, why string) {
 	failures := mv.rests[id].failures
-	mv.rests[id] = rest{token, now.Add(firstRest << min(failures, maxDoublings)), failures + 1, why}
+	mv.rests[id] = rest{token, now.Add(backpressure.Backoff(firstRest, longestRest, failures)), failures + 1, why}
 }
 
 func (mv *mover) endThose(ended func(*move) bool) {

@@ -8,9 +8,11 @@ package budget
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
+
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/mono"
 )
 
 // A Class says how urgent some work is.
@@ -28,8 +30,6 @@ const (
 	coresPart = 3
 	// burst is how much unused time is kept. Go has no priorities, so the loop may wait behind this much work that starts at once.
 	burst = 3 * time.Millisecond
-	// A core copies, encrypts and sends about this many bytes in a microsecond.
-	bytesPerMicrosecond = 1000
 
 	// See Portion.
 	maxPortion = 512 << 10
@@ -60,10 +60,11 @@ type Limits struct {
 // A Budget is safe for concurrent use.
 type Budget struct {
 	limits  Limits
+	began   time.Time
 	workers [classes]workers
 
 	mu          sync.Mutex
-	cores, link time.Time // When each will have paid for all the turns so far.
+	cores, link backpressure.Pacer
 	lines       [classes]line
 	served      [classes]time.Duration // What each class has had of late, over its part. The least goes next.
 	sleeping    bool                   // A timer will call dispatch.
@@ -71,7 +72,7 @@ type Budget struct {
 }
 
 func New(limits Limits) *Budget {
-	b := &Budget{limits: limits}
+	b := &Budget{limits: limits, began: time.Now().Add(-burst)}
 	for class := range classes {
 		b.workers[class] = workers{idle: max(1, limits.Cores/4), line: newLine()}
 		b.lines[class] = newLine()
@@ -98,41 +99,24 @@ func (b *Budget) Wait(ctx context.Context, who any, class Class, cost Cost) erro
 
 // dispatch gives the turns that are due. It needs the lock.
 func (b *Budget) dispatch() {
-	now := time.Now()
-	b.cores = later(b.cores, now.Add(-burst))
-	b.link = later(b.link, now.Add(-burst))
-	for class := b.nextClass(); class < classes; class = b.nextClass() {
-		if wait := b.paidAt().Sub(now); wait > 0 {
+	now := mono.Instant(time.Since(b.began))
+	for {
+		class, any := backpressure.Neediest(b.served[:], func(class int) bool { return b.lines[class].connections > 0 })
+		if !any {
+			return
+		}
+		if wait := b.debt(now); wait > 0 {
 			b.sleeping = true
 			time.AfterFunc(wait, b.wake)
 			return
 		}
-		b.give(class)
-	}
-}
-
-// nextClass returns classes if none is waiting. It also keeps a class from saving up turns meanwhile.
-func (b *Budget) nextClass() Class {
-	next, least := classes, time.Duration(math.MaxInt64)
-	for class := range classes {
-		if !b.lines[class].empty() && b.served[class] < least {
-			next, least = class, b.served[class]
+		if t := b.lines[class].next(); t != nil {
+			b.give(now.Add(-burst), Class(class), t)
 		}
 	}
-	for class := range classes {
-		b.served[class] = max(0, b.served[class]-least)
-	}
-	return next
 }
 
-func (b *Budget) paidAt() time.Time { return later(b.cores, b.link) }
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
+func (b *Budget) debt(at mono.Instant) time.Duration { return max(b.cores.Debt(at), b.link.Debt(at)) }
 
 func (b *Budget) wake() {
 	b.mu.Lock()
@@ -141,18 +125,15 @@ func (b *Budget) wake() {
 	b.dispatch()
 }
 
-func (b *Budget) give(class Class) {
-	t := b.lines[class].next()
-	if t.ctx.Err() != nil {
-		return
-	}
+// give pays for a turn with the time that has gone unused since an instant.
+func (b *Budget) give(since mono.Instant, class Class, t *turn) {
 	close(t.come)
 	onCores, onLink := b.prices(class, t.cost)
-	before, price := b.paidAt(), max(onCores, onLink)
-	b.cores = b.cores.Add(onCores)
-	b.link = b.link.Add(onLink)
-	b.used[class] += b.paidAt().Sub(before)
-	t.of.spent += price
+	before, price := b.debt(since), max(onCores, onLink)
+	b.cores.Spend(since, onCores)
+	b.link.Spend(since, onLink)
+	b.used[class] += b.debt(since) - before
+	b.lines[class].charge(t, price)
 	b.served[class] += price / parts[class]
 }
 
@@ -162,7 +143,7 @@ func (b *Budget) prices(class Class, cost Cost) (onCores, onLink time.Duration) 
 	if b.limits.Behind() {
 		penalty = penalties[class]
 	}
-	work := cost.Time + time.Duration(cost.Bytes)*time.Microsecond/bytesPerMicrosecond
+	work := cost.Time + time.Duration(cost.Bytes)*backpressure.ByteCost
 	onLink = time.Duration(int64(cost.Bytes) * int64(time.Second) / b.limits.BytesPerSecond)
 	return penalty * work * coresPart / time.Duration(b.limits.Cores), penalty * onLink
 }
@@ -173,7 +154,7 @@ func (b *Budget) Portion() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	onCores, onLink := b.prices(News, Cost{Bytes: maxPortion})
-	whole := max(onCores, onLink) * time.Duration(len(b.lines[News].waiting)+1)
+	whole := max(onCores, onLink) * time.Duration(b.lines[News].connections+1)
 	return int(maxPortion * min(whole, round) / whole)
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tenure/internal/core/queue"
+	"tenure/internal/core/backpressure"
 )
 
 // callersRound is what all of a caller's connections may have of one round, which is about one large turn. With less, thousands of routers
@@ -12,30 +12,24 @@ import (
 const callersRound = 5 * time.Millisecond
 
 type turn struct {
-	ctx  context.Context
-	cost Cost
-	come chan struct{}
-	of   *caller
+	ctx    context.Context
+	cost   Cost
+	come   chan struct{}
+	caller any
 }
 
-// A line is a round robin of the callers that wait, and within each caller of its connections.
+func (t *turn) wanted() bool { return t.ctx.Err() == nil }
+
+// A line is a fair queue of the callers that wait, each of which has a fair queue of its connections.
 type line struct {
-	order   []*caller
-	callers map[any]*caller
-	waiting map[any][]*turn // By connection.
+	callers     backpressure.Fair[any, any] // A caller is in it once for each of its turns.
+	turns       map[any]*backpressure.Fair[any, *turn]
+	connections int // That are waiting.
 }
 
-type caller struct {
-	key         any
-	connections []any
-	// What it has had of this round.
-	turns int
-	spent time.Duration
+func newLine() line {
+	return line{callers: backpressure.Fair[any, any]{Quantum: int(callersRound)}, turns: map[any]*backpressure.Fair[any, *turn]{}}
 }
-
-func newLine() line { return line{callers: map[any]*caller{}, waiting: map[any][]*turn{}} }
-
-func (l *line) empty() bool { return len(l.order) == 0 }
 
 // callerOf takes a connection that names no caller for one by itself.
 func callerOf(connection any) any {
@@ -46,48 +40,31 @@ func callerOf(connection any) any {
 }
 
 func (l *line) join(connection any, t *turn) {
-	if len(l.waiting[connection]) == 0 {
-		key := callerOf(connection)
-		c := l.callers[key]
-		if c == nil {
-			c = &caller{key: key}
-			l.callers[key] = c
-			l.order = append(l.order, c)
-		}
-		c.connections = append(c.connections, connection)
+	t.caller = callerOf(connection)
+	turns := l.turns[t.caller]
+	if turns == nil {
+		turns = &backpressure.Fair[any, *turn]{Quantum: 1}
+		l.turns[t.caller] = turns
 	}
-	l.waiting[connection] = append(l.waiting[connection], t)
+	l.connections -= turns.Callers()
+	turns.Add(connection, false, t, 1)
+	l.connections += turns.Callers()
+	l.callers.Add(t.caller, false, t.caller, 0)
 }
 
-// next returns a turn whose price must be added to what its caller has spent.
+// next returns a turn whose price must be charged, or nil if all that were next have been given up. A caller has at most one
+// turn of a round for each connection.
 func (l *line) next() *turn {
-	if c := l.order[0]; c.turns >= len(c.connections) || c.spent >= callersRound {
-		c.turns, c.spent = 0, 0
-		queue.Shift(&l.order)
-		l.order = append(l.order, c)
-	}
-	c := l.order[0]
-	t := l.nextOf(c)
-	t.of = c
-	c.turns++
-	if len(c.connections) == 0 {
-		delete(l.callers, queue.Shift(&l.order).key)
+	caller, _, _ := l.callers.Next(func(caller any) bool { return l.turns[caller] != nil })
+	turns := l.turns[caller]
+	l.callers.Charge(caller, 1+int(callersRound)/turns.Callers())
+	l.connections -= turns.Callers()
+	t, _, _ := turns.Next((*turn).wanted)
+	l.connections += turns.Callers()
+	if turns.Cost() == 0 {
+		delete(l.turns, caller)
 	}
 	return t
 }
 
-func (l *line) nextOf(c *caller) *turn {
-	who := queue.Shift(&c.connections)
-	turns := l.waiting[who]
-	t := queue.Shift(&turns)
-	for t.ctx.Err() != nil && len(turns) > 0 { // One that has given up and asked again keeps its place.
-		t = queue.Shift(&turns)
-	}
-	if len(turns) == 0 {
-		delete(l.waiting, who)
-	} else {
-		l.waiting[who] = turns
-		c.connections = append(c.connections, who)
-	}
-	return t
-}
+func (l *line) charge(t *turn, price time.Duration) { l.callers.Charge(t.caller, int(price)) }

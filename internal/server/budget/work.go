@@ -46,7 +46,7 @@ func (w *workers) leave(t *turn, took time.Duration) {
 	defer w.mu.Unlock()
 	select {
 	case <-t.come:
-		t.of.spent += took
+		w.line.charge(t, took)
 		w.idle++
 		w.dispatch()
 	default:
@@ -55,8 +55,8 @@ func (w *workers) leave(t *turn, took time.Duration) {
 
 // dispatch needs the lock.
 func (w *workers) dispatch() {
-	for w.idle > 0 && !w.line.empty() {
-		if t := w.line.next(); t.ctx.Err() == nil {
+	for w.idle > 0 && w.line.connections > 0 {
+		if t := w.line.next(); t != nil {
 			w.idle--
 			close(t.come)
 		}

@@ -62,6 +62,9 @@ type Ledger struct {
 	warnings          rate.Sometimes
 	refusalLines      *rate.Limiter
 
+	placing sync.Mutex
+	places  map[key]place // See awaitRoom.
+
 	mu       sync.Mutex
 	accounts map[key]*account // Of those that have a name.
 	conns    map[*Conn]struct{}
@@ -72,7 +75,7 @@ type Ledger struct {
 func NewLedger(limits Limits) *Ledger {
 	return &Ledger{
 		limits: limits, encoders: make(turns, limits.Cores), warnings: rate.Sometimes{Interval: 10 * time.Second},
-		accounts: map[key]*account{}, conns: map[*Conn]struct{}{}, seen: map[key]bool{}, refusalLines: rate.NewLimiter(1, refusalLineBurst),
+		places: map[key]place{}, accounts: map[key]*account{}, conns: map[*Conn]struct{}{}, seen: map[key]bool{}, refusalLines: rate.NewLimiter(1, refusalLineBurst),
 	}
 }
 

@@ -3,12 +3,16 @@ package callers
 import (
 	"context"
 	"io"
+	"maps"
+	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/timing"
 )
 
 // gRPC keeps what arrives on a stream until it has a whole message, and tells nobody. A thousand streams that each lack
@@ -43,6 +47,44 @@ func (c *Conn) changeMessages(streams, bytes int) {
 	c.Hold(streams*streamBytes + m.pending - before)
 }
 
+// Connections are read in turn, so hundreds of large requests would all be nearly whole before any was. Once half of the room is in use,
+// each caller therefore sends them one at a time. A place is one connection's right to go on with its own.
+type place struct {
+	conn  *Conn
+	since time.Time
+}
+
+// awaitRoom returns when the connection may be read. A place lasts only until a caller would have given up, so a slow sender cannot keep it.
+func (c *Conn) awaitRoom() error {
+	for l := c.ledger; 2*int(l.held.Load()) > l.room() && c.pendingBytes() > grpcBytes && !l.takePlace(c); {
+		select {
+		case <-time.After(timing.Tick):
+		case <-c.ctx.Done():
+			return net.ErrClosed
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) takePlace(c *Conn) bool {
+	l.placing.Lock()
+	defer l.placing.Unlock()
+	maps.DeleteFunc(l.places, func(_ key, p place) bool {
+		return time.Since(p.since) > timing.Promise || p.conn.ctx.Err() != nil || p.conn.pendingBytes() <= grpcBytes
+	})
+	owner := c.account.Load().key
+	if _, taken := l.places[owner]; !taken {
+		l.places[owner] = place{c, time.Now()}
+	}
+	return l.places[owner].conn == c
+}
+
+func (c *Conn) pendingBytes() int {
+	c.messages.mu.Lock()
+	defer c.messages.mu.Unlock()
+	return c.messages.pending
+}
+
 // OpenStream counts a gRPC stream, and the headers that it keeps, until its context ends.
 func (c *Conn) OpenStream(ctx context.Context, headerBytes int) {
 	c.changeMessages(1, 0)
@@ -72,6 +114,9 @@ type frameCounter struct {
 }
 
 func (f *frameCounter) Read(b []byte) (int, error) {
+	if err := f.conn.awaitRoom(); err != nil {
+		return 0, err
+	}
 	n, err := f.Reader.Read(b)
 	data := 0
 	for b = b[:n]; len(b) > 0; {

@@ -14,7 +14,6 @@ import (
 )
 
 func TestMoreLargeRequestsThanThereIsRoomForCloseNoConnection(t *testing.T) {
-	bug := known.Bug(t, "etcd-flood-closes-connections")
 	bubble.Test(t, func(t *testing.T) {
 		request := bytes.NewBufferString(http2.ClientPreface)
 		if err := http2.NewFramer(request, nil).WriteData(1, true, make([]byte, 1<<20)); err != nil {
@@ -29,7 +28,7 @@ func TestMoreLargeRequestsThanThereIsRoomForCloseNoConnection(t *testing.T) {
 			go io.Copy(io.Discard, c.SpeakGRPC(bytes.NewReader(request.Bytes())))
 		}
 		if time.Sleep(time.Second); closed(conns...) > 0 {
-			bug.Errorf("%d were closed, and not left unread", closed(conns...))
+			t.Errorf("%d were closed, and not left unread", closed(conns...))
 		}
 	})
 }

@@ -21,6 +21,7 @@ import (
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -40,8 +41,6 @@ const (
 	patience = 5 * time.Second
 	// A call that found no leader is sent again after this long. One that was refused for load waits as it was told.
 	retrySoon = 20 * time.Millisecond
-	// recodingCost is that of decoding a byte of an answer that has small keys, and of encoding it again.
-	recodingCost = 4 * time.Nanosecond
 	// storingCost is that of a byte of a write, which every server copies to its log, its keys, its window and its store.
 	storingCost = 16 * time.Nanosecond
 )
@@ -71,6 +70,7 @@ type Door struct {
 	budget   *budget.Budget
 	givesWay atomic.Bool
 	hearing  hearing
+	carrying *rate.Limiter // See maxCarried.
 	upstream *upstream
 	scheme   string
 	own      context.Context // Of its own calls.
@@ -81,7 +81,7 @@ type Door struct {
 
 // Open starts a door, whose own calls are charged to that account and end with the context.
 func Open(ctx context.Context, host Host, own *callers.Conn, b *budget.Budget, secure bool) *Door {
-	d := &Door{budget: b, upstream: newUpstream(host), scheme: "http://"}
+	d := &Door{budget: b, carrying: rate.NewLimiter(maxCarried, maxCarried), upstream: newUpstream(host), scheme: "http://"}
 	if secure {
 		d.scheme = "https://"
 	}
@@ -99,7 +99,7 @@ func (d *Door) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceR
 	for {
 		account.Spend(backpressure.CostOf(callOf(req).Kind()) + time.Duration(len(req.Txn))*storingCost)
 		response, err := guestOf(ctx).withRoom(ctx, req.Effort, func() (*pb.KeyspaceResponse, error) { return d.attempt(ctx, s, req) })
-		account.Spend(time.Duration(len(response.GetTxn())) * recodingCost)
+		account.Spend(time.Duration(len(response.GetTxn())) * backpressure.CodingCost)
 		if err != nil {
 			return nil, err
 		}

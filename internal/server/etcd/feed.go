@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/keyspace"
 	"tenure/internal/mailbox"
 )
@@ -24,8 +25,8 @@ const (
 	askAfter, askSoon = 250 * time.Millisecond, 25 * time.Millisecond
 	// A watcher that has more revisions due than this goes through them all, which for so busy a one is little waste.
 	maxListed = 64
-	// What it costs to pass over a revision in the window, and to decode one.
-	skipCost, decodeCost = 100 * time.Nanosecond, 2 * time.Microsecond
+	// What it costs to decode a revision.
+	decodeCost = 2 * time.Microsecond
 )
 
 // A revision is the events that one write made. Nothing in it is ever changed.
@@ -82,7 +83,7 @@ func (d *Door) gapAround(ctx context.Context, start, current int64) (last int64,
 	if before == nil {
 		return 0, err
 	}
-	guestOf(ctx).account.Spend(time.Duration(len(before.Events)) * skipCost)
+	guestOf(ctx).account.Spend(time.Duration(len(before.Events)) * backpressure.FieldCost)
 	if last = start - 2 + before.Skipped; start < last {
 		return last, nil
 	}
@@ -100,12 +101,12 @@ func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error
 	from += answer.Skipped
 	p := page{next: from + int64(len(answer.Events)), latest: answer.Revision}
 	account := guestOf(ctx).account
-	account.Spend(time.Duration(len(answer.Events)) * skipCost)
+	account.Spend(time.Duration(len(answer.Events)) * backpressure.FieldCost)
 	for i, encoded := range answer.Events {
 		if !bytes.Contains(encoded, stem) {
 			continue
 		}
-		account.Spend(decodeCost + time.Duration(len(encoded))*recodingCost)
+		account.Spend(decodeCost + time.Duration(len(encoded))*backpressure.CodingCost)
 		var record etcd.WatchResponse
 		if err := proto.Unmarshal(encoded, &record); err != nil {
 			return page{}, err

@@ -56,6 +56,7 @@ type guest struct {
 
 func (d *Door) newGuest(account *callers.Conn, a access) *guest {
 	g := &guest{Addr: account.RemoteAddr(), access: a, account: account, door: d, answers: answers{room: semaphore.NewWeighted(answerRoom)}}
+	g.leases.rest = d.carrying
 	g.leases.look = func() { g.carry(0) }
 	account.Tally(&g.owed)
 	account.Spend(connectionCost)

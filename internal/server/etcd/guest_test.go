@@ -16,7 +16,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/server/callers"
 	"tenure/verify/bubble"
-	"tenure/verify/known"
 )
 
 // A keeper answers every call at once, unless its share is full, and counts the keep-alives of lease 1.
@@ -116,7 +115,6 @@ func TestOnlyALeaseWhoseConnectionIsLeftUnreadIsKeptAliveByTheDoor(t *testing.T)
 }
 
 func TestAConnectionThatIsLeftUnreadKeepsAHundredLeases(t *testing.T) {
-	bug := known.Bug(t, "busy-team-loses-its-leases")
 	bubble.Test(t, func(t *testing.T) {
 		k := &keeper{}
 		d := openOn(t, k, 1)
@@ -128,7 +126,7 @@ func TestAConnectionThatIsLeftUnreadKeepsAHundredLeases(t *testing.T) {
 		}
 		flood(t, guestOf(ctx), new(atomic.Int64))
 		if time.Sleep(2 * time.Second); k.kept.Load() == 1 {
-			bug.Errorf("its last lease was left to run out")
+			t.Errorf("its last lease was left to run out")
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tenure/internal/server/budget"
 )
 
@@ -62,16 +64,19 @@ const (
 	lookEvery = 200 * time.Millisecond
 	// A lease is forgotten when its connection has been listened to for its ttl without a word of it, or at most for this long.
 	longestMemory = time.Minute
-	// A client has one lease, or a few. With no bound, one that kept granting more would have the door flood the leader for it.
-	maxCarried = 16
+	// So many of a connection's leases are carried whatever others do. The rest share the second figure, in keep-alives a second for the
+	// whole door, or a client that kept granting more would have it flood the leader.
+	surelyCarried, maxCarried = 16, 4096
 )
 
 // carried has the leases that one connection keeps alive.
 type carried struct {
-	look func() // Is called now and then during a long wait.
+	look func()        // Is called now and then during a long wait.
+	rest *rate.Limiter // The door's, for leases that are not surely carried.
 
 	mu        sync.Mutex
 	leases    map[int64]*carriedLease
+	pruneAt   int           // The number of those at which to forget old ones.
 	unread    time.Duration // In all.
 	lookedAt  time.Duration // By that count.
 	waiters   int
@@ -83,6 +88,7 @@ type carriedLease struct {
 	ttl             time.Duration
 	heardAt, keptAt time.Time     // By its client, and by anybody.
 	unread          time.Duration // The connection's, at heardAt.
+	sure            bool
 }
 
 // heard takes a grant or a keep-alive that has succeeded.
@@ -93,8 +99,12 @@ func (c *carried) heard(id int64, ttl time.Duration) {
 		c.leases = map[int64]*carriedLease{}
 	}
 	now := time.Now()
-	if c.prune(now); len(c.leases) < maxCarried || c.leases[id] != nil {
-		c.leases[id] = &carriedLease{ttl, now, now, c.unread}
+	if len(c.leases) >= c.pruneAt {
+		c.prune(now)
+		c.pruneAt = min(2*len(c.leases), maxCarried)
+	}
+	if old := c.leases[id]; old != nil || len(c.leases) < maxCarried {
+		c.leases[id] = &carriedLease{ttl, now, now, c.unread, len(c.leases) < surelyCarried || old != nil && old.sure}
 	}
 }
 
@@ -134,7 +144,7 @@ func (c *carried) leftUnread(waiters int) (due []int64) {
 	c.lookedAt = c.unread
 	c.prune(now)
 	for id, l := range c.leases {
-		if now.Sub(l.keptAt) > l.ttl/2 && c.listened(l, now) < 3*(c.unread-l.unread) {
+		if now.Sub(l.keptAt) > l.ttl/2 && c.listened(l, now) < 3*(c.unread-l.unread) && (l.sure || c.rest.Allow()) {
 			l.keptAt = now
 			due = append(due, id)
 		}

@@ -25,8 +25,7 @@ const (
 	progressEvery = 5 * time.Second
 	// A response ends with the revision that takes it past this, or for a watcher that takes fragments, the event.
 	responseBytes = 512 << 10
-	watcherBytes  = 1024                  // What one holds, besides its keys.
-	matchCost     = 100 * time.Nanosecond // Of an event against a watcher.
+	watcherBytes  = 1024 // What one holds, besides its keys.
 
 	noWatcher = -1 // The id in a response that is about none, or all.
 	// The first write makes revision 2.
@@ -298,7 +297,7 @@ func (s *watchStream) sendPage(w *watcher, from, last int64, p page) (err error)
 			}
 		}
 	}
-	if err := s.guest.account.Pay(backpressure.TransferCost + time.Duration(seen)*matchCost + time.Duration(len(events))*decodeCost); err != nil {
+	if err := s.guest.account.Pay(backpressure.TransferCost + time.Duration(seen)*backpressure.FieldCost + time.Duration(len(events))*decodeCost); err != nil {
 		return err
 	}
 	s.feed.advance(&w.cursor, through+1)

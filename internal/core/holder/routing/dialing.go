@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
@@ -21,9 +22,7 @@ const (
 	// The whole fleet's handshakes take a server 2-3 s. Giving up sooner would only waste them.
 	OpenTimeout = 8 * time.Second
 
-	// An address that fails is left alone for a time that doubles between these, less up to half.
-	minBackoff, maxBackoff = 50 * time.Millisecond, time.Second
-	// One where a stranger answers is left for longer, because each try costs it a handshake.
+	// An address where a stranger answers is left alone for longer than one that fails, because each try costs it a handshake.
 	StrangerBackoff = 4 * time.Second
 
 	// Outside sources are asked once the first few addresses have had their turn, and then again.
@@ -201,7 +200,7 @@ func (r *Router) adopt(now mono.Instant, config *pb.Configuration) {
 }
 
 func (r *Router) backOff(now mono.Instant, p *place, why error) {
-	backoff := min(minBackoff<<min(p.failures, 8), maxBackoff)
+	backoff := backpressure.Backoff(backpressure.MinRetry, backpressure.MaxRetry, p.failures+1)
 	if errors.Is(why, ErrStranger) {
 		backoff = StrangerBackoff
 	}

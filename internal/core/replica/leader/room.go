@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
@@ -37,8 +38,8 @@ type room struct {
 	spentAt   mono.Instant // Since when there has been no room, or mono.Never.
 	full      bool         // For so long that puts are refused.
 	overdrawn bool
-	onIntents int            // How many bytes have gone on them since it was last not overdrawn.
-	intentsBy map[string]int // The same, by node.
+	onIntents int                         // How many bytes have gone on them since it was last not overdrawn.
+	intentsBy backpressure.Buffer[string] // The same, by node.
 }
 
 func newRoom(p *Post) room {
@@ -58,7 +59,7 @@ func (r *room) renew() {
 	left := r.ofMajority()
 	r.overdrawn = left < -maxOverdraft
 	if !r.overdrawn {
-		r.onIntents, r.intentsBy = 0, nil
+		r.onIntents, r.intentsBy = 0, backpressure.Buffer[string]{}
 	}
 	r.budget = left / roomShare
 	if r.budget > 0 {
@@ -90,13 +91,9 @@ func (r *room) spendOnIntent(node string, bytes int) bool {
 	if !r.overdrawn {
 		return true
 	}
-	if r.intentsBy[node] >= lastIntents-r.onIntents {
+	if !r.intentsBy.Take(strings.Clone(node), bytes, lastIntents-r.onIntents) { // The name points into a message.
 		return false
 	}
-	if r.intentsBy == nil {
-		r.intentsBy = map[string]int{}
-	}
-	r.intentsBy[strings.Clone(node)] += bytes // The name points into a message.
 	r.onIntents += bytes
 	return true
 }

@@ -85,7 +85,9 @@ func (t *Table) close(c *Call) {
 	}
 	delete(t.relay.calls, c.ticket)
 	t.overtime.leave(c)
-	t.crowd.leave(c)
+	if c.inCrowd {
+		t.crowd.Return(c.claimant(), c.Kind.Weight)
+	}
 	c.Call = nil
 	c.Reshape = nil
 }

@@ -54,7 +54,7 @@ type Call struct {
 	excused time.Duration // Of its age. See timedFrom.
 
 	forLeader bool // See reads.go.
-	inCrowd   bool // See crowd.go.
+	inCrowd   bool // It came when its class was half full.
 
 	from Origin
 	id   uint64 // The relay's ticket, or the caller's own id.
@@ -129,9 +129,9 @@ type Table struct {
 	local Leader // Nil unless this server leads.
 
 	open   [pb.Classes]int
-	crowd  crowd
-	byAge  []*Call // Every open call that is not in overtime, among some that have ended.
-	parked []*Call // Waiting for a leader to be known, or to take office.
+	crowd  backpressure.Buffer[claimant] // The second half of each class.
+	byAge  []*Call                       // Every open call that is not in overtime, among some that have ended.
+	parked []*Call                       // Waiting for a leader to be known, or to take office.
 
 	tickets uint64
 	queries map[uint64]*Call // With the store, by ticket.
@@ -150,7 +150,6 @@ func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *lat
 		env: env, peers: others, life: life, disks: disks, state: state, name: name,
 		Policy:  backpressure.Policy{Bounds: bounds, Rand: env.Rand},
 		queries: map[uint64]*Call{},
-		crowd:   crowd{},
 		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]*servedTickets{}},
 
 		overtime: overtime{latest: map[subject]*Call{}, unattended: map[fingerprint]*Call{}, unclaimed: map[fingerprint]*pb.Answer{}},
@@ -214,11 +213,25 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 		return t.Policy.Overdue()
 	}
 	class := c.Kind.Class
-	refusal := t.Policy.AtReplica(class, t.open[class])
-	if refusal == nil && !t.crowd.enter(c, t.open[class], t.Policy.Open[class]) {
-		return t.Policy.OverShare()
+	if refusal := t.Policy.AtReplica(class, t.open[class]); refusal != nil {
+		return refusal
 	}
-	return refusal
+	// Callers' shares add up to more than a class holds, above all at a leader, which has what each sends through every server.
+	if free := t.Policy.Open[class] - t.open[class]; c.Certificate != nil && free <= t.open[class] {
+		if c.inCrowd = t.crowd.Take(c.claimant(), c.Kind.Weight, free); !c.inCrowd {
+			return t.Policy.OverShare()
+		}
+	}
+	return nil
+}
+
+type claimant struct {
+	role, name string
+	class      pb.Class
+}
+
+func (c *Call) claimant() claimant {
+	return claimant{c.Certificate.Role, c.Certificate.Name, c.Kind.Class}
 }
 
 // route sends a call on its way, at first and again whenever the leader changes under it.

@@ -3,7 +3,6 @@ package routing
 import (
 	"errors"
 
-	"tenure/internal/core/backpressure"
 	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
@@ -17,7 +16,7 @@ var errClogged = errors.New("large values pass too slowly")
 // bulk is what the node knows of its large reads and writes.
 type bulk struct {
 	until mono.Instant // Their session is laden for a while after the last, or renewals would change sides with each value.
-	moves int          // How often they have left a clogged session meanwhile.
+	stays mono.Instant // Having left a clogged session, they leave no other before this.
 }
 
 // weigh finds whether the carrier of reads and writes is laden. The size of a first answer shows only as it arrives.
@@ -25,8 +24,6 @@ func (r *Router) weigh(now mono.Instant) {
 	carrier := r.carrier[calls.Data]
 	if r.calls.Bulky() || carrier != nil && carrier.partsSince != 0 && now.Sub(carrier.partsSince) >= r.patience {
 		r.bulk.until = now.Add(probeEvery)
-	} else if now >= r.bulk.until {
-		r.bulk.moves = 0
 	}
 	for _, s := range r.open {
 		s.stream.Laden = s == carrier && now < r.bulk.until && s.usable() && !s.refusing
@@ -36,12 +33,12 @@ func (r *Router) weigh(now mono.Instant) {
 func (s *session) laden() bool { return s != nil && s.stream.Laden }
 
 // cloggedAt is when a laden session has been outdone for too long. Its pings always lose, since they wait behind its values.
-// The narrow link may be the node's own, where no move helps, so each is put off for longer than the last.
+// The narrow link may be the node's own, where no move helps, so after one the calls stay for as long as any may take.
 func (r *Router) cloggedAt(s *session) mono.Instant {
 	if !s.laden() || s.idle() || !s.ways[calls.Data].beaten {
 		return mono.Never
 	}
-	return s.stream.OwedSince().Add(backpressure.Backoff(dialPatience, deadSilence, r.bulk.moves))
+	return max(r.bulk.stays, s.stream.OwedSince().Add(dialPatience))
 }
 
 // spare returns a sound session that carries nothing, or nil.
@@ -60,7 +57,7 @@ func (r *Router) steerBulk(now mono.Instant) {
 	if next := r.spare(); next != nil && now >= r.cloggedAt(s) {
 		r.fail(now, s, errClogged)
 		r.carrier[calls.Data] = next
-		r.bulk.moves++
+		r.bulk.stays = now.Add(deadCall)
 		next.stream.Laden = true
 	}
 }

@@ -52,6 +52,7 @@ func (n *Node) answerCanvass(now Instant, shards []string) {
 		return
 	}
 	vacancy := context.WithValue(n.life, vacancyKey{}, true)
+	var readings []func()
 	for _, shard := range shards {
 		ctx := n.life
 		if n.core.ForVacancy(shard) {
@@ -60,12 +61,23 @@ func (n *Node) answerCanvass(now Instant, shards []string) {
 		if n.cfg.Tuning.Inline {
 			n.core.Answer(shard, n.read(ctx, shard))
 		} else {
-			go n.bid(ctx, shard)
+			readings = append(readings, func() { n.bid(ctx, shard) })
 		}
 	}
 	if n.cfg.Tuning.Inline {
 		n.flush(now)
+	} else {
+		go inChain(readings)
 	}
+}
+
+// inChain gives each job a goroutine, which the one before starts. None waits for another. But Go runs goroutines in the order in which
+// they become ready, so if thousands were started at once, the answer to a heartbeat would wait for them all.
+func inChain(jobs []func()) {
+	if len(jobs) > 1 {
+		go inChain(jobs[1:])
+	}
+	jobs[0]()
 }
 
 // bid ends a reading that the core has asked for, exactly once.

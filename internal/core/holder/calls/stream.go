@@ -109,6 +109,7 @@ func (t *Table) CloseStream(s *Stream) {
 	s.pings = [Lanes][]mono.Instant{}
 	s.copies = queue[Copy]{}
 	t.streams &^= s.bit
+	t.out.Sends = slices.DeleteFunc(t.out.Sends, func(send Send) bool { return send.Session == s.session }) // Hang-ups are carried out first.
 }
 
 // Hedge has all that a stream owes in a lane sent again, unless its class is next sent to the same stream.

@@ -10,19 +10,22 @@ type crowd struct {
 	ran    chan struct{} // Closed when those have.
 }
 
-// stepWithOthers is step for one of a crowd. The first waits for the lock, and runs the events of all that have come by then.
-func (n *Node) stepWithOthers(event func(now Instant)) {
+// stepWithOthers is step for one of a crowd.
+func (n *Node) stepWithOthers(event func(now Instant)) { <-n.postWithOthers(event) }
+
+// postWithOthers returns a channel that is closed when the event has run. Only the first of a crowd waits, for the lock, and it runs
+// the events of all that have come by then.
+func (n *Node) postWithOthers(event func(now Instant)) <-chan struct{} {
 	ran, first := n.crowd.join(event)
-	if !first {
-		<-ran
-		return
+	if first {
+		defer close(ran)
+		n.step(func(now Instant) {
+			for _, event := range n.crowd.take() {
+				event(now)
+			}
+		})
 	}
-	defer close(ran)
-	n.step(func(now Instant) {
-		for _, event := range n.crowd.take() {
-			event(now)
-		}
-	})
+	return ran
 }
 
 func (c *crowd) join(event func(Instant)) (ran chan struct{}, first bool) {

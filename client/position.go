@@ -83,7 +83,7 @@ func inChain(jobs []func()) {
 // bid ends a reading that the core has asked for, exactly once.
 func (n *Node) bid(ctx context.Context, shard string) {
 	n.readUnlessHung(ctx, shard,
-		func(r holder.Reading) { n.stepWithOthers(func(Instant) { n.core.Answer(shard, r) }) },
+		func(r holder.Reading) { n.postWithOthers(func(Instant) { n.core.Answer(shard, r) }) },
 		func() { n.stepWithOthers(func(Instant) { n.core.Hung(shard) }) })
 }
 

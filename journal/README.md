@@ -86,6 +86,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
 | [scheduler](scheduler.md) | a queue is no evidence of silence; fair queues before the loop and the log; echoes find a full link | stands | quotas and a queue for stands, `6f57596e` |
+| [own-way](own-way.md) | bulk and renewals use different sessions, heartbeats pass the line at the node's lock, and each turn takes them first | stands | "Try dividing the loop among the classes by the clock alone" |
 | [routers](routers.md) | any server serves the map, in shared pages and from one budget | stands | a list and a feed for each watcher, `6f57596e` |
 | [follower-reads](follower-reads.md) | followers look up reads, on one question for all that they have gathered | stands | a follower that lags refuses, "Try having a follower that lags refuse its reads" |
 | [routers-in-a-storm](routers-in-a-storm.md) | a cheaper feed, batches that grow, and why routers seemed to lag | stands |  |
@@ -178,10 +179,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | fixed |
 | [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | fixed |
 | [heir-is-not-asked](bug-heir-is-not-asked.md) | a loss that is accepted for one replica is accepted for all | fixed |
-| [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings keep a starved Go node from its heartbeats | in part |
 | [forks-end-level](bug-forks-end-level.md) | two forks that end at the same position pass for one history | fixed |
 | [rolling-restart-leaves-a-shard-unled](bug-rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
-| [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | partly fixed |
 | [paused-holder-returns-empty](bug-paused-holder-returns-empty.md) | a pause gave a shard back to an empty disk | fixed |
 | [pg-suspect-cannot-be-cleared](bug-pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | ended with the example |
 | [late-retire-undoes-keep-metadata](bug-late-retire-undoes-keep-metadata.md) | a delayed retirement deleted later writes, after `--keep-metadata` or with `--force` | fixed |
@@ -195,14 +194,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | fixed |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
-| [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
 | [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | fixed |
 | [evidence-goes-unread](bug-evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and were not | fixed |
 | [repeats](bug-repeats.md) | a call with no request id can take effect twice | [an assumption](assumptions.md) |
-| [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | partly fixed |
 | [certificate-for-all-shards](bug-certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | fixed |
-| [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | open |
 | [lone-stranger-captures-a-node](bug-lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | fixed |
 | [clone-deposes-the-primary](bug-clone-deposes-the-primary.md) | an old image of a machine took the live primary's name | fixed |
 | [name-changes-case](bug-name-changes-case.md) | a drained host came back in capitals, undrained | fixed |
@@ -230,7 +226,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [calm-returns-late](bug-calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
-| [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | open |
 | [deposed-leader-is-tried-first](bug-deposed-leader-is-tried-first.md) | after an election, a node's calls go to the old leader first | open |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
@@ -239,14 +234,12 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | partly fixed |
-| [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
 | [full-links-lose-leases](bug-full-links-lose-leases.md) | a failover on links that are far too narrow loses healthy leases | open |
 | [stuttering-majority](bug-stuttering-majority.md) | a majority whose link delivered in bursts elected nobody | partly fixed |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
 | [lossy-leader-stays](bug-lossy-leader-stays.md) | calls wait for a lossy leader, and long round trips have relayed writes refused | partly fixed |
 | [too-many-heartbeats](bug-too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
 | [first-start-stalls](bug-first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
-| [restarted-servers-are-waited-for](bug-restarted-servers-are-waited-for.md) | a node waited on connections that their machines had forgotten | partly fixed |
 | [stay-costs-an-election](bug-stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 | [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
 
@@ -254,6 +247,15 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [busy-team-loses-its-leases](bug-busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | fixed |
+| [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md) | large reads on a narrow link filled both of a node's sessions | fixed |
+| [large-read-pins-a-bad-follower](bug-large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | fixed |
+| [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | fixed |
+| [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | fixed |
+| [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | fixed |
+| [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings keep a starved Go node from its heartbeats | fixed |
+| [restarted-servers-are-waited-for](bug-restarted-servers-are-waited-for.md) | a node waited on connections that their machines had forgotten | fixed |
+| [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | fixed |
 | [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | fixed |
 | [late-reshape-at-8](bug-late-reshape-at-8.md) | at version 8 a delayed reshape begins after a cancel that found nothing | fixed |
 | [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | fixed |
@@ -449,7 +451,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [python-refuses-bare-ipv6](bug-python-refuses-bare-ipv6.md) | an IPv6 address needed brackets | fixed |
 | [conn-keeps-an-old-address](bug-conn-keeps-an-old-address.md) | a Conn never reached a server whose old IP address still answered | fixed |
 | [coroner-behind-one-address](bug-coroner-behind-one-address.md) | a will had no address that its node could reach | fixed |
-| [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md) | large reads on a narrow link filled both of a node's sessions | narrowed |
 | [ready-without-a-link](bug-ready-without-a-link.md) | every `/readyz` said yes while the leader was needed | fixed |
 | [remove-takes-in-a-stranger](bug-remove-takes-in-a-stranger.md) | removing two voters gave a vote to a spare that nobody had named | fixed |
 | [repair-skips-the-checks](bug-repair-skips-the-checks.md) | the leader took a server unasked that `cluster replace` refused | fixed |

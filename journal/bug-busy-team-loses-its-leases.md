@@ -1,5 +1,7 @@
 # busy-team-loses-its-leases: a caller's reads on other connections end its own leases, beyond 16
 
+**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
+
 **Fixed for load on other connections, and open for load on the leases' own.** Found by a model that tested the fix of [one-team-delays-every-expiry](bug-one-team-delays-every-expiry.md).
 
 One quiet connection kept 100 leases of 5 s alive. The same certificate read 4 MB over and over on 60 other connections. After 30 s, 52, 50 and 29 leases were left. With 4 busy connections, or with 10 leases, none was lost.

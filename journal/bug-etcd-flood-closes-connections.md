@@ -1,6 +1,8 @@
 # etcd-flood-closes-connections: hundreds of large requests at once cost their connections
 
-**Open.** Found in [the flood of etcd's port](../docs/evidence/etcd-compatibility.md#a-flood).
+**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
+
+Found in [the flood of etcd's port](../docs/evidence/etcd-compatibility.md#a-flood).
 
 **The cause.** Connections are read in turn, so 300 requests of 1 MiB are all nearly whole before any is. That passes the 384 MiB that callers may hold, and the caller that has most loses connections.
 

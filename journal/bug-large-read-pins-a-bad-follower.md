@@ -1,6 +1,8 @@
 # large-read-pins-a-bad-follower: one large read kept a node's writes at a server with a bad link
 
-**Partly fixed.** Found by a model that tested `23c12483`. It came with the fix of [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md).
+**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
+
+Found by a model that tested `23c12483`. It came with the fix of [own-reads-cost-the-lease](bug-own-reads-cost-the-lease.md).
 
 **How it showed.** One follower's link to the nodes narrowed to 2 Mbit/s. Nodes that were reading a value of 1 MiB from it made no write for 5 to 10 s, though the other servers were well. At `6091f358` they had waited 0.5 s.
 

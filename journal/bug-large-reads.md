@@ -1,6 +1,8 @@
 # large-reads: many large reads waited for seconds, and were not refused
 
-**Partly fixed.** With 64 readers of a value of 1 MiB on an idle cluster, about 7% of the reads waited out their follower's 1.5 s, and the slowest took 5.5 s. With 800 it was 7.8 s. Other nodes' small calls could share their fate.
+**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
+
+With 64 readers of a value of 1 MiB on an idle cluster, about 7% of the reads waited out their follower's 1.5 s, and the slowest took 5.5 s. With 800 it was 7.8 s. Other nodes' small calls could share their fate.
 Found by a reviewer of `e249da6`.
 
 **Causes.**

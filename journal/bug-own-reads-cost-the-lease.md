@@ -1,5 +1,7 @@
 # own-reads-cost-the-lease: a node's large reads on a narrow link cost it its lease
 
+**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
+
 **Fixed where the link brings one value in a second.** [On a narrower one](bug-large-read-pins-a-bad-follower.md) it is open. Found by a model that tested `6091f358`; `e5991674` had it too. A node behind a link of 20 Mbit/s read a value of 1 MiB from three goroutines, and its lease of 2 s lapsed. The cluster was idle.
 
 **Cause.** The core heard of a message only once it was whole, so a session that was bringing large answers looked slow, or dead. Its reads were sent again by the other session, and heartbeats then waited in both.

@@ -1,6 +1,8 @@
 # Positions crowd out a Go node's heartbeats
 
-**Fixed in part.** **Found by** CI at 671975ec, in the lane `race`. The same commit had passed on another machine.
+**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
+
+**Found by** CI at 671975ec, in the lane `race`. The same commit had passed on another machine.
 
 **How it showed.** In `TestACandidateForThousandsOfShardsGetsThemAll`, `Close` said that the cluster did not answer. With four copies of the race build on two busy cores, the test failed in 12 runs of 16.
 Nine failed as in CI, one failed so in `Stand`, and in two no lease came for 30 s.

@@ -1,6 +1,8 @@
 # restarted-servers-are-waited-for: a node waited 8.5 s on connections that their machines had forgotten
 
-**Partly fixed.** Found by the simulator: `tenure-lab sim --seed 19586` at `41cb1156`.
+**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
+
+Found by the simulator: `tenure-lab sim --seed 19586` at `41cb1156`.
 
 **How it showed.** Three overloaded servers lost power and came back at once. One node was not served in the six seconds that followed.
 

@@ -91,7 +91,10 @@ func (b blow) kill(replicas ...*replica) (err error) {
 
 // wipe takes the directory away in one step, as a lost disk goes, since a driver may be writing there.
 func (r *replica) wipe() error {
-	return errors.Join(os.Rename(r.dir, r.dir+".wiped"), os.RemoveAll(r.dir+".wiped"))
+	if err := os.Rename(r.dir, r.dir+".wiped"); err != nil && !errors.Is(err, os.ErrNotExist) { // A rebuild may have moved it aside.
+		return err
+	}
+	return os.RemoveAll(r.dir + ".wiped")
 }
 
 // withThirdBehind has only the primary and one standby hold the last writes, when the fault comes. The third then reaches the coordinators

@@ -17,7 +17,8 @@ import (
 	"tenure/verify/rig"
 )
 
-// patroni is Patroni on etcd, in its strict synchronous mode. Its ttl is Tenure's, which Patroni 3.0 takes and later versions raise to 20 s.
+// patroni is Patroni on etcd, in its strict synchronous mode. Its ttl is Tenure's, but at least 5 s: with less, Patroni 3.0
+// elects nobody. Later versions raise it to 20 s.
 type patroni struct{ *site }
 
 const patroniConfig = `
@@ -62,11 +63,11 @@ func (p patroni) etcd(format string) string {
 }
 
 func (p patroni) found(context.Context) error {
-	ttl := int(p.TTL.Seconds())
+	ttl := max(5, int(p.TTL.Seconds()))
 	for _, m := range p.machines {
 		for _, r := range m.replicas {
 			config := strings.NewReplacer("{shard}", r.name, "{name}", m.name, "{api}", patroniAPI(r), "{etcd}", p.etcd("HOST:2379"),
-				"{ttl}", fmt.Sprint(ttl), "{retry}", fmt.Sprint(max(1, (ttl-1)/2)), "{address}", r.address(), "{dir}", r.dir, "{bin}", postgresBin).Replace(patroniConfig)
+				"{ttl}", fmt.Sprint(ttl), "{retry}", fmt.Sprint((ttl-1)/2), "{address}", r.address(), "{dir}", r.dir, "{bin}", postgresBin).Replace(patroniConfig)
 			if err := os.WriteFile(r.dir+".yml", []byte(config), 0o644); err != nil {
 				return err
 			}
@@ -87,7 +88,7 @@ func (p patroni) programs(m *machine) []program {
 func (p patroni) proxy() (string, error) {
 	config, checks, err := shippedProxy()
 	for _, s := range p.shards {
-		config += fmt.Sprintf("listen %s\n\tbind %s\n\toption httpchk GET /primary\n", s.name, s.proxyAddress())
+		config += fmt.Sprintf("listen %s\n\tbind %s\n\toption httpchk OPTIONS /primary\n", s.name, s.proxyAddress())
 		for _, r := range s.replicas {
 			config += fmt.Sprintf("\tserver %s %s check port %d %s\n", r.machine.name, r.address(), r.port+2000, checks)
 		}

@@ -37,13 +37,18 @@ func (postgresEngine) command(r *replica) []string {
 	return []string{"sh", "-c", `trap 'rm $0.permit; kill $!; ` + postgresBin + `/pg_ctl stop -D $0; exit' TERM; echo $$ >$0.permit; tail -f --pid $$ /dev/null & wait`, r.dir}
 }
 
+// permitted is a command that fails while that one is dead or stopped.
+func permitted(dir string) string {
+	return "grep -q 'State:.[RS]' /proc/$(cat " + dir + ".permit)/status"
+}
+
 func (postgresEngine) url(r *replica) string {
-	start := fmt.Sprintf(`kill -0 "$(cat %s.permit)" && %s/pg_ctl start -D %[1]s -l %[3]s`, r.dir, postgresBin, r.dir+".log")
+	start := fmt.Sprintf(`%s && %s/pg_ctl start -D %s -l %[3]s.log`, permitted(r.dir), postgresBin, r.dir)
 	return fmt.Sprintf("postgres://127.0.0.1:%d?%s", r.port, url.Values{"data-dir": {r.dir}, "start": {start}}.Encode())
 }
 
 func (postgresEngine) holdFlags(m *machine) []string {
-	return []string{"--rebuild", m.site.dir + "/postgresql-rebuild $PWD/$TENURE_SHARD $(cat $TENURE_SHARD.port)"}
+	return []string{"--rebuild", permitted("$TENURE_SHARD") + " && " + m.site.dir + "/postgresql-rebuild $PWD/$TENURE_SHARD $(cat $TENURE_SHARD.port)"}
 }
 
 // pids includes whatever is starting or rebuilding the server.

@@ -71,9 +71,13 @@ func (s *site) zone(name string) []*machine {
 func (c *compareCommand) Run(ctx context.Context) (failed error) {
 	table := "| fault | manager | best | median | worst | confirmed writes lost |\n|---|---|---|---|---|---|\n"
 	for _, name := range c.Managers {
-		lines, err := c.measure(ctx, name == "rival")
-		table += lines
-		failed = errors.Join(failed, err)
+		for _, row := range c.Rows { // Each has a site of its own, since a manager may never recover from one.
+			one := *c
+			one.Rows = []string{row}
+			line, err := one.measure(ctx, name == "rival")
+			table += line
+			failed = errors.Join(failed, err)
+		}
 	}
 	fmt.Print(table)
 	return failed

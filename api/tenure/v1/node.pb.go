@@ -911,7 +911,10 @@ type Notice struct {
 	// With a canvass or an invitation: the leader's revision, for each bid's canvassed_at.
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Only for a node whose calls say takes_rosters.
-	Roster        *Roster `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster *Roster `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The positions at which the last holders of some vacant shards stopped. There is one for each shard of the canvass that follows
+	// those which vacant counts, as far as this list goes. Their replicas must go on receiving. See BidRequest.Bid.catching_up.
+	Goals         []*Goal `protobuf:"bytes,7,rep,name=goals,proto3" json:"goals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +991,66 @@ func (x *Notice) GetRoster() *Roster {
 	return nil
 }
 
+func (x *Notice) GetGoals() []*Goal {
+	if x != nil {
+		return x.Goals
+	}
+	return nil
+}
+
+// A Goal is a position that a replica should soon reach.
+type Goal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Goal) Reset() {
+	*x = Goal{}
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Goal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Goal) ProtoMessage() {}
+
+func (x *Goal) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Goal.ProtoReflect.Descriptor instead.
+func (*Goal) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Goal) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Goal) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // A BidRequest answers a canvass. Candidates are compared only by positions that were read once the shard was
 // vacant, because one read earlier could miss the last holder's last writes.
 //
@@ -1005,7 +1068,7 @@ type BidRequest struct {
 
 func (x *BidRequest) Reset() {
 	*x = BidRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1080,7 @@ func (x *BidRequest) String() string {
 func (*BidRequest) ProtoMessage() {}
 
 func (x *BidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1093,7 @@ func (x *BidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidRequest.ProtoReflect.Descriptor instead.
 func (*BidRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BidRequest) GetNode() string {
@@ -1062,7 +1125,7 @@ type BidResponse struct {
 
 func (x *BidResponse) Reset() {
 	*x = BidResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1137,7 @@ func (x *BidResponse) String() string {
 func (*BidResponse) ProtoMessage() {}
 
 func (x *BidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1150,7 @@ func (x *BidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidResponse.ProtoReflect.Descriptor instead.
 func (*BidResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 // Pages work as in ListLeasesRequest.
@@ -1102,7 +1165,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1177,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1190,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListNodesRequest) GetPrefix() string {
@@ -1161,7 +1224,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[15]
+	mi := &file_tenure_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1236,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[15]
+	mi := &file_tenure_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1249,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -1219,7 +1282,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[16]
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1294,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[16]
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1307,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1294,7 +1357,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1369,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1382,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainResponse) GetNodes() uint32 {
@@ -1367,7 +1430,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1442,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1455,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaveRequest) GetNode() string {
@@ -1419,7 +1482,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1494,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1507,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaveResponse) GetDone() bool {
@@ -1464,7 +1527,7 @@ type HeartbeatResponse_Orphan struct {
 
 func (x *HeartbeatResponse_Orphan) Reset() {
 	*x = HeartbeatResponse_Orphan{}
-	mi := &file_tenure_v1_node_proto_msgTypes[20]
+	mi := &file_tenure_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1539,7 @@ func (x *HeartbeatResponse_Orphan) String() string {
 func (*HeartbeatResponse_Orphan) ProtoMessage() {}
 
 func (x *HeartbeatResponse_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[20]
+	mi := &file_tenure_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,14 +1592,17 @@ type BidRequest_Bid struct {
 	// Optional: the holder has taken its last write, and is about to release. Then canvassed_at is the lease's token.
 	Last bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	// With last and a decline: the replica is sound, but its position could not be read in time. The shard then waits for this node.
-	Unread        bool `protobuf:"varint,9,opt,name=unread,proto3" json:"unread,omitempty"`
+	Unread bool `protobuf:"varint,9,opt,name=unread,proto3" json:"unread,omitempty"`
+	// Optional: the replica is short of the notice's goal, and the node will bid again, with the same canvassed_at, as soon as it
+	// has got there. Otherwise the shard stays unled until its next canvass.
+	CatchingUp    bool `protobuf:"varint,10,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BidRequest_Bid) Reset() {
 	*x = BidRequest_Bid{}
-	mi := &file_tenure_v1_node_proto_msgTypes[21]
+	mi := &file_tenure_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1614,7 @@ func (x *BidRequest_Bid) String() string {
 func (*BidRequest_Bid) ProtoMessage() {}
 
 func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[21]
+	mi := &file_tenure_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1627,7 @@ func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidRequest_Bid.ProtoReflect.Descriptor instead.
 func (*BidRequest_Bid) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12, 0}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *BidRequest_Bid) GetShard() string {
@@ -1627,6 +1693,13 @@ func (x *BidRequest_Bid) GetUnread() bool {
 	return false
 }
 
+func (x *BidRequest_Bid) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
 type ListNodesResponse_Node struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1644,7 +1717,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_tenure_v1_node_proto_msgTypes[22]
+	mi := &file_tenure_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1729,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[22]
+	mi := &file_tenure_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1742,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{15, 0}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *ListNodesResponse_Node) GetName() string {
@@ -1805,19 +1878,23 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x0fCandidacyDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x0f\n" +
-	"\rStandResponse\"\xaf\x01\n" +
+	"\rStandResponse\"\xd6\x01\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06vacant\x18\x05 \x01(\rR\x06vacant\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
 	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12)\n" +
-	"\x06roster\x18\x06 \x01(\v2\x11.tenure.v1.RosterR\x06roster\"\xf1\x02\n" +
+	"\x06roster\x18\x06 \x01(\v2\x11.tenure.v1.RosterR\x06roster\x12%\n" +
+	"\x05goals\x18\a \x03(\v2\x0f.tenure.v1.GoalR\x05goals\"8\n" +
+	"\x04Goal\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x92\x03\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xfd\x01\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\x9e\x02\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -1827,7 +1904,10 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\fcanvassed_at\x18\x04 \x01(\x04R\vcanvassedAt\x12\x1c\n" +
 	"\tfollowing\x18\x05 \x01(\bR\tfollowing\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x16\n" +
-	"\x06unread\x18\t \x01(\bR\x06unreadB\b\n" +
+	"\x06unread\x18\t \x01(\bR\x06unread\x12\x1f\n" +
+	"\vcatching_up\x18\n" +
+	" \x01(\bR\n" +
+	"catchingUpB\b\n" +
 	"\x06_epoch\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +
@@ -1889,7 +1969,7 @@ func file_tenure_v1_node_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_node_proto_rawDescData
 }
 
-var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tenure_v1_node_proto_goTypes = []any{
 	(*RegisterRequest)(nil),          // 0: tenure.v1.RegisterRequest
 	(*RegisterResponse)(nil),         // 1: tenure.v1.RegisterResponse
@@ -1903,65 +1983,67 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*CandidacyDigest)(nil),          // 9: tenure.v1.CandidacyDigest
 	(*StandResponse)(nil),            // 10: tenure.v1.StandResponse
 	(*Notice)(nil),                   // 11: tenure.v1.Notice
-	(*BidRequest)(nil),               // 12: tenure.v1.BidRequest
-	(*BidResponse)(nil),              // 13: tenure.v1.BidResponse
-	(*ListNodesRequest)(nil),         // 14: tenure.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 15: tenure.v1.ListNodesResponse
-	(*DrainRequest)(nil),             // 16: tenure.v1.DrainRequest
-	(*DrainResponse)(nil),            // 17: tenure.v1.DrainResponse
-	(*LeaveRequest)(nil),             // 18: tenure.v1.LeaveRequest
-	(*LeaveResponse)(nil),            // 19: tenure.v1.LeaveResponse
-	(*HeartbeatResponse_Orphan)(nil), // 20: tenure.v1.HeartbeatResponse.Orphan
-	(*BidRequest_Bid)(nil),           // 21: tenure.v1.BidRequest.Bid
-	(*ListNodesResponse_Node)(nil),   // 22: tenure.v1.ListNodesResponse.Node
-	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
-	(Replica_Condition)(0),           // 24: tenure.v1.Replica.Condition
-	(*Roster)(nil),                   // 25: tenure.v1.Roster
-	(*ForgetRequest)(nil),            // 26: tenure.v1.ForgetRequest
-	(*RebuiltRequest)(nil),           // 27: tenure.v1.RebuiltRequest
-	(*FollowsRequest)(nil),           // 28: tenure.v1.FollowsRequest
-	(*ForgetResponse)(nil),           // 29: tenure.v1.ForgetResponse
-	(*RebuiltResponse)(nil),          // 30: tenure.v1.RebuiltResponse
-	(*FollowsResponse)(nil),          // 31: tenure.v1.FollowsResponse
+	(*Goal)(nil),                     // 12: tenure.v1.Goal
+	(*BidRequest)(nil),               // 13: tenure.v1.BidRequest
+	(*BidResponse)(nil),              // 14: tenure.v1.BidResponse
+	(*ListNodesRequest)(nil),         // 15: tenure.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 16: tenure.v1.ListNodesResponse
+	(*DrainRequest)(nil),             // 17: tenure.v1.DrainRequest
+	(*DrainResponse)(nil),            // 18: tenure.v1.DrainResponse
+	(*LeaveRequest)(nil),             // 19: tenure.v1.LeaveRequest
+	(*LeaveResponse)(nil),            // 20: tenure.v1.LeaveResponse
+	(*HeartbeatResponse_Orphan)(nil), // 21: tenure.v1.HeartbeatResponse.Orphan
+	(*BidRequest_Bid)(nil),           // 22: tenure.v1.BidRequest.Bid
+	(*ListNodesResponse_Node)(nil),   // 23: tenure.v1.ListNodesResponse.Node
+	(*durationpb.Duration)(nil),      // 24: google.protobuf.Duration
+	(Replica_Condition)(0),           // 25: tenure.v1.Replica.Condition
+	(*Roster)(nil),                   // 26: tenure.v1.Roster
+	(*ForgetRequest)(nil),            // 27: tenure.v1.ForgetRequest
+	(*RebuiltRequest)(nil),           // 28: tenure.v1.RebuiltRequest
+	(*FollowsRequest)(nil),           // 29: tenure.v1.FollowsRequest
+	(*ForgetResponse)(nil),           // 30: tenure.v1.ForgetResponse
+	(*RebuiltResponse)(nil),          // 31: tenure.v1.RebuiltResponse
+	(*FollowsResponse)(nil),          // 32: tenure.v1.FollowsResponse
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
-	23, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
+	24, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
 	5,  // 1: tenure.v1.HeartbeatRequest.complete:type_name -> tenure.v1.TokenRange
-	20, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
+	21, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
 	11, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
-	24, // 4: tenure.v1.Candidacy.condition:type_name -> tenure.v1.Replica.Condition
+	25, // 4: tenure.v1.Candidacy.condition:type_name -> tenure.v1.Replica.Condition
 	7,  // 5: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
 	9,  // 6: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
-	25, // 7: tenure.v1.Notice.roster:type_name -> tenure.v1.Roster
-	21, // 8: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	22, // 9: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 10: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 11: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 12: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	8,  // 13: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	26, // 14: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
-	12, // 15: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	27, // 16: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
-	28, // 17: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
-	14, // 18: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	16, // 19: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	18, // 20: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
-	1,  // 21: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 22: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 23: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 24: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	29, // 25: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
-	13, // 26: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	30, // 27: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
-	31, // 28: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
-	15, // 29: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	17, // 30: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	19, // 31: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	26, // 7: tenure.v1.Notice.roster:type_name -> tenure.v1.Roster
+	12, // 8: tenure.v1.Notice.goals:type_name -> tenure.v1.Goal
+	22, // 9: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	23, // 10: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 11: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 12: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 13: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 14: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	27, // 15: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
+	13, // 16: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	28, // 17: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
+	29, // 18: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
+	15, // 19: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	17, // 20: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	19, // 21: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 22: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 23: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 24: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 25: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	30, // 26: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	14, // 27: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	31, // 28: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
+	32, // 29: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
+	16, // 30: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	18, // 31: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	20, // 32: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }
@@ -1978,15 +2060,15 @@ func file_tenure_v1_node_proto_init() {
 	}
 	file_tenure_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
-	file_tenure_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
-	file_tenure_v1_node_proto_msgTypes[21].OneofWrappers = []any{}
+	file_tenure_v1_node_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tenure_v1_node_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_node_proto_rawDesc), len(file_tenure_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

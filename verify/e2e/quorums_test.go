@@ -174,8 +174,10 @@ func TestTheHigherEpochWinsWithTheWordOfAnUnfitMember(t *testing.T) {
 
 func TestAMemberThatHasRestartedCountsOnlyOnceTheHolderHasBeenReadAgain(t *testing.T) {
 	c := newCluster(t).steady().founded()
-	a, b, _, token := c.threeUnderAQuorum()
-	a.reaches("orders", client.Position{Epoch: token, Offset: 200})
+	a, b, d, token := c.threeUnderAQuorum()
+	for _, r := range []*goReplica{a, b, d} {
+		r.reaches("orders", client.Position{Epoch: token, Offset: 200})
+	}
 	a.down.Store(true)
 	check(t, b.Restarted(within(t, patience), "orders"))
 	c.tenure("lease", "get", "orders").succeeds(`b +live,restarted`, "At risk")
@@ -192,7 +194,7 @@ func TestOrderedNumbersMayHaveAQuorumAndOnlyANewGenerationIsARestart(t *testing.
 		node := c.join(client.Config{
 			Name: name, TTL: time.Minute, Ordered: true, Generation: generation, OnLease: func(l *client.Lease) { leases <- l },
 			Position: func(context.Context, string) (uint64, error) {
-				if unreadable.Load() {
+				if unreadable.Load() && name == "a" {
 					return 0, errors.New("the replica is down")
 				}
 				return 100, nil

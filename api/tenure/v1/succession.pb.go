@@ -831,7 +831,7 @@ func (*Replica) Descriptor() ([]byte, []int) {
 }
 
 // Risks sums up the shards that are led, and need attention. The leader counts them a few at a time, so with millions of
-// shards it may be 20 s old.
+// shards it may be 80 s old.
 type Risks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that one more failure would stop.

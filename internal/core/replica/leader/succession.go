@@ -14,7 +14,7 @@ func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
 	}
 	if state := d.chooser.WhyUnfit(req.Shard, req.Node); state != "" {
-		return pb.Refuse(pb.Reason_INVALID, "the replica of shard %s on node %s is %s; mend that, or choose another", req.Shard, req.Node, state)
+		return pb.Refuse(pb.Reason_INVALID, "the replica of shard %s on node %s is %s, and so unfit to lead; mend that, or choose another", req.Shard, req.Node, state)
 	}
 	if req.GetAcceptLoss() && !d.office.HasEpochs() && !d.office.Record(d.office.ShardNamed(req.Shard)).Known.IsZero() {
 		return pb.Refuse(pb.Reason_UNSUPPORTED, "at version 9 an accepted loss could lose more than the heir lacks; run `tenure cluster upgrade` first")

@@ -68,6 +68,10 @@ type Config struct {
 	// It gains failovers that never wait for [Node.Follows]. It is off because it loses writes if numbers do fork, as a log's offsets do.
 	// Turn it on only if they cannot. See journal/choosing.md.
 	Ordered bool
+	// OwnsQuorums says that the node sets its databases' quorums itself, and tells the cluster with [Lease.SetQuorum]. While it holds a shard,
+	// an operator may then remove the quorum, and not give another, which the database would not keep. It is off because an operator
+	// may be the one who knows the database's settings.
+	OwnsQuorums bool
 	// Generation, if set, must change whenever any of the node's replicas may have lost data, as at a reboot or a restart of the database.
 	// A process that joins with the same one as the last does not count as a restart of its replicas. See [Node.Restarted].
 	Generation uint64

@@ -29,7 +29,7 @@ func (n *Node) read(ctx context.Context, shard string) holder.Reading {
 	position, err := n.cfg.progress(ctx, shard)
 	none := errors.Is(err, ErrNoPosition)
 	return holder.Reading{
-		Position: position.Offset, Epoch: position.Epoch, HasEpoch: !position.Bare, Ordered: position.Bare && n.cfg.Ordered,
+		Position: position.Offset, Epoch: position.Epoch, HasEpoch: !position.Bare, Ordered: position.Bare && n.cfg.Ordered, OwnsQuorum: n.cfg.OwnsQuorums,
 		None: none, Failed: err != nil && !none, Down: errors.Is(err, ErrReplicaDown), Following: n.cfg.Leading != nil && !n.cfg.Leading(shard),
 	}
 }

@@ -104,6 +104,7 @@ func TestAcceptanceADriversQuorumIsKeptInStep(t *testing.T) {
 	b := p.driven(2, first)
 	a.prints(`the quorum is set.*\[db-1 db-2\]`)
 	p.redisSays(a.host(), "16379", "\n1", "CONFIG", "GET", "min-replicas-to-write")
+	p.tenure("lease", "quorum", "orders", "--copies=1").fails("in the shards file") // The database would not hear of it.
 	change := func(settings, logged string) {
 		a.configure(settings)
 		a.signal(syscall.SIGHUP)

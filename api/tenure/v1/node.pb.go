@@ -1595,7 +1595,10 @@ type BidRequest_Bid struct {
 	Unread bool `protobuf:"varint,9,opt,name=unread,proto3" json:"unread,omitempty"`
 	// Optional: the replica is short of the notice's goal, and the node will bid again, with the same canvassed_at, as soon as it
 	// has got there. Otherwise the shard stays unled until its next canvass.
-	CatchingUp    bool `protobuf:"varint,10,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchingUp bool `protobuf:"varint,10,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// Optional: the holder sets its database's quorum itself, and tells the cluster. One from an operator, which the database
+	// would not keep, is then refused.
+	OwnsQuorum    bool `protobuf:"varint,11,opt,name=owns_quorum,json=ownsQuorum,proto3" json:"owns_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1699,13 @@ func (x *BidRequest_Bid) GetUnread() bool {
 func (x *BidRequest_Bid) GetCatchingUp() bool {
 	if x != nil {
 		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *BidRequest_Bid) GetOwnsQuorum() bool {
+	if x != nil {
+		return x.OwnsQuorum
 	}
 	return false
 }
@@ -1889,12 +1899,12 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x05goals\x18\a \x03(\v2\x0f.tenure.v1.GoalR\x05goals\"8\n" +
 	"\x04Goal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x92\x03\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb3\x03\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\x9e\x02\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xbf\x02\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -1907,7 +1917,9 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x06unread\x18\t \x01(\bR\x06unread\x12\x1f\n" +
 	"\vcatching_up\x18\n" +
 	" \x01(\bR\n" +
-	"catchingUpB\b\n" +
+	"catchingUp\x12\x1f\n" +
+	"\vowns_quorum\x18\v \x01(\bR\n" +
+	"ownsQuorumB\b\n" +
 	"\x06_epoch\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +

@@ -160,7 +160,7 @@ func (s *sidecar) join() (err error) {
 	c.Margin = o.DemoteTime + o.StopTime
 	c.Work = client.MayOutliveProcess // The watchdog releases in a coroner's place, once it has stopped the database.
 	c.Tuning.CallTimeout = max(c.TTL, longestCommit)
-	c.Ordered = o.Ordered
+	c.Ordered, c.OwnsQuorums = o.Ordered, o.Driven
 	c.Generation = generation(slices.Collect(maps.Values(s.newest)))
 	c.OnLease = func(lease *client.Lease) {
 		if k := s.keeperOf(lease.Shard()); k != nil {

@@ -27,6 +27,7 @@ type order struct {
 	date    uint64
 	after   uint64 // The revision when the call came. A reading with a later date was begun after that.
 	asked   bool
+	byNode  bool // Otherwise it is an operator's.
 	shards  []lease.ShardID
 	until   mono.Instant // Its caller is taken to have gone by then.
 	refusal *pb.Refusal
@@ -49,7 +50,7 @@ func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, 
 		return false, pb.Refuse(pb.Reason_INVALID, "if_none_since is %d, and the cluster is only at revision %d", date, c.office.Revision())
 	}
 	var wishes []*wish
-	o := &order{date: date, after: c.office.Revision(), until: now.Add(timing.ReplicaWait)}
+	o := &order{date: date, byNode: r.Node != "", after: c.office.Revision(), until: now.Add(timing.ReplicaWait)}
 	for _, each := range r.Shards {
 		id := c.office.ShardNamed(each.Shard)
 		quorum, record := records.QuorumOf(each.Quorum, func(name string) string { return name }), c.office.Record(id)
@@ -134,6 +135,9 @@ func (c *Chooser) takeWish(now mono.Instant, id lease.ShardID, answer *pb.BidReq
 	w, s := c.wishOf(now, id), c.office.Shard(id)
 	switch {
 	case w == nil, !c.office.Record(id).NeedsReading(w.quorum), answer.Decline, answer.Following, answer.Last:
+	case answer.OwnsQuorum && !w.byNode:
+		w.refusal = pb.Refuse(pb.Reason_CONFLICT, "the holder of shard %s sets its database's quorum itself, and would not keep this one; "+
+			"under tenure hold, give copies and members in the shards file, and send SIGHUP", s.Name)
 	case answer.Epoch == nil && !answer.Ordered: // A policy will not do: a node that knows of neither reports no restarts.
 		w.refusal = pb.Refuse(pb.Reason_INVALID, "the holder of shard %s gives no epoch, and a quorum needs one; "+
 			"have its nodes give an epoch, or have them say that their numbers are ordered", s.Name)

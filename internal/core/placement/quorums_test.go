@@ -194,6 +194,25 @@ func TestAQuorumThatKeepsAllOfItsMembersMayKeepOneThatHasLeft(t *testing.T) {
 	}
 }
 
+func TestAHolderThatOwnsItsQuorumTakesNoneFromAnOperator(t *testing.T) {
+	for _, byHolder := range []bool{false, true} {
+		f := synchronous(t)
+		r := f.quorumOf(3, "n1", "n2", "n3")
+		if byHolder {
+			r.Node, r.Incarnation, r.Shards[0].Token = "n1", f.incarnation("n1"), f.explain().Token
+		}
+		done, refusal := f.chooser.SetQuorums(f.now, r)
+		for tries := 400; tries > 0 && !done && refusal == nil; tries-- {
+			f.send("n1", &pb.BidRequest_Bid{Position: 10, OwnsQuorum: true})
+			f.answer(tick)
+			done, refusal = f.chooser.SetQuorums(f.now, r)
+		}
+		if set := f.explain().Quorum.GetCopies() == 3; set != byHolder || strings.Contains(refusal.GetMessage(), "itself") == byHolder {
+			t.Errorf("by the holder, %v: %v, and %v", byHolder, refusal, f.explain())
+		}
+	}
+}
+
 func TestAQuorumIsRemovedWithoutAReading(t *testing.T) {
 	f := synchronous(t)
 	if refusal := f.set(f.quorumOf(0)); refusal != nil || f.explain().Quorum != nil {

@@ -83,6 +83,8 @@ type Reading struct {
 	Failed    bool // It cannot lead.
 	Down      bool // With Failed: it is known to have broken, and is not merely slow, restarting or stopped by its demotion.
 	Following bool // It does not lead at present.
+
+	OwnsQuorum bool // No quorum but the node's own would be true.
 }
 
 // Unread reports whether a holder that ends with this reading may have writes, of which it could tell later, that no other replica has.
@@ -379,7 +381,7 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		delete(c.toTell, shard)
 		next := &all[len(request.Bids)]
 		next.Shard, next.CanvassedAt, next.Decline, next.Last = shard, b.canvassedAt, b.decline, b.last
-		next.Unread = b.last && b.decline
+		next.Unread, next.OwnsQuorum = b.last && b.decline, b.reading.OwnsQuorum
 		next.Position, next.Ordered, next.Following = b.reading.Position, b.reading.Ordered, b.reading.Following
 		if b.reading.HasEpoch {
 			next.Epoch = new(b.reading.Epoch)

@@ -1,13 +1,20 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+	"tenure/internal/server/budget"
 )
 
 // zoneLost returns a storm's changes as the loop hands them over: a third of two million shards fall vacant, and are granted again 25 at a time.
@@ -61,4 +68,80 @@ func BenchmarkAStormPassesThroughTheFeed(b *testing.B) {
 			b.ReportMetric(float64(sent)/float64(b.N)/1e6, "MB-encoded")
 		})
 	}
+}
+
+// A timedStream notes when it has been sent the last revision.
+type timedStream struct {
+	last    uint64
+	reached *sync.WaitGroup
+	done    bool
+}
+
+func (s *timedStream) Send(parts [][]byte) error {
+	var own pb.WatchResponse
+	err := own.UnmarshalVT(parts[len(parts)-1])
+	if own.Revision >= s.last && !s.done {
+		s.done = true
+		s.reached.Done()
+	}
+	return err
+}
+
+func (s *timedStream) Admit() error    { return nil }
+func (s *timedStream) Connection() any { return s }
+func (s *timedStream) Hold(int)        {}
+
+// The shards fall vacant in a quarter of a second, and are granted in the next half. A follower of four cores has a third of 5,000 routers, and
+// four of the whole map. It leaves out the sockets, but the budget charges for them.
+func BenchmarkTheLastRouterHearsOfAStorm(b *testing.B) {
+	changes := zoneLost()
+	for i := range changes {
+		changes[i].Revision++
+		changes[i].Token += min(1, changes[i].Token)
+	}
+	for _, behind := range []bool{false, true} {
+		b.Run(fmt.Sprint("behind=", behind), func(b *testing.B) {
+			var late time.Duration
+			for b.Loop() {
+				late += lateAfter(b.Context(), changes, behind)
+			}
+			b.ReportMetric(late.Seconds()/float64(b.N), "s-late")
+		})
+	}
+}
+
+// lateAfter returns how long after the last grant the last watcher was sent it.
+func lateAfter(ctx context.Context, changes []lease.HolderChange, behind bool) time.Duration {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	h := NewHub(Host{
+		Budget:   budget.New(budget.Limits{Cores: 4, BytesPerSecond: 500 << 20, Behind: func() bool { return behind }}),
+		Confirm:  func(context.Context) (uint64, *pb.Refusal) { return 0, nil },
+		Patience: func() time.Duration { return timing.CallTimeout }, RetryHint: func() time.Duration { return 0 },
+		Describe: func() *pb.Description { return &pb.Description{} },
+	}, &wire.Head{Revision: 1})
+	go h.Run(ctx)
+	var reached sync.WaitGroup
+	dice := rand.New(rand.NewPCG(3, 4))
+	for i := range 1670 {
+		request := &pb.WatchRequest{AfterRevision: 1, Packed: true}
+		if i >= 4 {
+			request.Prefix = fmt.Sprintf("shard-%d/", dice.IntN(1000))
+		}
+		reached.Add(1)
+		go h.Serve(ctx, request, &timedStream{last: changes[len(changes)-1].Revision, reached: &reached})
+	}
+	time.Sleep(time.Second / 2)
+	due := time.Now()
+	for some := range slices.Chunk(changes, len(changes)/200) {
+		if due = due.Add(5 * time.Millisecond); some[0].Token == 0 {
+			due = due.Add(-5 * time.Millisecond / 2)
+		}
+		time.Sleep(time.Until(due))
+		u := &state.Update{Head: &wire.Head{Revision: some[len(some)-1].Revision}}
+		u.Holders = some
+		h.Applied(u)
+	}
+	reached.Wait()
+	return time.Since(due)
 }

@@ -46,7 +46,7 @@ const (
 	// maxColumn is more than any column that we write.
 	maxColumn = 2 * maxText
 	// The compressor takes some 10 µs to start on a column, which for a shorter one would cost more than to send all of it.
-	leastCompressed = 1 << 10
+	leastCompressed = 4 << 10
 )
 
 // Neither constructor fails with these options.
@@ -89,7 +89,7 @@ type tenant struct {
 func (w *Writer) Full() bool { return len(w.rows) == PageShards || w.text+len(w.keys) >= maxText }
 
 // Add takes the next shard, which is vacant if the token is zero. It keeps none of its arguments.
-func Add[T string | []byte](w *Writer, shard []byte, node, address T, token uint64) {
+func (w *Writer) Add(shard, node, address []byte, token uint64) {
 	w.shards.add(shard)
 	w.text += len(shard)
 	if token == 0 {

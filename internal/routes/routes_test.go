@@ -25,7 +25,7 @@ func draw(dice *rand.Rand, shards, nodes int) map[string]Route {
 func pageOf(all map[string]Route) []byte {
 	w := &Writer{}
 	for _, shard := range slices.Sorted(maps.Keys(all)) {
-		Add(w, []byte(shard), all[shard].Node, all[shard].Address, all[shard].Token)
+		w.Add([]byte(shard), []byte(all[shard].Node), []byte(all[shard].Address), all[shard].Token)
 	}
 	return w.Page()
 }

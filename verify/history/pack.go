@@ -167,6 +167,7 @@ func (p *part) decode(b []byte) error {
 		return errBadPack
 	}
 	b, p.ops = b[size:], make([]Op, count)
+	clear(p.ops) // A new page that is read before it is written faults twice, and the second time interrupts every core.
 	for _, c := range columns {
 		prev := new(Op)
 		for i := range p.ops {

@@ -13,12 +13,13 @@ import (
 	"tenure/internal/core/lease"
 )
 
-// A batch is the changes of a run of revisions. It has its own copy of the shards' names, side by side. The table's are all over the
+// A batch is the changes of a run of revisions. It has its own copy of the names, side by side. The table's are all over the
 // heap, so each comparison would miss the cache, and so would the garbage collector for each change that is kept.
 type batch struct {
 	first, last uint64 // Revisions.
 	changes     []change
-	names       []byte
+	names       []byte  // Of the shards, in the order of the changes.
+	holders     []byte  // Each node's name, and then its address.
 	terms       []terms // The first is for no lease.
 	sorting     sync.Once
 }
@@ -32,8 +33,8 @@ type change struct {
 
 // Terms are shared by the grants of one accept.
 type terms struct {
-	node, address string
-	ttl           time.Duration
+	node, address, end uint32 // Places in the batch's holders.
+	ttl                time.Duration
 }
 
 // A part is some of a batch's changes, by shard and then by revision, so that those of a prefix are together.
@@ -64,8 +65,10 @@ func (b *batch) add(c *lease.HolderChange) {
 	added := change{revision: c.Revision, name: uint32(len(b.names))}
 	b.names = append(binary.LittleEndian.AppendUint16(b.names, uint16(len(c.Shard))), c.Shard...)
 	if c.Token != 0 {
-		if t := (terms{c.Holder, c.Address, c.TTL}); t != b.terms[len(b.terms)-1] {
-			b.terms = append(b.terms, t)
+		last := b.terms[len(b.terms)-1]
+		if node, address := b.holder(last); len(b.terms) == 1 || string(node) != c.Holder || string(address) != c.Address || last.ttl != c.TTL {
+			b.holders = append(append(b.holders, c.Holder...), c.Address...)
+			b.terms = append(b.terms, terms{last.end, last.end + uint32(len(c.Holder)), uint32(len(b.holders)), c.TTL})
 		}
 		added.terms = uint32(len(b.terms) - 1)
 	}
@@ -77,17 +80,36 @@ func (b *batch) shard(c change) []byte {
 	return name[:binary.LittleEndian.Uint16(b.names[c.name:])]
 }
 
+func (b *batch) holder(t terms) (node, address []byte) {
+	return b.holders[t.node:t.address], b.holders[t.address:t.end]
+}
+
 // bytes is about how much memory the batch takes.
-func (b *batch) bytes() int { return 128 + 16*len(b.changes) + len(b.names) + 40*len(b.terms) }
+func (b *batch) bytes() int {
+	return 128 + 16*len(b.changes) + len(b.names) + cap(b.holders) + 24*cap(b.terms)
+}
 
 // under returns the changes to shards with the prefix. The first call sorts them, which a server with no watchers therefore never does.
 func (b *batch) under(prefix string) []change {
-	b.sorting.Do(func() { b.sort(b.changes, make([]change, len(b.changes)), 0) })
+	b.sorting.Do(func() {
+		b.sort(b.changes, make([]change, len(b.changes)), 0)
+		b.lineUpNames()
+	})
 	from := b.changes[sort.Search(len(b.changes), func(i int) bool { return string(b.shard(b.changes[i])) >= prefix }):]
 	return from[:sort.Search(len(from), func(i int) bool {
 		name := b.shard(from[i])
 		return len(name) < len(prefix) || string(name[:len(prefix)]) != prefix
 	})]
+}
+
+// lineUpNames puts the names in the changes' new order. Each page would otherwise miss the cache for each of its names, one after another.
+func (b *batch) lineUpNames() {
+	names := make([]byte, 0, len(b.names))
+	for i, c := range b.changes {
+		b.changes[i].name = uint32(len(names))
+		names = append(names, b.names[c.name:][:2+len(b.shard(c))]...)
+	}
+	copy(b.names, names)
 }
 
 // Fewer changes than this are sorted sooner by comparing them than by counting their bytes.
@@ -171,7 +193,8 @@ func (p part) since(revision uint64) []*pb.WatchResponse_Change {
 	described := make([]*pb.WatchResponse_Change, len(unseen))
 	for i, c := range unseen {
 		t := p.terms[c.terms]
-		whole := lease.HolderChange{Shard: string(p.shard(c)), Token: c.token(), Holder: t.node, Address: t.address, TTL: t.ttl}
+		node, address := p.holder(t)
+		whole := lease.HolderChange{Shard: string(p.shard(c)), Token: c.token(), Holder: string(node), Address: string(address), TTL: t.ttl}
 		described[i] = &pb.WatchResponse_Change{Revision: c.revision, Lease: whole.Lease()}
 	}
 	return described

@@ -59,14 +59,15 @@ func packBatch(b part) encoding {
 	page := writers.Get().(*routes.Writer)
 	defer writers.Put(page)
 	for i, c := range b.changes {
-		shard, held := b.shard(c), &b.terms[c.terms]
+		shard := b.shard(c)
 		if overtaken := i+1 < len(b.changes) && bytes.Equal(b.shard(b.changes[i+1]), shard); overtaken {
 			continue
 		}
 		if page.Full() {
 			return encoding{pieces: []piece{pack(page, 0)}, rest: len(b.changes) - i}
 		}
-		routes.Add(page, shard, held.node, held.address, c.token())
+		node, address := b.holder(b.terms[c.terms])
+		page.Add(shard, node, address, c.token())
 	}
 	return encoding{pieces: []piece{pack(page, b.last)}}
 }
@@ -89,7 +90,7 @@ func packList(from state.Reader, of subject) (e encoding) {
 	defer writers.Put(page)
 	e.err = state.ScanHolders(from, of.prefix, of.after, func(shard, node, address []byte, token uint64) bool {
 		if token != 0 {
-			routes.Add(page, shard, node, address, token)
+			page.Add(shard, node, address, token)
 		}
 		scanned++
 		if scanned == routes.PageShards || page.Full() {

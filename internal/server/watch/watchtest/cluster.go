@@ -27,8 +27,8 @@ import (
 // The compressor makes a channel when it is first used, which must not belong to any one bubble.
 func init() {
 	page := &routes.Writer{}
-	for i := range 10 {
-		routes.Add(page, []byte(strings.Repeat(fmt.Sprint(i), pb.MaxNameBytes)), "", "", 0)
+	for i := range 100 {
+		page.Add([]byte(strings.Repeat(fmt.Sprint(i%10), pb.MaxNameBytes)), nil, nil, 0)
 	}
 	page.Page()
 }

@@ -90,6 +90,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [routers](routers.md) | any server serves the map, in shared pages and from one budget | stands | a list and a feed for each watcher, `6f57596e` |
 | [follower-reads](follower-reads.md) | followers look up reads, on one question for all that they have gathered | stands | a follower that lags refuses, "Try having a follower that lags refuse its reads" |
 | [routers-in-a-storm](routers-in-a-storm.md) | a cheaper feed, batches that grow, and why routers seemed to lag | stands |  |
+| [routers-at-full-size](routers-at-full-size.md) | why 5,000 routers never filled, a cheaper storm, a slow pulse, and a lab that keeps up | stands | starts paced by the CPU alone, `107cdca7` |
 | [keyspace](keyspace.md) | etcd's keys are in memory, and its callers are held back by not being read | stands |  |
 | [compatibility](compatibility.md) | etcd's API is tested by other projects' suites, and against etcd itself | stands |  |
 | [callers](callers.md) | each caller has an account, with a pace and a share | stands |  |

@@ -162,7 +162,11 @@ func mapSegment(f *os.File, i int64) (*segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", f.Name(), err)
 	}
-	return (*segment)(unsafe.Pointer(&b[0])), nil
+	seg := (*segment)(unsafe.Pointer(&b[0]))
+	for i := range seg {
+		seg[i].stage.Load() // To read a page maps its neighbours too. To write them would be a fault for each.
+	}
+	return seg, nil
 }
 
 // Note records notes. They are in the kernel's hands when it returns.

@@ -31,7 +31,12 @@ func (t *tenure) throughGate(dial dialFunc) dialFunc {
 		return nil
 	}
 	var connected atomic.Bool
+	inTurn := t.dialsInTurn(dial, redialing)
 	return func(ctx context.Context, address string) (net.Conn, error) {
+		dial := dial
+		if connected.Load() { // A reshape has a quarter of the fleet dial at once.
+			dial = inTurn
+		}
 		conn, err := dial(ctx, address)
 		if err != nil {
 			return nil, err
@@ -40,16 +45,16 @@ func (t *tenure) throughGate(dial dialFunc) dialFunc {
 	}
 }
 
-// dialsInTurn has a router's dials wait at the gate. One that hears nothing for a moment dials every server, which its own machine would not
+// dialsInTurn has dials wait at the gate. A router that hears nothing for a moment dials every server, which its own machine would not
 // notice. But thousands in one process would then keep each other from hearing, and dial again for ever.
-func (t *tenure) dialsInTurn(dial dialFunc) dialFunc {
+func (t *tenure) dialsInTurn(dial dialFunc, u urgency) dialFunc {
 	if dial == nil {
 		return nil
 	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		deadline, _ := ctx.Deadline()
 		patience := time.Until(deadline)
-		if t.gate.pass(dialing); ctx.Err() != nil {
+		if t.gate.pass(u); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		// In a long queue each would otherwise have its turn just in time to fail.
@@ -81,7 +86,6 @@ type urgency int
 const (
 	reading urgency = iota
 	standing
-	dialing
 	starting
 	redialing
 	urgencies

@@ -100,7 +100,9 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	}
 	// A directory has one lock, for which a whole fleet that saves a new list would spin.
 	own := filepath.Join(lists, cfg.Name)
-	cfg.Cluster.StateFile = filepath.Join(own, listName)
+	if w.Kills(int(self)) || int(self)%max(1, w.Nodes/listsForReaders) == 0 {
+		cfg.Cluster.StateFile = filepath.Join(own, listName)
+	}
 	if w.HasCoroner(int(self)) {
 		cfg.Work = client.DiesWithProcess
 		cfg.Coroner.SkipDialer = true
@@ -113,7 +115,12 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	return cfg, errors.Join(err, os.MkdirAll(own, 0o755))
 }
 
-const listName = "servers"
+const (
+	listName = "servers"
+	// Only a node's next process reads its list of servers, and so does the final reader. So a node that is never killed saves one only if it is among
+	// about so many. The servers cannot tell, and 20,000 saves at once would hold up the load for half a second.
+	listsForReaders = 1000
+)
 
 // knownServers returns those of the newest configuration that any node has saved in dir. A reader
 // comes when the first voters may all be gone, and there may be no outside source.

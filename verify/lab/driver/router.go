@@ -19,7 +19,7 @@ func (t *tenure) Follow(ctx context.Context, view system.View) error {
 	}
 	planned := view.Plan().Router(int(view.Number()))
 	conn, err := client.Dial(client.Cluster{
-		Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: t.dialsInTurn(t.dialer(view.Address())), SlowPulse: planned.SlowPulse,
+		Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: t.dialsInTurn(t.dialer(view.Address()), redialing), SlowPulse: planned.SlowPulse,
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -26,7 +27,7 @@ const (
 // workInRounds has the whole process do what has gathered, on one thread, and then sleep until the next round. Left to itself the runtime wakes a
 // thread for each packet and each timer, and another to look for more, which costs as much as the work. It has no setting for that,
 // so this goroutine sleeps without giving up the only processor. It returns only if it fails.
-func workInRounds() error {
+func workInRounds(tidy *atomic.Bool) error {
 	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return err
@@ -45,7 +46,7 @@ func workInRounds() error {
 	help := time.AfterFunc(helpAfter, addThreads)
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	for err == nil {
-		if metrics.Read(heap); float64(heap[0].Value.Uint64()) > collectAt*float64(heap[1].Value.Uint64()) {
+		if metrics.Read(heap); tidy.Swap(false) || float64(heap[0].Value.Uint64()) > collectAt*float64(heap[1].Value.Uint64()) {
 			addThreads()
 			runtime.GC()
 			runtime.GOMAXPROCS(1)

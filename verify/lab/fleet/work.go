@@ -53,6 +53,7 @@ type crew struct {
 	scheduled                       chan struct{} // Closed when began is set.
 	began                           history.Time
 	timed                           atomic.Bool // The timed period has been set to begin.
+	tidy                            atomic.Bool // The next round is to begin with a collection.
 	leaving                         atomic.Bool
 	preloading                      sync.Mutex // Held by the node whose turn it is to start runs.
 	preloadTurns, quorumTurns       chan struct{}
@@ -93,7 +94,7 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	defer stop()
 	failed := make(chan error, len(c.nodes)+c.Routers.Len()+1)
 	if len(c.nodes)+c.Routers.Len() >= largeWorker {
-		go func() { failed <- workInRounds() }()
+		go func() { failed <- workInRounds(&c.tidy) }()
 	}
 	for _, n := range c.nodes {
 		go func() {
@@ -259,7 +260,7 @@ func (c *crew) follow(o orders) {
 	}
 	if o.Route && !c.Orders.Route {
 		close(c.routing)
-		go runtime.GC() // While routers fill. Or the garbage of loading would be collected early in the timed period, by all workers at once.
+		c.tidy.Store(true) // While routers fill. Or the garbage of loading would be collected early in the timed period, by all workers at once.
 	}
 	if o.Load != nil && c.Orders.Load == nil {
 		c.began = o.End - c.Plan.Duration

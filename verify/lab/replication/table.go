@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -86,7 +87,18 @@ func Open(p *plan.Plan, path string) (*Table, error) {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
 	t.layOut(memory)
+	soon := min(2*p.Shards, maxReigns)
+	populate(t.reigns[:soon])
+	populate(t.inherited[:soon*p.Replicas])
 	return t, nil
+}
+
+// populate maps a table's pages now. In a failover all the processes would otherwise fault on each new page together.
+func populate[T any](table []T) {
+	start := unsafe.Pointer(unsafe.SliceData(table))
+	into := int(uintptr(start)) % os.Getpagesize()
+	pages := unsafe.Slice((*byte)(unsafe.Add(start, -into)), into+len(table)*int(unsafe.Sizeof(*new(T))))
+	_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE) // Before Linux 5.14 it fails, and the lab is only slower.
 }
 
 func (t *Table) layOut(memory []byte) (size int) {

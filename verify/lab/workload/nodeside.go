@@ -71,6 +71,16 @@ func (w *Workload) nodeWords(target []string) (groups []string) {
 	return groups
 }
 
+// Kills reports whether some event kills the node.
+func (w *Workload) Kills(node int) bool {
+	return w.Any(func(e *Event) bool {
+		return e.Do == Kill && slices.ContainsFunc(w.nodeWords(e.Target), func(group string) bool {
+			nodes, _ := w.NodesNamed(group)
+			return nodes.Has(node)
+		})
+	})
+}
+
 // CheckApart refuses what cannot be played when each server, and each part of the fleet, has a machine of
 // its own.
 func (w *Workload) CheckApart() error {

@@ -1,11 +1,13 @@
 package holder
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
 )
 
 // A narrowLink brings the answers of some servers. Their sessions share it evenly, and each keeps its order.
@@ -145,5 +147,33 @@ func TestSeveralLargeReadsKeepNoWriteFromAnotherServer(t *testing.T) {
 	}
 	if !write.Done() || write.Err != nil {
 		t.Errorf("after 2 s the write is done: %v, with the error %v", write.Done(), write.Err)
+	}
+}
+
+// No write is answered, so a heartbeat that joined them would wait behind megabytes.
+func TestNoHeartbeatFollowsLargeWrites(t *testing.T) {
+	for seed := range uint64(10) {
+		w := warmedUp(t, seed, Config{TTL: time.Second})
+		w.hold("a", 7)
+		bytes, beats := map[SessionID]int{}, 0
+		w.tap = func(out *Effects) {
+			for _, send := range out.Sends {
+				for _, call := range send.Calls.Calls {
+					bytes[send.Session] += len(call.GetPut().GetValue())
+					if call.GetHeartbeat() == nil {
+						continue
+					}
+					if beats++; bytes[send.Session] > 0 {
+						t.Fatalf("seed %d: a heartbeat follows %d bytes", seed, bytes[send.Session])
+					}
+				}
+			}
+		}
+		for range 100 {
+			w.node.Submit(w.now, put("k", 256<<10))
+		}
+		if w.advance(2 * time.Second); beats < 5 || !slices.Contains(slices.Collect(maps.Values(bytes)), calls.MaxOpenBytes) {
+			t.Errorf("seed %d: %d heartbeats were sent, and these bytes: %v", seed, beats, bytes)
+		}
 	}
 }

@@ -86,7 +86,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
 | [scheduler](scheduler.md) | a queue is no evidence of silence; fair queues before the loop and the log; echoes find a full link | stands | quotas and a queue for stands, `6f57596e` |
-| [own-way](own-way.md) | bulk and renewals use different sessions, heartbeats pass the line at the node's lock, and each turn takes them first | stands | "Try dividing the loop among the classes by the clock alone" |
+| [own-way](own-way.md) | bulk and renewals use different sessions, heartbeats pass the line at the node's lock, and each turn takes them all | stands | "Try dividing the loop among the classes by the clock alone" |
 | [routers](routers.md) | any server serves the map, in shared pages and from one budget | stands | a list and a feed for each watcher, `6f57596e` |
 | [follower-reads](follower-reads.md) | followers look up reads, on one question for all that they have gathered | stands | a follower that lags refuses, "Try having a follower that lags refuse its reads" |
 | [routers-in-a-storm](routers-in-a-storm.md) | a cheaper feed, batches that grow, and why routers seemed to lag | stands |  |
@@ -176,6 +176,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | fixed for renewals |
 | [rare-histories-lose-writes](bug-rare-histories-lose-writes.md) | three more ways in which a grant passes a live replica's writes | fixed |
 | [failed-epoch-stops-a-bounded-shard](bug-failed-epoch-stops-a-bounded-shard.md) | under a `max_lag`, a promotion that raises the epoch and fails keeps the others out | fixed |
 | [forgotten-holder-is-not-doubted](bug-forgotten-holder-is-not-doubted.md) | a holder that was forgotten before an election returns undoubted | fixed |
@@ -256,7 +257,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [etcd-flood-closes-connections](bug-etcd-flood-closes-connections.md) | hundreds of large requests at once cost their connections | fixed |
 | [positions-crowd-out-heartbeats](bug-positions-crowd-out-heartbeats.md) | thousands of readings keep a starved Go node from its heartbeats | fixed |
 | [restarted-servers-are-waited-for](bug-restarted-servers-are-waited-for.md) | a node waited on connections that their machines had forgotten | fixed |
-| [burst-takes-several-turns](bug-burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | fixed |
 | [drained-former-primary-wins-at-8](bug-drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | fixed |
 | [late-reshape-at-8](bug-late-reshape-at-8.md) | at version 8 a delayed reshape begins after a cancel that found nothing | fixed |
 | [recover-at-8-forgets-max-lag](bug-recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | fixed |

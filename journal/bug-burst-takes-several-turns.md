@@ -1,8 +1,6 @@
 # burst-takes-several-turns: a burst of calls is no longer taken in one turn
 
-**Fixed,** when [renewals got their own way](own-way.md). Its tests pass. The rest of this page is from before that.
-
-Suppose that 1,800 renewals, 4,000 grants and 2,200 writes are waiting, and the last turn of the loop applied nothing. The next turn used to take all the renewals and writes.
+**Open for writes.** Renewals now [go on by the clock](own-way.md#the-leaders-loop). Suppose that 1,800 renewals, 4,000 grants and 2,200 writes are waiting, and the last turn of the loop applied nothing. The next turn used to take all the renewals and writes.
 It now takes 539 renewals and 34 writes. The last renewal is taken in the fourth turn, and the last write in the eighth. [A review of the changed tests](changed-tests.md) found that this case had been dropped.
 
 **Cause.** A turn takes 640 calls, plus one for each shard that the turn before it changed. That keeps a turn to a millisecond or two, so that a burst cannot keep the loop from Raft.

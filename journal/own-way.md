@@ -63,9 +63,11 @@ That would explain the 1,207 leases. We did not run the large fleet, so it is in
 | Every turn takes all renewals, and the rest by the clock | 5 of 100. Long turns deposed starved leaders. |
 | All three classes by the clock, 16 to 1 to 1 | 11 of 200 |
 | The same, and a class repays what it overdraws | 6 of the 12 seeds that had failed so far |
-| **Renewals and metadata for 2 ms, and then all by their shares, with the old least weight** | 2 of 200 |
+| Renewals and metadata for 2 ms, and then all by their shares, with grants at their whole weight | 2 of 200. But see below. |
+| **A turn's shares as they were, and then renewals alone until they have had 4 ms** | 0 of 60 |
 
-So a starved server does what it did before, and any other takes every renewal and write in each turn. Grants count at their whole weight, and are relayed in envelopes of 16 KiB, since a turn takes an envelope whole.
+**The fourth starved the failover,** which no squeeze showed. We killed a zone and the leader of 4,500 nodes and 450,000 shards. The last grant came after 5.9, 8.1 and over 17 s, against 5.6, 6.0 and 6.8 s before.
+We think that grants waited in the inbox until they were dropped and sent again, but did not trace that. So grants keep all that they had.
 
 ## The other entries
 

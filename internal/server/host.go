@@ -73,6 +73,7 @@ type host struct {
 	workload      workload
 	stoppingSince mono.Instant
 	publishedAt   mono.Instant
+	shardsChanged int // Since the last intake.
 }
 
 // An ending is why a replica ended: at most one of these, or none if the server is stopping.
@@ -255,6 +256,7 @@ func (h *host) carryOut(out replica.Effects) {
 	}
 	h.appends.Put(out.Appends...)
 	h.passOn(out.Updates)
+	h.shardsChanged += out.ShardsChanged()
 	h.startQueries(out.Queries)
 	h.startLookups(out.Lookups)
 	h.startDigest(out.Digest)

@@ -25,7 +25,7 @@ func retryHint() time.Duration { return policy.RetryHint() }
 
 // The inbox is a hosting.Inbox that any goroutine may put calls in.
 type inbox struct {
-	taken []hosting.Arrival // Only the loop touches it.
+	taken hosting.Intake // Only the loop touches it.
 
 	mu      sync.Mutex
 	waiting hosting.Inbox
@@ -62,13 +62,33 @@ func (in *inbox) empty() bool {
 	return in.waiting.Empty()
 }
 
-// take is hosting.Inbox.Take. The arrivals are good until the next call.
-func (in *inbox) take(now mono.Instant, weight int, withGrants bool) (_ []hosting.Arrival, took int) {
-	clear(in.taken)
+// drain hands over one intake, the more urgent classes first, and reports whether more is waiting.
+func (in *inbox) drain(now mono.Instant, shardsChanged int, take func(pb.Class, []hosting.Arrival)) (more bool) {
 	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.taken, took = in.waiting.Take(now, weight, withGrants, in.taken[:0])
-	return in.taken, took
+	in.waiting.Take(now, policy.Turn, shardsChanged, &in.taken)
+	more = !in.waiting.Empty()
+	in.mu.Unlock()
+	in.hand(take)
+	return more
+}
+
+// drainRenewals hands over renewals of so much weight, and reports whether more are waiting.
+func (in *inbox) drainRenewals(now mono.Instant, weight int, take func(pb.Class, []hosting.Arrival)) (more bool) {
+	in.mu.Lock()
+	more = in.waiting.TakeRenewals(now, weight, &in.taken)
+	in.mu.Unlock()
+	in.hand(take)
+	return more
+}
+
+func (in *inbox) hand(take func(pb.Class, []hosting.Arrival)) {
+	for class := range pb.Classes {
+		if len(in.taken[class]) > 0 {
+			take(class, in.taken[class])
+		}
+		clear(in.taken[class])
+		in.taken[class] = in.taken[class][:0]
+	}
 }
 
 func (in *inbox) open()  { in.set(true) }

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -141,25 +143,26 @@ func (h *host) takeIn() (more bool) {
 	reading, writing := h.poller.Lag()
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
-	var waited [pb.Classes]time.Duration // Zero if none was taken.
-	more = hosting.TakeIn(policy.Turn, h.now, func(weight int, withGrants bool) int {
-		arrivals, took := h.inbox.take(now, weight, withGrants)
+	var renewalsTook time.Duration
+	hand := func(class pb.Class, arrivals []hosting.Arrival) {
+		waited := now.Sub(slices.MinFunc(arrivals, func(a, b hosting.Arrival) int { return cmp.Compare(a.Arrived, b.Arrived) }).Arrived)
+		h.metrics.TookIn(class, waited)
+		lag = max(lag, hosting.Lag(class, waited))
 		for _, a := range arrivals {
-			waited[a.Class] = max(waited[a.Class], now.Sub(a.Arrived), 1)
 			if a.Relayed == nil {
 				h.replica.Submit(now, a.Request)
 			} else if h.ending == nil {
 				h.replica.Receive(now, a.Relayed)
 			}
 		}
-		return took
-	})
-	for class := range pb.Classes {
-		if waited[class] > 0 {
-			h.metrics.TookIn(class, waited[class])
-			lag = max(lag, hosting.Lag(class, waited[class]))
+		if class == pb.Renewals { // They come first.
+			renewalsTook = h.now().Sub(now)
 		}
 	}
+	if more = h.inbox.drain(now, h.shardsChanged, hand); more {
+		hosting.RenewOn(policy.Turn, renewalsTook, h.now, func(weight int) bool { return h.inbox.drainRenewals(now, weight, hand) })
+	}
+	h.shardsChanged = 0
 	h.replica.Lagging(lag)
 	return more
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"log/slog"
-	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -16,6 +15,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
 	"tenure/internal/server/callers"
@@ -68,8 +68,8 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 		if err := c.Receive(wire.Encode(&pb.Calls{Calls: []*pb.Call{{Id: 7, Request: &pb.Call_Put{Put: &pb.PutRequest{Node: "n"}}}}})); err != nil {
 			t.Fatal(err)
 		}
-		taken, _ := s.inbox.take(0, math.MaxInt, true)
-		got := make([]pb.Reason, len(taken))
+		var got []pb.Reason
+		s.inbox.drain(0, 0, func(_ pb.Class, taken []hosting.Arrival) { got = append(got, make([]pb.Reason, len(taken))...) })
 		for _, answer := range delivered(t, c) {
 			got = append(got, answer.GetRefusal().GetReason())
 		}
@@ -127,8 +127,8 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 		c := s.openStream(newConn(), nil, func() {}, nil)
 		err := c.Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
 		taken := len(delivered(t, c)) // Those beyond its share.
-		some, _ := s.inbox.take(0, math.MaxInt, true)
-		taken += len(some)
+		for s.inbox.drain(0, 0, func(_ pb.Class, some []hosting.Arrival) { taken += len(some) }) {
+		}
 		if taken != want || (err == nil) != (want > 0) {
 			t.Errorf("%d of %d calls were taken in, with %v", taken, calls, err)
 		}

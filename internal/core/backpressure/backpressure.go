@@ -35,7 +35,7 @@ type Bounds struct {
 	BacklogBytes int
 	UnsentBytes  int
 
-	// Turn is the least that one turn of the loop takes from the inbox.
+	// Turn is how much one turn of the loop takes from the inbox.
 	Turn int
 	// LogPace is about how much the log applies and stores in a second. It sizes the Window.
 	LogPace int

@@ -13,7 +13,10 @@ import (
 
 // shares divide the loop among the classes that have calls waiting. Renewals come nearly first, since those that expire unserved
 // come again, and cost leases. Nothing is shut out, and what one class leaves goes to the others.
-var shares = [pb.Classes]float64{pb.Renewals: 16, pb.Grants: 4, pb.Metadata: 1}
+var shares = [pb.Classes]float64{pb.Renewals: 16, pb.Grants: 2, pb.Metadata: 1}
+
+// atIntake is the part of a call's weight that taking it in costs. A grant's is mostly spent on applying it, which the log's window paces.
+var atIntake = [pb.Classes]float64{pb.Renewals: 1, pb.Grants: 0.25, pb.Metadata: 1}
 
 // An Inbox holds calls until the loop takes them in, whether they come from this server's callers or are relayed by another.
 // It serves the classes by their shares, and within a class the callers in turn.
@@ -26,7 +29,6 @@ type Inbox struct {
 type Arrival struct {
 	replica.Request
 	Relayed *wire.Envelope
-	Class   pb.Class // Take sets it.
 }
 
 // A classQueue serves a leader's replies before any call. They end work that has been paid for, and are no more than we have relayed.
@@ -71,7 +73,7 @@ func (in *Inbox) PutRelayed(now mono.Instant, e *wire.Envelope, class pb.Class, 
 	}
 	waiting.Trim(from, wantedAt(now)) // A starved server's turn can last for seconds.
 	if waiting.Cost()+cost <= backpressure.RelayedBound(class) {
-		waiting.Add(from, true, Arrival{Request: replica.Request{Arrived: now}, Relayed: e}, cost)
+		waiting.Add(from, true, Arrival{replica.Request{Arrived: now}, e}, cost)
 	}
 }
 
@@ -87,49 +89,46 @@ func wantedAt(now mono.Instant) func(Arrival) bool {
 	}
 }
 
-// Take appends the next arrivals, until they have the weight or none is left. It returns the weight that they have.
-func (in *Inbox) Take(now mono.Instant, weight int, withGrants bool, taken []Arrival) (_ []Arrival, took int) {
+// An Intake is what one turn of the loop takes in.
+type Intake [pb.Classes][]Arrival
+
+// Take adds a turn's worth to an intake. A turn that follows much applying takes in as much again, since
+// applying is a queue too, and would otherwise have nearly all of the loop.
+func (in *Inbox) Take(now mono.Instant, turn, shardsChanged int, taken *Intake) {
 	wanted := wantedAt(now)
-	waits := func(class int) bool {
-		return in.classes[class].Cost() > 0 && (withGrants || pb.Class(class) != pb.Grants)
-	}
-	for took < weight {
-		class, any := backpressure.Neediest(in.served[:], waits)
-		if !any {
-			break
-		}
+	waits := func(class int) bool { return in.classes[class].Cost() > 0 }
+	for room := float64(turn + shardsChanged); room > 0 && !in.Empty(); {
+		class, _ := backpressure.Neediest(in.served[:], waits)
 		if a, cost, ok := in.classes[class].next(wanted); ok {
-			a.Class = pb.Class(class)
-			taken = append(taken, a)
-			in.served[class] += float64(cost) / shares[class]
-			took += cost
+			taken[class] = append(taken[class], a)
+			work := float64(cost) * atIntake[class]
+			in.served[class] += work / shares[class]
+			room -= work
 		}
 	}
-	return taken, took
 }
 
-const (
-	// In each of its halves, a turn takes calls in for this long. That is thousands, and keeps the loop from Raft for no longer than a flush does.
-	halfTurn = 2 * time.Millisecond
-	// It looks at the clock this often within the least weight that it takes.
-	batches = 8
-)
-
-// TakeIn has take hand one turn's calls to the replica, and reports whether any may be left. take is as Inbox.Take.
-//
-// A grant may cost the loop a hundred times what its weight says, in this turn or in the flush. So renewals and metadata go first, by the
-// clock, and however long turns become, each takes all of those that have gathered. A turn also has a least weight, or a starved
-// server would spend its time on the overhead of turns.
-func TakeIn(least int, now func() mono.Instant, take func(weight int, withGrants bool) (took int)) (more bool) {
-	batch := max(1, least/batches)
-	for _, withGrants := range []bool{false, true} {
-		until := now().Add(halfTurn)
-		for more = true; more && (now() < until || withGrants && least > 0); {
-			took := take(batch, withGrants)
-			least, more = least-took, took >= batch
+// TakeRenewals adds renewals alone to an intake, up to a weight, and reports whether more are waiting.
+func (in *Inbox) TakeRenewals(now mono.Instant, weight int, taken *Intake) (more bool) {
+	waiting, wanted := &in.classes[pb.Renewals], wantedAt(now)
+	for weight > 0 && waiting.Cost() > 0 {
+		if a, cost, ok := waiting.next(wanted); ok {
+			taken[pb.Renewals] = append(taken[pb.Renewals], a)
+			weight -= cost
 		}
 	}
-	return more
+	return waiting.Cost() > 0
+}
+
+// overtime is how long a turn may spend on taking renewals in, which is time for thousands.
+const overtime = 4 * time.Millisecond
+
+// RenewOn takes in the renewals that a turn's share has left waiting. A grant may cost the loop forty times what its weight says, so turns can be
+// so long that a share holds fewer renewals than arrive. It goes by the clock, so a starved server, which has spent that time on its share, takes no more.
+// renewalsTook is what the share's own renewals took, and take hands the replica some more as TakeRenewals does.
+func RenewOn(turn int, renewalsTook time.Duration, now func() mono.Instant, take func(weight int) (more bool)) {
+	for until := now().Add(overtime - renewalsTook); now() < until && take(max(1, turn/8)); {
+	}
 }
 
 func (in *Inbox) Empty() bool {

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -14,6 +15,8 @@ import (
 // A loop is the thread that runs the replica of a host with Hardware. It takes its work in the order in which
 // package server's does, and must be changed when that is.
 type loop struct {
+	shardsChanged int // Since the last intake.
+
 	h *host
 
 	events  []func() // Raft's messages, the disks' news, and ticks.
@@ -79,6 +82,7 @@ func (l *loop) endTurn() {
 	for _, send := range fx.Sends {
 		l.debt += envelopeCost + h.w.Hardware.scaled(time.Duration(relayedIn(send.Envelope))*codingCost)
 	}
+	l.shardsChanged += fx.ShardsChanged()
 	if h.carryOut(fx); h.host != h {
 		return
 	}
@@ -92,26 +96,28 @@ func (l *loop) endTurn() {
 // takeIn chooses a turn's calls before they are paid for, so it reads the clock as it will be by then.
 func (l *loop) takeIn() (cost time.Duration, take func()) {
 	h := l.h
-	var taken []hosting.Arrival
-	now := func() mono.Instant { return h.Clock().Add(h.cpu.takes(h.w.Hardware.scaled(cost))) }
-	l.rung = hosting.TakeIn(h.policy.Turn, now, func(weight int, withGrants bool) (took int) {
-		before := len(taken)
-		taken, took = h.inbox.Take(h.Clock(), weight, withGrants, taken)
-		for _, a := range taken[before:] {
-			cost += costOfArrival(a)
-		}
-		return took
-	})
-	return cost, func() { h.hand(taken) }
+	var intake hosting.Intake
+	h.inbox.Take(h.Clock(), h.policy.Turn, l.shardsChanged, &intake)
+	renewalsTake := func() time.Duration { return h.cpu.takes(h.w.Hardware.scaled(costOfAll(intake[pb.Renewals]))) }
+	now := func() mono.Instant { return h.Clock().Add(renewalsTake()) }
+	hosting.RenewOn(h.policy.Turn, renewalsTake(), now, func(weight int) bool { return h.inbox.TakeRenewals(h.Clock(), weight, &intake) })
+	l.shardsChanged = 0
+	l.rung = !h.inbox.Empty()
+	taken := slices.Concat(intake[:]...)
+	return costOfAll(taken), func() { h.hand(taken) }
 }
 
-func costOfArrival(a hosting.Arrival) time.Duration {
-	if a.Relayed == nil {
-		return costOf(a.Call)
-	}
-	cost := time.Duration(relayedIn(a.Relayed))*codingCost + costOfRenewals(a.Relayed)
-	for _, relayed := range a.Relayed.Calls {
-		cost += costOf(relayed.Call)
+func costOfAll(taken []hosting.Arrival) (cost time.Duration) {
+	for _, a := range taken {
+		if a.Relayed == nil {
+			cost += costOf(a.Call)
+			continue
+		}
+		cost += time.Duration(relayedIn(a.Relayed)) * codingCost
+		for _, relayed := range a.Relayed.Calls {
+			cost += costOf(relayed.Call)
+		}
+		cost += costOfRenewals(a.Relayed)
 	}
 	return cost
 }

@@ -2,6 +2,7 @@ package world
 
 import (
 	"math"
+	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
@@ -16,16 +17,19 @@ func (h *host) enqueue(req replica.Request) *pb.Refusal {
 	return h.inbox.Put(&h.policy, req.Session, req)
 }
 
-// takeIn empties the inbox. Classes and callers take turns, so calls that were sent together change places.
-func (h *host) takeIn() {
-	taken, _ := h.inbox.Take(h.Clock(), math.MaxInt, true, nil)
-	h.hand(taken)
+// takeIn empties the inbox. The more urgent classes go first, so calls that were sent together change places.
+func (h *host) takeIn() { h.hand(h.take(math.MaxInt, 0)) }
+
+func (h *host) take(turn, shardsChanged int) []hosting.Arrival {
+	var taken hosting.Intake
+	h.inbox.Take(h.Clock(), turn, shardsChanged, &taken)
+	return slices.Concat(taken[:]...)
 }
 
 func (h *host) hand(arrivals []hosting.Arrival) {
 	lag := h.lag()
 	for _, a := range arrivals {
-		lag = max(lag, hosting.Lag(a.Class, h.Clock().Sub(a.Arrived)))
+		lag = max(lag, hosting.Lag(classOf(a), h.Clock().Sub(a.Arrived)))
 		if a.Relayed == nil {
 			h.replica.Submit(h.Clock(), a.Request)
 		} else {
@@ -35,6 +39,14 @@ func (h *host) hand(arrivals []hosting.Arrival) {
 	if len(arrivals) > 0 {
 		h.replica.Lagging(lag)
 	}
+}
+
+func classOf(a hosting.Arrival) pb.Class {
+	if a.Relayed == nil {
+		return a.Call.Kind().Class
+	}
+	class, _ := a.Relayed.Relays()
+	return class
 }
 
 // read takes a frame of calls off the session's socket.

@@ -74,6 +74,14 @@ type Effects struct {
 	More bool
 }
 
+// ShardsChanged is a measure of the work that went into the Updates.
+func (e *Effects) ShardsChanged() (shards int) {
+	for _, u := range e.Updates {
+		shards += len(u.Touched)
+	}
+	return shards
+}
+
 type Send struct {
 	Address  string
 	Lane     wire.Lane

@@ -10,16 +10,13 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// Beyond the first, another envelope is begun. A leader takes one in whole, and a byte of a bid costs it a hundred times what a byte of
-// a value does. So calls about leases come in pieces of the second size, between which it can renew.
-const maxEnvelopeBytes, maxGrantsBytes = 2 << 20, 16 << 10
+const maxEnvelopeBytes = 2 << 20 // Beyond this, another is begun.
 
 // Envelope returns one for a server that has room for about so many bytes more.
 func (t *Table) Envelope(to uint64, lane wire.Lane, bytes int) *wire.Envelope {
 	p := t.Get(to)
 	p.filled[lane] += bytes
-	full := p.filled[lane] > maxEnvelopeBytes || lane == wire.Grants && p.filled[lane] > maxGrantsBytes
-	if p.envelopes[lane] != nil && !full {
+	if p.envelopes[lane] != nil && p.filled[lane] <= maxEnvelopeBytes {
 		return p.envelopes[lane]
 	}
 	e := &wire.Envelope{ClusterId: t.known.ClusterId, From: t.env.ID, To: to, Config: t.known.Number, Boot: t.env.Boot}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -115,8 +116,15 @@ func (c *holdCommand) Validate(parsed *kong.Context) error {
 		return errors.New("give either a database's URL, and no hook but --rebuild, or else --promote, --demote and --stop")
 	case runtime.GOOS != "linux":
 		return errors.New("a driver needs Linux")
+	case !canBeFollowed(c.Address): // The error does not quote it, since a URL may have a password.
+		return errors.New("a driver needs --address, the name or IP address by which the other replicas reach this machine, as in --address db-1.internal")
 	}
 	return nil
+}
+
+func canBeFollowed(address string) bool {
+	host, _ := database.Holder{Route: client.Route{Address: address}}.HostPort("")
+	return host != "" && !net.ParseIP(host).IsUnspecified() && !strings.ContainsAny(address, "/@ ,")
 }
 
 // hooks fits a driver's times to the ttl, so that a database that hangs is replaced about as soon as one whose machine dies.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -107,7 +108,7 @@ func (c *holdCommand) parseShards(file io.Reader) (shards []sidecar.Shard, _ err
 	if err != nil {
 		return nil, err
 	}
-	lineOf := map[string]int{}
+	lineOf, lineOfServer := map[string]int{}, map[string]int{}
 	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
 		words := strings.Fields(line)
 		if comment := slices.IndexFunc(words, func(word string) bool { return strings.HasPrefix(word, "#") }); comment >= 0 {
@@ -121,10 +122,13 @@ func (c *holdCommand) parseShards(file io.Reader) (shards []sidecar.Shard, _ err
 			err = fmt.Errorf("%s is on line %d too", words[0], first)
 		}
 		if db := shard.Database; db != nil && err == nil {
-			if first := lineOf[db.Redacted()]; first != 0 { // Each shard would promote and demote it without regard to the other.
-				err = fmt.Errorf("its database is on line %d too; each shard needs one of its own", first)
+			server := drivers.Server(db)
+			if first := lineOfServer[server]; first != 0 { // Each shard would promote and demote it without regard to the other.
+				err = fmt.Errorf("its database's server is on line %d too; a server fails over whole, so make it one shard", first)
+			} else if _, _, lacksPort := net.SplitHostPort(c.Address); lacksPort == nil && len(shards) > 0 {
+				err = errors.New("--address has a port, so the standbys of every shard would follow one database; give it none")
 			}
-			lineOf[db.Redacted()] = i + 1
+			lineOfServer[server] = i + 1
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
@@ -159,7 +163,7 @@ func (c *holdCommand) parseShard(name string, settings []string) (sidecar.Shard,
 		}
 		seen[key] = true
 		if err := c.setOn(&shard, key, value); err != nil {
-			if seen["database"] || strings.ContainsAny(setting, "@/") { // It may be a password, or a part of one.
+			if seen["database"] || strings.ContainsAny(setting, "@/") || strings.Contains(strings.ToLower(key), "pass") { // It may be a password, or a part of one.
 				return shard, fmt.Errorf("setting %d: %w", len(seen), err)
 			}
 			return shard, fmt.Errorf("%q: %w", setting, err)

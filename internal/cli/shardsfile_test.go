@@ -3,8 +3,10 @@ package cli
 import (
 	"fmt"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -59,6 +61,7 @@ func TestAMistakeInADatabasesURLIsNamedWithoutItsPassword(t *testing.T) {
 	for text, want := range map[string]string{
 		"orders":                             "database=URL on every line",
 		url:                                  "begin the line with the shard's name",
+		"orders password=secret":             "setting 1: a line has one shard",
 		"orders " + url:                      "setting 1: a line has one shard",
 		"orders database=" + url + " secret": "setting 2: a line has one shard",
 		"orders database=redis://:secret/x@127.0.0.1":        "percent-encoded",
@@ -66,11 +69,41 @@ func TestAMistakeInADatabasesURLIsNamedWithoutItsPassword(t *testing.T) {
 		"orders database=127.0.0.1:6379?password=secret":     "not a URL",
 		"orders database=mongodb://:secret@127.0.0.1":        "no driver for mongodb",
 		"orders database=" + url + "?password-file=/missing": "no such file",
-		"orders database=" + url + "\nusers database=" + url: "line 2: its database is on line 1 too",
+		"orders database=" + url + "\nusers database=" + url: "line 2: its database's server is on line 1 too",
 	} {
 		_, err := (&holdCommand{ShardsFile: "shards"}).parseShards(strings.NewReader(text))
 		if got := fmt.Sprint(err); !strings.Contains(got, want) || strings.Contains(got, "secret") {
 			t.Errorf("%q gives %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestTwoShardsShareNoServerAndNoPort(t *testing.T) {
+	const dir = "?data-dir=/missing/main"
+	for _, c := range []struct{ address, first, second, want string }{
+		{"db-1", "redis://127.0.0.1:6379/0", "redis://127.0.0.1:6379/1", "server is on line 1 too"},
+		{"db-1", "redis://localhost", "valkey://app@127.0.0.1:6379", "server is on line 1 too"},
+		{"db-1", "mysql://tenure@127.0.0.1/orders", "mariadb://tenure@127.0.0.1:3306/carts", "server is on line 1 too"},
+		{"db-1", "postgres://127.0.0.1/orders" + dir, "postgres://localhost/carts" + dir + "/", "server is on line 1 too"},
+		{"db-1:6379", "redis://127.0.0.1:6379", "redis://127.0.0.1:6380", "--address has a port"},
+		{"db-1", "redis://127.0.0.1:6379", "redis://127.0.0.1:6380", "<nil>"},
+		{"fd00::1", "redis:///run/a", "redis:///run/b", "<nil>"},
+	} {
+		text := "orders database=" + c.first + "\ncarts database=" + c.second
+		if _, err := (&holdCommand{ShardsFile: "shards", Address: c.address}).parseShards(strings.NewReader(text)); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%q at %s gives %v, want %q", text, c.address, err, c.want)
+		}
+	}
+}
+
+func TestADriverNeedsAnAddressThatCanBeFollowed(t *testing.T) {
+	for address, want := range map[string]bool{
+		"db-1": true, "db-1:6379": true, "fd00::1": true, "[fd00::1]:6379": true,
+		"": false, ":6379": false, "0.0.0.0": false, "[::]:6379": false, "redis://:secret@db-1:6379": false, "redis://db-1": false,
+	} {
+		c := &holdCommand{Shards: []string{"orders"}, Database: "redis://127.0.0.1", TTL: time.Minute, PromoteTime: time.Minute, Address: address}
+		if err := c.Validate(nil); runtime.GOOS == "linux" && strings.Contains(fmt.Sprint(err), "needs --address") == want {
+			t.Errorf("%q gives %v", address, err)
 		}
 	}
 }

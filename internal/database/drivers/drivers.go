@@ -2,10 +2,13 @@
 package drivers
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"tenure/internal/database"
@@ -26,6 +29,18 @@ func Open(c database.Config) (database.Database, error) {
 	default:
 		return nil, fmt.Errorf("there is no driver for %s://; the URL must begin with redis://, postgres:// or mysql://", c.URL.Scheme)
 	}
+}
+
+// Server is the same for two URLs that differ only in the login, or in a database within the server. Replication is of a whole server.
+func Server(u *url.URL) string {
+	switch {
+	case u.Query().Has("data-dir"):
+		return filepath.Clean(u.Query().Get("data-dir"))
+	case u.Host == "":
+		return filepath.Clean(u.Path)
+	}
+	usualPort := map[string]string{"redis": "6379", "valkey": "6379", "mysql": "3306", "mariadb": "3306"}[u.Scheme]
+	return net.JoinHostPort(strings.Replace(strings.ToLower(u.Hostname()), "localhost", "127.0.0.1", 1), cmp.Or(u.Port(), usualPort))
 }
 
 // ParseURL gives a driver its password in one place, the URL's user, whether it was written there, as password=, or in the file that

@@ -60,6 +60,11 @@ type Database interface {
 	Close()
 }
 
+// A Restarter is a Database whose Demote stops a leader and starts it again as a standby, with all that it has confirmed.
+type Restarter interface {
+	DemotesByRestarting()
+}
+
 var (
 	// ErrUnsuitable means that the database is set up in a way that could lose writes or make two leaders. The error says what to change.
 	ErrUnsuitable = errors.New("the database is not set up for tenure hold")

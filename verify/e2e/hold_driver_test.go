@@ -96,6 +96,15 @@ func TestAcceptanceADriversStandbyIsNeverKilled(t *testing.T) {
 	}
 }
 
+func TestAcceptanceAStandbyThatStopsFollowingIsNoticedThoughNobodyAsks(t *testing.T) {
+	p := newPair(t)
+	p.driven(1, "").prints("msg=leading")
+	b := p.driven(2, "")
+	b.prints("msg=following")
+	p.redisSays(b.host(), "16379", "OK", "REPLICAOF", "127.0.0.1", "0")
+	p.redisSays(b.host(), "16379", "master_link_status:up", "INFO", "replication")
+}
+
 func TestAcceptanceADriversQuorumIsKeptInStep(t *testing.T) {
 	p := newPair(t)
 	const first = "copies=2 members=db-1,db-2"
@@ -112,8 +121,10 @@ func TestAcceptanceADriversQuorumIsKeptInStep(t *testing.T) {
 	}
 	terminated(p, b.process)
 	b.succeeds()
-	p.driven(3, "")
-	change("copies=2 members=db-1,db-3", `the quorum is set.*\[db-1 db-3\]`)
+	p.driven(3, "").prints("msg=following")
+	change("copies=2 members=db-1,db-3", "a replica that is not a member follows") // The server of db-2 still does.
+	b.server.signal(syscall.SIGKILL)
+	a.prints(`the quorum is set.*\[db-1 db-3\]`)
 	change("", "the quorum is set.* copies=0")
 	p.redisSays(a.host(), "16379", "\n0", "CONFIG", "GET", "min-replicas-to-write")
 	neverPrinted(t, a.process, "stepping down")

@@ -42,8 +42,15 @@ func (k *keeper) isPrimary() error {
 	return nil
 }
 
-// isReplica asks a driver each time, since nothing else looks at a standby at rest. Anybody may call, so it runs no hook, and
-// leaves the reasons to the log.
+// keepLooking notices a driver's standby that hangs or has lost its primary, on which an operator would otherwise count. It asks only
+// the database, and takes its turn among the machine's rounds.
+func (k *keeper) keepLooking() {
+	for k.db.Driven && pause(k.life, settleTime) == nil && k.awaitRound(nil) {
+		_ = k.isReplica() // It tells the standby.
+	}
+}
+
+// isReplica asks a driver each time. Anybody may call, so it runs no hook, and leaves the reasons to the log.
 func (k *keeper) isReplica() error {
 	s, era := k.note(func(*standby) {})
 	sound := s.isReplica() && k.life.Err() == nil && k.obstacle() == nil

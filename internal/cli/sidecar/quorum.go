@@ -5,7 +5,6 @@ import (
 	"errors"
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -29,7 +28,7 @@ func (r *reign) findQuorum() error {
 func (r *reign) keepQuorum() {
 	k := r.keeper
 	var told client.Quorum
-	var warning sync.Once
+	var said string
 	for r.over.Err() == nil {
 		wanted := k.wish().Quorum
 		if reflect.DeepEqual(wanted, told) {
@@ -38,10 +37,11 @@ func (r *reign) keepQuorum() {
 			case <-r.over.Done():
 			}
 		} else if err := r.setQuorum(r.over, wanted); err == nil {
-			told = wanted
+			told, said = wanted, ""
 			r.db.log().Info("the quorum is set", "copies", wanted.Copies, "members", wanted.Members)
-		} else if pause(r.over, time.Second) == nil {
-			warning.Do(func() { r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err) })
+		} else if pause(r.over, time.Second) == nil && err.Error() != said {
+			said = err.Error()
+			r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err)
 		}
 	}
 }

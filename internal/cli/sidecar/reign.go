@@ -227,12 +227,14 @@ func (r *reign) stepDown(p *promoter, why error) {
 		patience = max(patience, db.CheckTime)
 	}
 	timeToSpare := func() time.Duration { return min(patience, lease.Remaining()-db.StopTime) }
+	k.expectRestart(why, lease.Err(), patience)
 	p.abort(timeToSpare())
 	over := p.over.happened() // Only a demotion that begins after this is the last word.
 	if !p.answered() || db.Driven && r.died {
 		db.stop() // Demote would find nothing to do, and leave the database to finish what it was asked, or its workers to go on.
 	} else if err := db.queueingUntil(lease.Context().Done()).tryDemote(timeToSpare); err != nil {
 		db.log().Warn("stopping the database: it was not demoted", "error", err)
+		k.instance.expectOwn(0)
 		db.stop()
 		r.died = r.died || db.Driven && releaseReason(why) != client.Planned // A planned handover waits for its last position.
 	}

@@ -4,11 +4,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/database"
 )
 
 // An instance is one run of a database. It is known by the oldest process that the pids hook names, since workers come and go.
@@ -27,6 +31,23 @@ type instances struct {
 	mu sync.Mutex
 	// told is the instance that the cluster has heard of, and read is the one that last gave a position as a standby, or began to lead.
 	told, read instance
+	// ownUntil is set by a demotion that restarts the database. The next instance is that demotion's if it is seen by then.
+	ownUntil client.Instant
+}
+
+func (s *instances) expectOwn(until client.Instant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ownUntil = until
+}
+
+// isOwn is true of only one instance for each demotion.
+func (s *instances) isOwn(now client.Instant) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	until := s.ownUntil
+	s.ownUntil = 0
+	return now < until
 }
 
 func (s *instances) known() instance {
@@ -67,6 +88,16 @@ func (db replica) presentInstance() instance {
 	return instance{}
 }
 
+// expectRestart comes before a demotion. If that restarts a sound database, nothing is lost, and the cluster is not told. It would
+// otherwise refuse the last position, and wait for every member of the quorum. ended is the lease's error.
+func (k *keeper) expectRestart(why, ended error, patience time.Duration) {
+	_, restarts := k.db.driver.(database.Restarter)
+	sound := releaseReason(why) == client.Planned || ended != nil && errors.Is(why, ended)
+	if restarts && sound && k.instance.known().runs() {
+		k.instance.expectOwn(client.Now().Add(patience + k.db.CheckTime))
+	}
+}
+
 // noteInstance returns once the cluster has heard of the instance that the pids hook has last named.
 func (k *keeper) noteInstance(ctx context.Context) error {
 	if !k.db.hasPids() || !k.db.hasPosition() {
@@ -79,6 +110,10 @@ func (k *keeper) noteInstance(ctx context.Context) error {
 		return k.db.blame("pids", errNoProcess)
 	case k.instance.known():
 	default:
+		if k.instance.isOwn(client.Now()) {
+			k.instance.isKnown(present)
+			return nil
+		}
 		if err := k.tellRestart(ctx); err != nil {
 			return fmt.Errorf("tell the cluster that the database has restarted: %w", err)
 		}

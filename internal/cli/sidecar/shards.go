@@ -263,6 +263,7 @@ func (k *keeper) keepStanding(stood client.Candidacy) {
 	defer close(k.done)
 	var following sync.WaitGroup
 	following.Go(k.tend)
+	following.Go(k.keepLooking)
 	for k.life.Err() == nil {
 		select {
 		case <-k.restand:

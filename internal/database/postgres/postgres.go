@@ -59,6 +59,8 @@ func Open(c database.Config) (database.Database, error) {
 	return d, nil
 }
 
+func (d *driver) DemotesByRestarting() {}
+
 func (d *driver) Close() { d.pool.Close() }
 
 func (d *driver) Processes(context.Context) ([]int, error) { return d.server.family() }

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -51,6 +52,9 @@ func Open(c database.Config) (database.Database, error) {
 }
 
 func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
+	if quorum.Copies > 0 && !slices.Contains(quorum.Members, d.node) {
+		return fmt.Errorf("%w: %s must be among the quorum's members, since WAIT counts every replica", database.ErrUnsuitable, d.node)
+	}
 	return d.visit(ctx, func(v *visit) error { return v.verify(quorum) })
 }
 
@@ -200,6 +204,9 @@ func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
 	return d.visit(ctx, func(v *visit) error {
 		if err := v.verify(quorum); err != nil {
 			return err
+		}
+		if standbys, _ := strconv.Atoi(v.info["connected_slaves"]); quorum.Copies > 1 && standbys >= len(quorum.Members) {
+			return errors.New("a replica that is not a member follows, and WAIT would count it; stop its hold and its server")
 		}
 		_, err := v.do(command{"CONFIG", "SET", "min-replicas-to-write", max(quorum.Copies-1, 0)})
 		return err

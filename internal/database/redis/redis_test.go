@@ -422,3 +422,9 @@ func TestAServerThatHangsIsNotDemotedButCanBeKilled(t *testing.T) {
 	a.kill()
 	a.must(a.Demote(a.ctx()))
 }
+
+func TestAReplicaThatIsNoMemberIsUnsuitable(t *testing.T) {
+	if err := (&driver{node: "d"}).Verify(t.Context(), twoOfThree); !errors.Is(err, database.ErrUnsuitable) {
+		t.Error(err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -71,7 +72,7 @@ var faults = map[string]func(blow) error{
 		})
 	},
 	"wipe-primary": func(b blow) error {
-		return inOrder(func() error { return b.kill(b.primary) }, b.primary.wipe,
+		return inOrder(b.awaitReading, func() error { return b.kill(b.primary) }, b.primary.wipe,
 			func() error { return b.engine.rebuild(b.ctx, b.primary) }, b.primary.machine.boot)
 	},
 	"old-disk-primary": blow.putOldDiskBack,
@@ -87,6 +88,18 @@ func (b blow) kill(replicas ...*replica) (err error) {
 	}
 	end(syscall.SIGKILL, processes...)
 	return err
+}
+
+// awaitReading waits until the standbys count again after their last restarts. Before that, a shard whose primary loses its disk
+// rightly waits for an operator, by line 7 of docs/operate/choosing.md.
+func (b blow) awaitReading() error {
+	return eventually(b.ctx, func() error {
+		printed, err := b.manager.(*tenure).command(b.ctx, "lease", "get", b.primary.name, "--json").Output()
+		if regexp.MustCompile(`"restarted":\s*true`).Match(printed) {
+			return fmt.Errorf("a member has restarted since the last reading: %s", printed)
+		}
+		return err
+	})
 }
 
 // wipe takes the directory away in one step, as a lost disk goes, since a driver may be writing there.

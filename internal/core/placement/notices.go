@@ -288,7 +288,9 @@ func (c *Chooser) followReroutes(now mono.Instant) {
 		r.node.strayed = r.upTo
 		if r.node.answered < r.upTo {
 			c.retellRosters(now, r.node)
-			c.startWalk(&r.node.retell, len(c.office.Node(r.node.id).Stands))
+			if r.node.awaited > 0 {
+				c.startWalk(&r.node.retell, len(c.office.Node(r.node.id).Stands))
+			}
 		}
 	}
 }

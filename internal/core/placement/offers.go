@@ -10,6 +10,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/succession"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -18,7 +19,7 @@ import (
 //
 // An offer that has won something does not wait long for the rest. If it turns out to be the highest for one of those, its node is asked again.
 
-// offerPatience is that wait. It begins only once every node has had its turn.
+// offerPatience is that wait. It begins only once no more offers are coming: to ask again costs a call, which is as much as fifty shards.
 const offerPatience = 50 * time.Millisecond
 
 // An Offer is a call that answers a roster.
@@ -63,6 +64,7 @@ type offers struct {
 	free    []offerID
 
 	held       []*Offer // Those that are not ready, oldest first, and some that are.
+	arrivedAt  mono.Instant // The last of those.
 	followedAt mono.Instant
 	ready      []*Offer
 	closed     queue[*Offer] // Those that are not settled...
@@ -100,7 +102,7 @@ func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRe
 	}
 	o := &Offer{
 		node: n, roster: n.rosters[i], places: make([]uint16, len(readings)), Request: RequestOf(r), era: c.auctions.era,
-		until: now.Add(min(r.Ttl.AsDuration()/4, 2*repeatEvery)),
+		until: now.Add(min(r.Ttl.AsDuration()/3, timing.Promise/2)),
 	}
 	n.answered = max(n.answered, o.roster.notice.id)
 	c.window.answered(now, o.roster.notice.id)
@@ -112,7 +114,7 @@ func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRe
 		load = max(load, c.tally(earlier.id).load)
 	}
 	c.offers.add(o, tally{node: n.id, load: load, leads: 1}) // That lead lasts through its readings, or it would seem done before the last.
-	n.offers = append(n.offers, o)
+	n.offers, c.offers.arrivedAt = append(n.offers, o), now
 
 	kind, lots, sum := succession.Kind(r.Offer.Kind), o.roster.lots, 0
 	c.noteKind(record, kind)
@@ -270,7 +272,7 @@ func (c *Chooser) followOffers(now mono.Instant) {
 		if t.won {
 			o.wonAt = cmp.Or(o.wonAt, now)
 		}
-		if now >= o.until || t.won && now.Sub(max(o.wonAt, c.meter.behindAt)) >= patience {
+		if now >= o.until || t.won && now.Sub(max(o.wonAt, c.meter.behindAt, c.offers.arrivedAt)) >= patience {
 			c.handBack(o.id)
 		}
 		return false

@@ -57,7 +57,7 @@ func (c *Chooser) addLot(n lease.NodeID, next lot, s *lease.Shard) {
 		if c.columns[n].staleLots { // A holder that is suspected again and again must not make the list grow for ever.
 			c.takeLots(n, 0)
 		}
-		more := max(len(l.all), min(len(c.office.Node(n).Stands)*3/8, maxNamed), 1) // A lost zone has about a third of a node's shards.
+		more := max(3*len(l.all), 2)
 		l.all, l.names = slices.Grow(l.all, more), slices.Grow(l.names, more*(len(s.Name)+2))
 	}
 	l.names = append(append(l.names, s.Name...), ' ')
@@ -247,10 +247,10 @@ func (c *Chooser) sendAgain(now mono.Instant, n *node, r *roster) {
 	c.awaitRoster(now, n.id)
 }
 
-// retellRosters is retell for the rosters of a node.
+// retellRosters is retell for the rosters of a node. In a mass failover nodes change sessions because all are slow, and have lost nothing.
 func (c *Chooser) retellRosters(now mono.Instant, n *node) {
 	for _, r := range n.rosters {
-		if !r.due && r.notice.id <= n.strayed && r.unanswered == len(r.lots) && r.retold < timesTold {
+		if c.auctions.vacant < sliceSize && !r.due && r.notice.id <= n.strayed && r.unanswered == len(r.lots) && r.retold < timesTold {
 			r.retold++
 			c.sendAgain(now, n, r)
 		}

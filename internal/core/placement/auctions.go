@@ -11,8 +11,8 @@ import (
 // only the highest offer so far, and costs a tenth of a canvass. It has no rule of its own. Whether a vacancy is plain is for
 // plans.go to say.
 //
-// That needs no answer from anybody, so the auctions of a suspected holder are prepared while its ttl runs down. Nobody is read until
-// the lease has ended. Candidates are then asked by rosters, and answer with offers (rosters.go, offers.go).
+// The auctions of a suspected holder are prepared while its ttl runs down (ahead.go). Once that is over, the candidates are asked by
+// rosters, and answer with offers (rosters.go, offers.go).
 //
 // Whatever the rule was not shown ends an auction: a change to the shard or to a candidate's standing, a decline, or an offer that does
 // not fit. The vacancy is then judged afresh, and canvassed by name if it is no longer plain.
@@ -30,7 +30,8 @@ type auction struct {
 
 	stage      auctionStage
 	kind       succession.Kind // Of the offers that count.
-	awaited    uint8           // How many candidates have yet to offer.
+	awaited    uint8           // How many candidates have yet to offer, and one more while the shard is held.
+	held       bool            // The log has yet to end the last lease.
 	rank       rank            // The leader's.
 	candidates uint8           // How many the shard had when it was planned.
 	tries      uint8           // How often it has been begun again.
@@ -48,7 +49,7 @@ type auctionStage uint8
 
 const (
 	over     auctionStage = iota
-	prepared              // The shard is still held.
+	prepared              // The last holder may still be writing, so nobody may be read.
 	open
 	won // The leader's call is being held for its other shards, or has gone to the log.
 )
@@ -58,11 +59,10 @@ type rank uint8
 
 type auctions struct {
 	byShard[auction]
-	vacant int // Those that are beyond being prepared.
+	prepared, vacant int // How many are at that stage, and how many are not held.
 	// The shards whose grants are on their way through the log, and will call for nothing more.
 	sold   shardSet
 	unused []auction // They are allocated in blocks.
-	ahead  queue[preparation]
 
 	// An auction of an earlier era was judged under other terms.
 	era   uint16
@@ -74,12 +74,6 @@ type terms struct {
 	firstRevision uint64
 	outage        lease.Absence
 	pausedAt      mono.Instant
-}
-
-// A preparation goes through a suspected node's leases from the last to the first, as a walk does.
-type preparation struct {
-	node lease.NodeID
-	left *int
 }
 
 // noteTerms begins a new era if the terms have changed.
@@ -106,31 +100,7 @@ func (c *Chooser) noteStanding(now mono.Instant, record *lease.Node) {
 		}
 	}
 	if standing.givenUp && len(record.Held) > 0 && c.rosters.enabled {
-		c.auctions.ahead.push(preparation{record.ID, new(len(record.Held))})
-	}
-}
-
-// prepareAhead prepares auctions for a few of the leases that are running out.
-func (c *Chooser) prepareAhead(now mono.Instant) {
-	for budget := sliceSize; budget > 0 && c.auctions.ahead.len() > 0; budget-- {
-		p := c.auctions.ahead.first()
-		held := c.office.Node(p.node).Held
-		end := min(*p.left, len(held))
-		*p.left = max(0, end-lease.Batch)
-		c.prefetchAuctions(held[*p.left:end])
-		for _, id := range held[*p.left:end] {
-			c.prepare(now, id)
-		}
-		if budget -= end - *p.left; *p.left == 0 {
-			c.auctions.ahead.pop()
-		}
-	}
-}
-
-// prepare gives a shard an auction if it is held by a node that the log has given up, and its vacancy would be plain.
-func (c *Chooser) prepare(now mono.Instant, id lease.ShardID) {
-	if s := c.office.Shard(id); s.Token != 0 && c.classOf(s.Holder) == givenUp && c.auctions.at(id) == nil {
-		c.newAuction(now, id, 0)
+		c.ahead.toPrepare.push(preparation{record.ID, new(len(record.Held))})
 	}
 }
 
@@ -146,6 +116,7 @@ func (c *Chooser) auctionOff(now mono.Instant, v *vacancy) bool {
 	a.since, a.tries = v.since, v.tries
 	v.in = nil
 	c.vacancies.remove(v.shard)
+	c.auctions.vacant++
 	c.openAuction(now, a)
 	return true
 }
@@ -172,16 +143,17 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 		a.best.Epoch = 0
 	}
 	c.auctions.add(id, a)
+	c.auctions.prepared++
 	for i, n := range plan.asked {
 		c.addLot(n, lot{auction: a, shard: id, rank: plan.ranks[i]}, s)
 	}
 	return a
 }
 
-// openAuction takes one whose shard is vacant.
+// openAuction takes one that is prepared, and whose shard is vacant.
 func (c *Chooser) openAuction(now mono.Instant, a *auction) {
 	a.stage = open
-	c.auctions.vacant++
+	c.auctions.prepared--
 	for _, candidate := range c.office.Shard(a.shard).Candidates {
 		if c.classOf(candidate.Node) != givenUp {
 			c.awaitRoster(now, candidate.Node)
@@ -200,13 +172,10 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		return s.Successor == 0
 	}
 	switch a := c.auctions.at(touch.Shard); {
-	case a.stage == prepared && c.lapsedAsPrepared(now, a, s, touch):
-		delete(c.offered, a.shard)
-		delete(c.promotions.overdue, a.shard)
-		a.since = c.office.Revision()
-		c.openAuction(now, a)
+	case a.held && c.lapsedAsPrepared(now, a, s, touch):
+		c.noteLapse(now, a)
 		return true
-	case a.stage == prepared:
+	case a.held:
 		c.reconsider(now, a)
 	case s.Token != 0:
 		if c.node(s.Holder).tells {
@@ -228,12 +197,6 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 	return false
 }
 
-// lapsedAsPrepared reports whether all that has happened to a shard is that its holder's lease has run out.
-func (c *Chooser) lapsedAsPrepared(now mono.Instant, a *auction, s *lease.Shard, touch lease.Touch) bool {
-	return s.Vacant() && s.Ending == lease.Lost && s.Successor == 0 && len(s.Candidates) == int(a.candidates) && !touch.Recorded &&
-		a.era == c.auctions.era && !c.office.Reporting(touch.Ended) && c.trouble(a.shard) == nil && !c.failed(now, a.shard, touch.Ended)
-}
-
 // noteSold takes the shard of an auction, which has been granted.
 func (c *Chooser) noteSold(id lease.ShardID, s *lease.Shard) {
 	c.meter.filled++
@@ -244,7 +207,7 @@ func (c *Chooser) noteSold(id lease.ShardID, s *lease.Shard) {
 // reconsider takes an auction whose terms may have changed.
 func (c *Chooser) reconsider(now mono.Instant, a *auction) {
 	switch {
-	case a.stage == prepared:
+	case a.held:
 		c.endAuction(a)
 		c.prepare(now, a.shard)
 	case c.inLog(a): // It is settled once the log has had its say.
@@ -257,14 +220,14 @@ func (c *Chooser) reconsider(now mono.Instant, a *auction) {
 
 func (c *Chooser) inLog(a *auction) bool { return a.stage == won && c.tally(a.offer).closed }
 
-// dissolveFor takes bids by name. An auction has no place for one that answers it, or that is the last holder's last word.
+// dissolveFor takes bids by name. An auction has no place for one, such as a decline or the last holder's last word.
 func (c *Chooser) dissolveFor(now mono.Instant, names []string, bids []*pb.BidRequest_Bid) {
-	if c.auctions.vacant == 0 {
+	if c.auctions.count == c.auctions.prepared {
 		return
 	}
 	for i, id := range c.office.ShardsNamed(names) {
 		a := c.auctions.at(id)
-		if a != nil && a.stage != prepared && !c.inLog(a) && (bids[i].Last || !predates(bids[i], lease.Token(a.since))) {
+		if a != nil && a.stage != prepared && !c.inLog(a) && !predates(bids[i], c.office.Shard(id).LastToken()) {
 			c.dissolve(now, a)
 		}
 	}
@@ -275,7 +238,9 @@ func (c *Chooser) dissolve(now mono.Instant, a *auction) { c.reopen(now, a, maxT
 
 // reopen makes a vacancy of an auction whose shard was vacant. If it no longer is, the change that says so is about to be reviewed.
 func (c *Chooser) reopen(now mono.Instant, a *auction, tries uint8) {
-	c.endAuction(a)
+	if c.endAuction(a); a.held {
+		return
+	}
 	v := c.addVacancy(a.shard, a.since)
 	if v.tries = tries; c.office.Shard(a.shard).Vacant() {
 		c.canvass(now, v)
@@ -285,7 +250,10 @@ func (c *Chooser) reopen(now mono.Instant, a *auction, tries uint8) {
 // endAuction is the only way in which one comes to be over.
 func (c *Chooser) endAuction(a *auction) {
 	c.release(a)
-	if a.stage != prepared {
+	if a.stage == prepared {
+		c.auctions.prepared--
+	}
+	if !a.held {
 		c.auctions.vacant--
 	}
 	if a.stage != won {

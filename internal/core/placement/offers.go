@@ -63,7 +63,7 @@ type offers struct {
 	tallies []tally  // Likewise.
 	free    []offerID
 
-	held       []*Offer // Those that are not ready, oldest first, and some that are.
+	held       []*Offer     // Those that are not ready, oldest first, and some that are.
 	arrivedAt  mono.Instant // The last of those.
 	followedAt mono.Instant
 	ready      []*Offer
@@ -150,8 +150,8 @@ func (r *roster) tickOff(readings []pb.OfferedReading) (ok bool) {
 // takeLot takes one reading of an offer.
 func (c *Chooser) takeLot(now mono.Instant, o *Offer, l *lot, reading succession.Reading) {
 	a, own := l.auction, c.tally(o.id)
-	if a.stage == prepared || a.since > o.roster.revision {
-		panic(fmt.Sprintf("a roster of revision %d has asked for shard %d before it was vacant", o.roster.revision, a.shard))
+	if a.stage == prepared {
+		panic(fmt.Sprintf("a roster has asked for shard %d, whose holder may still be writing", a.shard))
 	}
 	if a.stage != open {
 		return

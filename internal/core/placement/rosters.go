@@ -78,7 +78,7 @@ func (c *Chooser) noteStaleLots(id lease.ShardID) {
 // takeLots removes up to so many of a node's lots whose auctions are open, and all whose auctions are over. It reports whether it has left any that is open.
 func (c *Chooser) takeLots(n lease.NodeID, most int) (taken lotList, more bool) {
 	l := &c.lots[n]
-	if c.auctions.vacant == c.auctions.count && !c.columns[n].staleLots && len(l.all) <= most { // All are open, so none need be read.
+	if c.auctions.prepared == 0 && !c.columns[n].staleLots && len(l.all) <= most { // All are open, so none need be read.
 		taken, *l = *l, lotList{}
 		return taken, false
 	}
@@ -250,7 +250,7 @@ func (c *Chooser) sendAgain(now mono.Instant, n *node, r *roster) {
 // retellRosters is retell for the rosters of a node. In a mass failover nodes change sessions because all are slow, and have lost nothing.
 func (c *Chooser) retellRosters(now mono.Instant, n *node) {
 	for _, r := range n.rosters {
-		if c.auctions.vacant < sliceSize && !r.due && r.notice.id <= n.strayed && r.unanswered == len(r.lots) && r.retold < timesTold {
+		if c.auctions.count < sliceSize && !r.due && r.notice.id <= n.strayed && r.unanswered == len(r.lots) && r.retold < timesTold {
 			r.retold++
 			c.sendAgain(now, n, r)
 		}

@@ -225,9 +225,7 @@ func (r *Replica) takeReady() {
 	committed, confirmed := r.raft.Ready()
 	if len(committed) > 0 {
 		for len(committed) > 0 && r.env.Out.Halt == nil {
-			n := r.comparer.Cut(committed)
-			r.apply(committed[:n])
-			committed = committed[n:]
+			committed = committed[r.apply(committed[:r.comparer.Cut(committed)]):]
 		}
 		r.checkVersion()
 		r.resumeApplying()
@@ -263,15 +261,16 @@ func (r *Replica) observeRole() {
 	}
 }
 
-func (r *Replica) apply(entries []*raftpb.Entry) {
+func (r *Replica) apply(entries []*raftpb.Entry) (applied int) {
 	var writes []*requests.Call
-	for _, e := range entries {
+	for ; applied < len(entries) && !r.state.FillsCache(); applied++ {
+		e := entries[applied]
 		before := r.state.Members
 		batch, calls := r.lead.Applying(e)
 		answers, err := r.state.ApplyEntry(e, batch)
 		if err != nil {
 			r.halt(err)
-			return
+			return applied
 		}
 		if r.state.Members != before {
 			r.reconfigure(before)
@@ -286,6 +285,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 	if r.lead.InOffice() {
 		r.lead.Changed(update.Changes)
 	}
+	return applied
 }
 
 func (r *Replica) resumeApplying() {

@@ -79,6 +79,9 @@ func (a *Applier) BeginFlush() { a.appliedBytes = 0 }
 // Tired reports whether this flush has applied enough.
 func (a *Applier) Tired() bool { return a.appliedBytes >= maxApplyBytes }
 
+// FillsCache reports whether it is time to Store. The shards that have changed are read again then, and should still be in the processor's cache.
+func (a *Applier) FillsCache() bool { return shardBytes*len(a.Leases.Touched()) >= maxApplyBytes/2 }
+
 // HasRoom reports whether more may be applied now.
 func (a *Applier) HasRoom() bool { return a.unstoredBytes < maxUnstoredBytes && !a.Tired() }
 

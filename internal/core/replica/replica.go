@@ -276,7 +276,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) (applied int) {
 			r.reconfigure(before)
 		}
 		if r.lead != nil {
-			writes = append(writes, r.lead.Applied(e, calls, answers)...)
+			writes = append(writes, r.lead.Applied(e, batch, calls, answers)...)
 		}
 	}
 	update := r.state.Store()

@@ -280,7 +280,7 @@ func (d *desk) proposePut(c *requests.Call) {
 }
 
 // applied answers the calls behind an entry, and returns the writes among them, in the same memory.
-func (d *desk) applied(calls []*requests.Call, answers []*pb.Answer) (writes []*requests.Call) {
+func (d *desk) applied(commands []*wire.Command, calls []*requests.Call, answers []*pb.Answer) (writes []*requests.Call) {
 	d.unblock = true
 	writes = calls[:0]
 	for i, c := range calls {
@@ -288,7 +288,7 @@ func (d *desk) applied(calls []*requests.Call, answers []*pb.Answer) (writes []*
 		case c == nil:
 		case c.Kind.Is(pb.Write):
 			writes = append(writes, c)
-		default:
+		case !d.concludeOffer(commands[i], c, answers[i]):
 			d.conclude(c, answers[i])
 		}
 	}
@@ -302,8 +302,6 @@ func (d *desk) conclude(c *requests.Call, a *pb.Answer) {
 	case c.Answered():
 	case a == nil: // An acquire of a lease that the node turns out to hold.
 		d.readIndex.add(c)
-	case c.GetAccept().GetOffer() != nil:
-		d.concludeOffer(c, a)
 	case d.office.MakeRoom(d.now(), c.Call, a.GetRefusal()):
 		d.readIndex.add(c)
 	case c.GetDrain().GetZone() != "" && a.GetRefusal() == nil:

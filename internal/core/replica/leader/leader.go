@@ -250,7 +250,7 @@ func (t *Term) Applying(e *raftpb.Entry) (*wire.Batch, []*requests.Call) {
 }
 
 // Applied answers those calls, and returns the writes among them, which the store will answer.
-func (t *Term) Applied(e *raftpb.Entry, calls []*requests.Call, answers []*pb.Answer) (writes []*requests.Call) {
+func (t *Term) Applied(e *raftpb.Entry, batch *wire.Batch, calls []*requests.Call, answers []*pb.Answer) (writes []*requests.Call) {
 	if !t.InOffice() {
 		if e.GetTerm() == t.number {
 			t.takeOffice()
@@ -261,7 +261,7 @@ func (t *Term) Applied(e *raftpb.Entry, calls []*requests.Call, answers []*pb.An
 		t.desk.block(t.reshape.stepped())
 		t.Requests.Reroute() // Calls are parked while the cluster is outdated.
 	}
-	return t.desk.applied(calls, answers)
+	return t.desk.applied(batch.GetCommands(), calls, answers)
 }
 
 // Changed takes what the entries of one update have done to the leases.

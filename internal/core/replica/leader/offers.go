@@ -2,9 +2,11 @@ package leader
 
 import (
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -15,13 +17,15 @@ type offers struct {
 	inOrder   []*heldOffer // Those, and some that are finished.
 }
 
-// A heldOffer lasts until its call has been answered.
+// A heldOffer lasts until the log has answered it. It outlasts a call that is refused or waits too long, since its node will try again.
+// To drop it would have every candidate of its shards read again, just when the leader is behind.
 type heldOffer struct {
 	*placement.Offer
 	call *requests.Call
 	// A node that finds us slow sends its calls again by another server. Those copies only wait, and share the answer.
-	copies  []*requests.Call
-	started bool
+	copies         []*requests.Call
+	readyAt        mono.Instant // When the chooser was done with it, or its call last went on since. It is zero until then.
+	logged, isOver bool
 }
 
 // holdOffer takes an accept, and reports whether it has to wait or has been refused.
@@ -35,7 +39,9 @@ func (d *desk) holdOffer(c *requests.Call) bool {
 		d.block(c)
 	case h != nil:
 		c.InDoubt = true
-		h.copies = append(h.copies, c)
+		if h.copies = append(h.copies, c); h.readyAt != 0 && !h.logged && h.call.Answered() {
+			d.startOffer(h)
+		}
 	default:
 		if o := d.chooser.TakeOffer(d.now(), n, r); o == nil {
 			d.askForNames(c)
@@ -51,26 +57,27 @@ func (d *desk) askForNames(c *requests.Call) {
 	d.Requests.Refuse(c, pb.Refuse(pb.Reason_CONFLICT, "the roster is not open for those shards; name them"))
 }
 
-// releaseOffers starts the accepts that the chooser is done with.
+// releaseOffers starts the accepts that the chooser is done with, and gives up those whose nodes have not tried again.
 func (d *desk) releaseOffers() {
-	d.chooser.TakeReady(d.now(), func(o *placement.Offer) {
-		h := d.offers.byRequest[o.Request]
-		if h == nil || h.Offer != o {
+	d.chooser.TakeReady(d.now(), func(o *placement.Offer) { d.startOffer(d.offers.byRequest[o.Request]) })
+	for all := &d.offers.inOrder; len(*all) > 0; d.finishOffer(queue.Shift(all)) {
+		if h := (*all)[0]; !h.isOver && (h.readyAt == 0 || !h.call.Answered() || d.Env.Since(h.readyAt) < timing.Promise) {
 			return
 		}
-		for h.started = true; h.call.Answered() && len(h.copies) > 0; {
-			h.call = queue.Shift(&h.copies)
-		}
-		switch c := h.call; {
-		case c.Answered():
-		case d.overtaken(o, c.GetAccept()):
-			d.askForNames(c)
-		default:
-			d.startOrWait(c)
-		}
-	})
-	for all := &d.offers.inOrder; len(*all) > 0 && (*all)[0].started && (*all)[0].call.Answered(); {
-		d.finishOffer(queue.Shift(all))
+	}
+}
+
+func (d *desk) startOffer(h *heldOffer) {
+	for h.readyAt = d.Env.Now; h.call.Answered() && len(h.copies) > 0; {
+		h.call = queue.Shift(&h.copies)
+	}
+	switch c := h.call; {
+	case c.Answered():
+	case d.overtaken(h.Offer, c.GetAccept()):
+		d.askForNames(c)
+		d.finishOffer(h)
+	default:
+		d.startOrWait(c)
 	}
 }
 
@@ -85,43 +92,50 @@ func (d *desk) award(r *pb.AcceptRequest) (*pb.AcceptRequest, []*wire.Choice) {
 	var choices []*wire.Choice
 	if h := d.offers.byRequest[placement.RequestOf(r)]; h != nil && h.call.GetAccept() == r {
 		logged.Shards, choices = d.chooser.Award(d.now(), h.Offer)
+		h.logged = true
 	}
 	return logged, choices
 }
 
-// concludeOffer takes what the log has made of that.
-func (d *desk) concludeOffer(c *requests.Call, a *pb.Answer) {
-	h := d.offers.byRequest[placement.RequestOf(c.GetAccept())]
-	if h == nil || h.call != c || a.GetAccept() == nil {
-		d.Requests.Answer(c, a)
-		return
+// concludeOffer takes what the log has made of an accept, and reports whether that had an offer. Its call may be over.
+func (d *desk) concludeOffer(cmd *wire.Command, c *requests.Call, a *pb.Answer) bool {
+	r := cmd.GetCall().GetAccept()
+	if r == nil {
+		return false
 	}
-	a.GetAccept().Tokens = h.Spread(a.GetAccept().Tokens)
-	for _, other := range h.copies {
-		d.Requests.Answer(other, &pb.Answer{Response: a.Response})
+	h := d.offers.byRequest[placement.RequestOf(r)]
+	if h == nil || h.call != c {
+		return false
 	}
-	d.Requests.Answer(c, a)
+	if won := a.GetAccept(); won != nil {
+		won.Tokens = h.Spread(won.Tokens)
+	}
+	c.InDoubt = false
+	for _, each := range append(h.copies, c) {
+		d.Requests.Answer(each, &pb.Answer{Response: a.Response})
+	}
 	d.finishOffer(h)
+	return true
 }
 
-// finishOffer may be called twice.
 func (d *desk) finishOffer(h *heldOffer) {
-	if d.offers.byRequest[h.Request] == h {
-		delete(d.offers.byRequest, h.Request)
+	if h.isOver {
+		return
 	}
+	delete(d.offers.byRequest, h.Request)
 	d.chooser.Drop(h.Offer)
 	for _, c := range h.copies {
 		if !c.Answered() {
 			d.askForNames(c)
 		}
 	}
-	h.copies = nil
+	*h = heldOffer{isOver: true}
 }
 
 // heldOffers returns the calls that wait here, in the order in which they came.
 func (d *desk) heldOffers() (calls []*requests.Call) {
 	for _, h := range d.offers.inOrder {
-		if !h.started {
+		if !h.isOver && h.readyAt == 0 {
 			calls = append(calls, h.call)
 		}
 		calls = append(calls, h.copies...)

@@ -447,7 +447,7 @@ type AcceptRequest struct {
 	// As in an AcquireRequest, and from the same series of ids, but the id is required.
 	Ttl       *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	RequestId uint64               `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// In place of shards, and of an invitation. The answer waits for the other candidates' offers, for up to a third of the ttl, and at most 1 s.
+	// In place of shards, and of an invitation. The answer waits for the other candidates' offers.
 	// If the leader does not know the roster, or has served another copy, the call is a CONFLICT: name the shards, under the same request id.
 	Offer         *Offer `protobuf:"bytes,6,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields

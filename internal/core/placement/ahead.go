@@ -96,6 +96,7 @@ func (c *Chooser) noteLapse(now mono.Instant, a *auction) {
 	delete(c.promotions.overdue, a.shard)
 	a.held, a.since = false, c.office.Revision()
 	c.auctions.vacant++
+	c.offers.news++
 	if a.stage == prepared {
 		c.openAuction(now, a)
 	}

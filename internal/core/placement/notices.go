@@ -238,7 +238,7 @@ func (c *Chooser) repeat(now mono.Instant) {
 		}
 		switch budget--; {
 		case sent.open == 0:
-		case c.office.Accepting(c.office.Node(sent.node)):
+		case sent.roster != nil && c.flooded(now), c.office.Accepting(c.office.Node(sent.node)):
 			// It is our log that is slow. The node has answered, or will when its last accept is through.
 			c.window.extend(now, sent)
 		case sent.roster != nil:

@@ -10,14 +10,13 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/succession"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
 // An offer is an accept that comes before any invitation. It is held until the other candidates of its shards have made theirs, and then
 // goes to the log as an ordinary accept of those that it has won. So a failover takes one round trip to the nodes, and not two.
 //
-// An offer that has won something does not wait long for the rest. If it turns out to be the highest for one of those, its node is asked again.
+// An auction ends in a bounded time, so an offer does too. But one that has won something does not wait long for the rest. If it turns out to be the highest for one of those, its node is asked again.
 
 // offerPatience is that wait. It begins only once no more offers are coming: to ask again costs a call, which is as much as fifty shards.
 const offerPatience = 50 * time.Millisecond
@@ -34,7 +33,6 @@ type Offer struct {
 	era     uint16
 
 	wonAt mono.Instant // When it was first seen to have won something.
-	until mono.Instant // It is held no longer, since its node counts the ttl from sending it.
 }
 
 // A Request is what all copies of an accept have in common.
@@ -64,7 +62,8 @@ type offers struct {
 	free    []offerID
 
 	held       []*Offer     // Those that are not ready, oldest first, and some that are.
-	arrivedAt  mono.Instant // The last of those.
+	news       int          // The readings and the expiries that auctions have taken since they were last followed...
+	flowingAt  mono.Instant // ...and when those were last enough to bring the held offers on.
 	followedAt mono.Instant
 	ready      []*Offer
 	closed     queue[*Offer] // Those that are not settled...
@@ -102,7 +101,6 @@ func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRe
 	}
 	o := &Offer{
 		node: n, roster: n.rosters[i], places: make([]uint16, len(readings)), Request: RequestOf(r), era: c.auctions.era,
-		until: now.Add(min(r.Ttl.AsDuration()/3, timing.Promise/2)),
 	}
 	n.answered = max(n.answered, o.roster.notice.id)
 	c.window.answered(now, o.roster.notice.id)
@@ -114,7 +112,8 @@ func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRe
 		load = max(load, c.tally(earlier.id).load)
 	}
 	c.offers.add(o, tally{node: n.id, load: load, leads: 1}) // That lead lasts through its readings, or it would seem done before the last.
-	n.offers, c.offers.arrivedAt = append(n.offers, o), now
+	n.offers = append(n.offers, o)
+	c.offers.news += len(readings)
 
 	kind, lots, sum := succession.Kind(r.Offer.Kind), o.roster.lots, 0
 	c.noteKind(record, kind)
@@ -262,7 +261,10 @@ func (c *Chooser) followOffers(now mono.Instant) {
 	if now.Sub(c.offers.followedAt) < offerPatience/2 {
 		return
 	}
-	c.offers.followedAt = now
+	if 2*c.offers.news > len(c.offers.held) { // A trickle of other failovers is no reason to wait.
+		c.offers.flowingAt = now
+	}
+	c.offers.followedAt, c.offers.news = now, 0
 	patience := offerPatience + 3*c.window.roundTrip
 	c.offers.held = slices.DeleteFunc(c.offers.held, func(o *Offer) bool {
 		t := c.tally(o.id)
@@ -272,11 +274,16 @@ func (c *Chooser) followOffers(now mono.Instant) {
 		if t.won {
 			o.wonAt = cmp.Or(o.wonAt, now)
 		}
-		if now >= o.until || t.won && now.Sub(max(o.wonAt, c.meter.behindAt, c.offers.arrivedAt)) >= patience {
+		if t.won && now.Sub(max(o.wonAt, c.meter.behindAt, c.offers.flowingAt)) >= patience {
 			c.handBack(o.id)
 		}
 		return false
 	})
+}
+
+// flooded reports whether a mass of offers is coming in. One that is late is then most likely in somebody's queue.
+func (c *Chooser) flooded(now mono.Instant) bool {
+	return len(c.offers.held) >= busyBacklog && now.Sub(c.offers.flowingAt) < offerPatience
 }
 
 // settle auctions again what an offer has won, and the log has not granted.

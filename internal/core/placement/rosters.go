@@ -250,7 +250,7 @@ func (c *Chooser) sendAgain(now mono.Instant, n *node, r *roster) {
 // retellRosters is retell for the rosters of a node. In a mass failover nodes change sessions because all are slow, and have lost nothing.
 func (c *Chooser) retellRosters(now mono.Instant, n *node) {
 	for _, r := range n.rosters {
-		if c.auctions.count < sliceSize && !r.due && r.notice.id <= n.strayed && r.unanswered == len(r.lots) && r.retold < timesTold {
+		if !c.flooded(now) && !r.due && r.notice.id <= n.strayed && r.unanswered == len(r.lots) && r.retold < timesTold {
 			r.retold++
 			c.sendAgain(now, n, r)
 		}

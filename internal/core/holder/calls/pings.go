@@ -39,6 +39,7 @@ func (s *Stream) OwesPing(l Lane) (since mono.Instant, owes bool) {
 }
 
 // Unvouched returns when the oldest unanswered call of a lane was sent that has neither a ping behind it, nor an answered call of its class.
+// It leaves out offers, which the leader holds on purpose. A ping for each would double the calls of a lost zone.
 func (s *Stream) Unvouched(l Lane) (since mono.Instant, any bool) {
 	since = mono.Never
 	copies := s.copies.all()
@@ -47,7 +48,7 @@ func (s *Stream) Unvouched(l Lane) (since mono.Instant, any bool) {
 			continue
 		}
 		i := int(max(s.vouched[c], s.retired) - s.retired)
-		for i < len(copies) && (copies[i].Op == nil || copies[i].Op.class != c) {
+		for i < len(copies) && (copies[i].Op == nil || copies[i].Op.class != c || copies[i].Op.purpose == ToOffer) {
 			i++
 		}
 		s.vouched[c] = s.retired + uint64(i) // So that no copy is passed twice.

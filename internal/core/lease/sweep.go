@@ -151,7 +151,8 @@ func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 	d := n.visit.doomed
 	n.visit.doomed, n.visit.lookedAt = doomed{}, now
 	allRunOut := len(d.tokens) > 0 && len(d.tokens) == len(n.Held) && now > d.by
-	if !allRunOut || len(o.ending) > 0 || !n.Warned || !o.forewarn(n) {
+	released := func(token uint64) bool { return o.ending[Token(token)] > 0 }
+	if !allRunOut || slices.ContainsFunc(d.tokens, released) || !n.Warned || !o.forewarn(n) {
 		d.tokens = o.runOut(now, n)
 		o.survey(n)
 	}

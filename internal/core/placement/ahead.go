@@ -87,13 +87,15 @@ func (c *Chooser) openAhead(now mono.Instant) (done bool) {
 // lapsedAsPrepared reports whether all that has happened to a shard is that its holder's lease has run out.
 func (c *Chooser) lapsedAsPrepared(now mono.Instant, a *auction, s *lease.Shard, touch lease.Touch) bool {
 	return s.Vacant() && s.Ending == lease.Lost && s.Successor == 0 && len(s.Candidates) == int(a.candidates) && !touch.Recorded &&
-		a.era == c.auctions.era && !c.office.Reporting(touch.Ended) && c.trouble(a.shard) == nil && !c.failed(now, a.shard, touch.Ended)
+		a.era == c.auctions.era && !c.office.Reporting(touch.Ended) && !c.failed(now, a.shard, touch.Ended)
 }
 
 // noteLapse takes an auction of which that is so.
 func (c *Chooser) noteLapse(now mono.Instant, a *auction) {
-	delete(c.offered, a.shard)
-	delete(c.promotions.overdue, a.shard)
+	if a.probe {
+		delete(c.offered, a.shard)
+		delete(c.promotions.overdue, a.shard)
+	}
 	a.held, a.since = false, c.office.Revision()
 	c.auctions.vacant++
 	c.offers.news++

@@ -36,7 +36,7 @@ type auction struct {
 	candidates uint8           // How many the shard had when it was planned.
 	tries      uint8           // How often it has been begun again.
 	choice     bool            // The log may need a Choice with the grant.
-	probe      bool            // The next holder may have to be probed.
+	probe      bool            // As in its plan.
 }
 
 // anyKind is the kind of an auction whose shard has had no position, until the first offer. No auction is of bare numbers.
@@ -168,7 +168,7 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		c.auctions.sold.remove(touch.Shard)
 		c.auctions.forget(touch.Shard)
 		c.auctions.vacant--
-		c.noteSold(touch.Shard, s)
+		c.meter.filled++
 		return s.Successor == 0
 	}
 	switch a := c.auctions.at(touch.Shard); {
@@ -186,7 +186,8 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		}
 		quiet := a.stage == won && !a.probe
 		c.endAuction(a)
-		c.noteSold(a.shard, s)
+		c.meter.filled++
+		delete(c.respites, a.shard)
 		return quiet && touch.Ended == 0 && s.Successor == 0
 	case touch.Ended == 0 && s.Vacant():
 		c.reconsider(now, a)
@@ -195,13 +196,6 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		c.endAuction(a)
 	}
 	return false
-}
-
-// noteSold takes the shard of an auction, which has been granted.
-func (c *Chooser) noteSold(id lease.ShardID, s *lease.Shard) {
-	c.meter.filled++
-	delete(c.respites, id)
-	c.forgetEarlierLeases(id, s.Token)
 }
 
 // reconsider takes an auction whose terms may have changed.

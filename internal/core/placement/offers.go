@@ -115,14 +115,13 @@ func (c *Chooser) TakeOffer(now mono.Instant, record *lease.Node, r *pb.AcceptRe
 	n.offers = append(n.offers, o)
 	c.offers.news += len(readings)
 
-	kind, lots, sum := succession.Kind(r.Offer.Kind), o.roster.lots, 0
+	kind, lots, auctions := succession.Kind(r.Offer.Kind), o.roster.lots, c.scratch.auctions[:0]
 	c.noteKind(record, kind)
 	n.tells, n.leadsAtOnce = r.Offer.Following, !r.Offer.Following
 	for i, reading := range readings {
-		o.places[i] = uint16(reading.Place)
-		sum += int(lots[reading.Place].auction.stage) // This fetches them, many at a time.
+		o.places[i], auctions = uint16(reading.Place), append(auctions, lots[reading.Place].auction)
 	}
-	c.scratch.sum = sum
+	c.scratch.auctions, c.scratch.sum = auctions, prefetchLeaders(auctions)
 	for _, reading := range readings {
 		position := succession.Position{Epoch: reading.Epoch, Offset: reading.Position}
 		c.takeLot(now, o, &lots[reading.Place], succession.Reading{Position: position, Kind: kind})

@@ -17,7 +17,7 @@ type plan struct {
 	asked   []lease.NodeID
 	ranks   []rank // Of each of those.
 	bounded bool   // The shard has a max_lag.
-	probe   bool   // Its next holder may have to be probed.
+	probe   bool   // Its grant must be reviewed, since the next holder may have to be probed.
 }
 
 // plan reports whether a shard's vacancy is plain, or would be if its lease ran out. The token is that of the vacancy.
@@ -30,8 +30,15 @@ func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p 
 		return false
 	}
 	plain := c.planAtAGlance(now, id, s, p) || c.planByTheRule(now, id, ended, p)
-	p.probe = p.probe || c.inquiries[id] != nil
+	p.probe = p.probe || c.hasNotes(id)
 	return plain
+}
+
+// hasNotes reports whether anything is kept about a shard that the end of its lease or its next grant bears on.
+func (c *Chooser) hasNotes(id lease.ShardID) bool {
+	_, offered := c.offered[id]
+	_, hasRespite := c.respites[id]
+	return offered || hasRespite || c.promotions.overdue[id] || c.inquiries[id] != nil || c.reports[id].token != 0 || c.soundings[id].token != 0
 }
 
 // planByTheRule puts the supposed offers to the rule, and to all that can put a choice off.

@@ -72,15 +72,26 @@ func (c *Chooser) prefetchTouched(batch []lease.Touch) {
 			others = append(others, id)
 		}
 	}
-	for _, a := range auctioned {
-		sum += int(a.stage)
-	}
+	sum += prefetchLeaders(auctioned)
 	c.scratch.auctions, c.scratch.shards, c.scratch.sum = auctioned, others, sum
 	if batch[0].Ended != 0 {
 		c.prefetchAuctions(others)
 	}
 	c.vacanciesOf(others)
 	c.prefetchCandidates(others)
+}
+
+// prefetchLeaders fetches some auctions, and then the lots that lead them.
+func prefetchLeaders(auctions []*auction) (sum int) {
+	for _, a := range auctions {
+		sum += int(a.stage)
+	}
+	for _, a := range auctions {
+		if a.leader != nil && a.awaited == 1 {
+			sum += int(a.leader.state)
+		}
+	}
+	return sum
 }
 
 // prefetchNoted fetches what an offer's grants have to read.

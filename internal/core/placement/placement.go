@@ -3,7 +3,7 @@
 //
 // When a shard falls vacant, the leader canvasses its live candidates for their positions, and invites
 // the best (canvass.go). The invitation carries no token: the node answers with an accept or an acquire, or
-// the invitation passes on.
+// the invitation passes on. A plain vacancy takes a shorter way, as an auction (auctions.go).
 //
 // Package succession has the rule that says which offers may win (choice.go). What it goes by is gathered while the shard is led
 // (reports.go, probes.go, quorums.go), and an operator is told in advance where it would wait (risks.go, standbys.go). The choice is put off while

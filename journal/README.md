@@ -63,6 +63,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
 | [one-hold-for-a-machine](one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands |  |
 | [hold-follows](hold-follows.md) | drivers run inside `hold`, a standby follows only a holder that was named since its last reading, and is unfit only when that loses nothing | stands |  |
+| [hold-tried](hold-tried.md) | a driver owns its quorum, a demotion's own restart is not reported, and a driver's standby is looked at every 6 s | stands |  |
 | [strays](strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
 | [safe-defaults](safe-defaults.md) | the margin is required, the coroner is asked for, and a file has one guard | stands |  |
 

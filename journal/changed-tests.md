@@ -230,7 +230,8 @@ A model that had written none of the three sections on names and dates, the gate
 | the trials and tests of pacing, `abandoned-primary`, `patroni-move`, `TestServersThatAreFrozenInTurnElect` | Stricter, or as strict about the new rule |
 | the other tests of names and dates, `TestWithNoMajorityEveryCallIsRefusedInTime`, `TestSeedsKeepThePromises` | As strict. The poll's 1.5 s is a real cost, and is pinned as exactly |
 
-These are that model's own changes, which nobody else has read.
+These are that model's own changes. Another has read them, and found one weaker: the witness's test asserted nothing about a flipped bit in a checksum. It now requires that such a file vouches
+for nothing in another setting, nor in its own if that setting's checksum is the damaged one.
 
 | test | change |
 |---|---|

@@ -62,6 +62,10 @@ func TestOnlyATestimonyOfThisIDAndSettingIsRecalled(t *testing.T) {
 		if i < len(whole)-sha256.Size {
 			none("with a bit flipped", f, 1)
 			none("with a bit flipped, in another setting", rebooted, 1)
+		} else if got := rebooted.Recall(1); got.Vouches(recorded.Start, recorded.Writes) {
+			t.Errorf("with a bit flipped in a checksum, it vouches in another setting: %v", got)
+		} else if got := f.Recall(1); i < len(whole)-sha256.Size/2 && got.Vouches(recorded.Start, recorded.Writes) {
+			t.Errorf("with a bit flipped in the checksum of its setting, it vouches: %v", got)
 		}
 		whole[i] ^= 1
 	}

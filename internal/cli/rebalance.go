@@ -21,7 +21,7 @@ type leaseRebalance struct {
 	// the databases and their clients bear those at any hour. See journal/rebalancing.md.
 	Auto       bool    `xor:"mode" help:"Have the cluster rebalance whenever it is needed, from now on."`
 	Stop       bool    `xor:"mode" env:"TENURE_REBALANCE_STOP" help:"Stop rebalancing, and turn --auto off."`
-	Rate       *uint32 `placeholder:"N" help:"The most shards to move in a second, up to 10000. The default is a sixtieth of the leases, from 100 to 4000."`
+	Rate       *uint32 `placeholder:"N" help:"The most shards to move in a second, up to 50000. The default is a sixtieth of the leases, and at least 100."`
 	PreferZone string  `placeholder:"ZONE" help:"Among a shard's candidates of the highest priority, prefer those in this zone."`
 }
 

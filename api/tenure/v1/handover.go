@@ -3,7 +3,7 @@ package tenurev1
 import "cmp"
 
 // MaxRebalanceRate is in moves a second. Each costs the leader about twice what a holder's own handover does.
-const MaxRebalanceRate = 10_000
+const MaxRebalanceRate = 50_000
 
 // Each yields the single releases that the request stands for. Each is good only until the next.
 func (r *ReleaseManyRequest) Each(yield func(*ReleaseRequest) bool) {

@@ -29,9 +29,8 @@ const (
 	// After a survey that found nothing to do, the next waits this long, and ten times as long as that one took.
 	idleGap = 10 * time.Second
 
-	// The default rate moves a third of the leases in 20 s, within these bounds.
-	leasesPerRate       = 60
-	leastRate, mostRate = 100, 4000
+	// The default rate moves a third of the leases in 20 s, and is at least leastRate.
+	leasesPerRate, leastRate = 60, 100
 )
 
 // A Balancer rebalances during one leader's term.
@@ -100,7 +99,7 @@ func (b *Balancer) rebalance(now mono.Instant, policy *pb.Rebalancing_Policy) {
 			b.conclude(now)
 		}
 	case !b.mover.roundOver(now):
-		b.mover.begin(now, cmp.Or(int(policy.Rate), min(max(b.office.Leases()/leasesPerRate, leastRate), mostRate)))
+		b.mover.begin(now, cmp.Or(int(policy.Rate), min(max(b.office.Leases()/leasesPerRate, leastRate), pb.MaxRebalanceRate)))
 	case now >= b.surveyAt:
 		b.survey = newSurvey(now, b.office, &b.mover, policy.PreferZone)
 	}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// Each move is a failover of one of a node's databases. So it takes part in only so many at once, and one more for
-	// every so many leases, or one that holds thousands would be shedding them long after the rest had finished.
+	// every so many leases that it holds or is to hold, or a dense node would be moving them long after the rest had finished.
 	movesPerNode  = 4
 	leasesPerMove = 16
 	// One tick looks at so many planned moves for some that can begin.
@@ -233,7 +233,7 @@ func (mv *mover) hasRoom(p planned) bool {
 
 func (mv *mover) hasTime(id lease.NodeID) bool {
 	t := mv.traffic[id]
-	return t.in+t.out < movesPerNode+len(mv.office.Node(id).Held)/leasesPerMove
+	return t.in+t.out < movesPerNode+max(len(mv.office.Node(id).Held), mv.plan.loads[id])/leasesPerMove
 }
 
 func (mv *mover) count(p planned, by int) {

@@ -149,6 +149,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
 			n.grants.Accept(now, n.candidacy.TakeInvitations)
 		}
+		n.candidacy.ReadAgain(now)
 		n.candidacy.SendOffers(now)
 		n.grants.HoldBack(n.candidacy.Telling())
 		n.grants.SendReleases(now)
@@ -396,7 +397,7 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 	case calls.ToStand:
 		n.candidacy.Stood(op)
 	case calls.ToBid, calls.ToTellLast:
-		n.candidacy.BidsFinished()
+		n.candidacy.BidsFinished(op)
 	}
 }
 

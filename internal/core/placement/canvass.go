@@ -28,7 +28,10 @@ type vacancy struct {
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
-	spurned  bool
+	spurned bool
+	// Its bids stand while it rests, since some are catching up. Once one has caught up, it is hurried.
+	lingers, hurried bool
+
 	tries    uint8    // As in an auction. After too many it is canvassed by name.
 	obstacle obstacle // Why its last canvass led to no invitation.
 
@@ -51,6 +54,7 @@ type bid struct {
 	stage      stage
 	bidden     bool // It has made an offer.
 	refreshing bool // It has answered, and has been asked again while another is waited for.
+	catchingUp bool // It is short of the final position, and will answer again when it has got there.
 	missedOnce bool // It has been invited again because it did not answer.
 	question
 }
@@ -218,7 +222,8 @@ func (c *Chooser) takeNews(now mono.Instant, id lease.ShardID, v *vacancy, n *le
 func (c *Chooser) takeAnswer(now mono.Instant, v *vacancy, b *bid, answer *pb.BidRequest_Bid) {
 	c.answered(now, b)
 	v.ignored = false
-	b.refreshing = false
+	v.hurried = v.hurried || b.catchingUp && !answer.CatchingUp
+	b.refreshing, b.catchingUp = false, answer.CatchingUp
 	if answer.Decline {
 		v.noteDecline(now, b.node)
 		c.enter(now, v, b, declined)
@@ -231,7 +236,7 @@ func (c *Chooser) takeAnswer(now mono.Instant, v *vacancy, b *bid, answer *pb.Bi
 		b.reading = c.readingOf(v.shard, answer)
 		c.enter(now, v, b, offered)
 	}
-	if answer.Decline || !v.has(asked) || b.node == c.office.Shard(v.shard).Heir() {
+	if answer.Decline || !v.has(asked) || c.office.Record(v.shard).Final || b.node == c.office.Shard(v.shard).Heir() {
 		c.canvass(now, v)
 	}
 }
@@ -242,7 +247,7 @@ func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
 	outdated := answer.CanvassedAt < v.since
 	// A node that has positions must date them, so this one has none, and would say the same now.
 	timeless := answer.CanvassedAt == 0 && answer.Position == 0 && !answer.Decline
-	open := b.stage == asked || b.stage == unheard || b.refreshing && !b.mayAccept()
+	open := b.stage == asked || b.stage == unheard || (b.refreshing || b.catchingUp) && !b.mayAccept()
 	return b.stage != out && (open || answer.Decline) && (!outdated || timeless)
 }
 
@@ -285,6 +290,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	c.askTheRest(now, v, s)
 	switch {
 	case v.has(asked):
+		c.concludeEarly(now, v, s)
 	case len(v.bids) > 0:
 		c.conclude(now, v, s)
 	default:
@@ -311,6 +317,8 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, node lease.NodeID, first s
 
 // conclude takes a canvass in which nobody is left to answer. It ends with an invitation, with more questions, or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
+	lingered := v.lingers && v.in == &c.resting
+	v.lingers = false
 	all := c.ballotOf(now, v, v.bids, nil)
 	verdict := all.Choose()
 	c.trouble(v.shard).giveATurn(now, all.offers)
@@ -335,8 +343,12 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 		c.canvass(now, v)
 		return
 	}
-	c.dismiss(v)
-	v.waitIn(&c.resting, now.Add(retryAfter))
+	if v.lingers = slices.ContainsFunc(v.bids, bid.closingIn); !v.lingers {
+		c.dismiss(v)
+	}
+	if !v.lingers || !lingered {
+		v.waitIn(&c.resting, now.Add(retryAfter))
+	}
 }
 
 // askTheRest asks the candidates that are not eligible, once it is known that replicas of the shard can lag.

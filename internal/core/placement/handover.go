@@ -18,7 +18,8 @@ const (
 	// Where the round trips alone exceed handoverTime, this bounds the rate.
 	leastOpen = 2048
 	// A holder may take any time to finish its work, and keeps a place only for this long.
-	holderPatience = handoverTime
+	// Since that is less than handoverTime, the number that may be open grows until the leader is the limit.
+	holderPatience = handoverTime / 2
 	// A shard that nobody takes keeps its place for as long as a canvass can last.
 	vacancyPatience = timesTold * repeatEvery
 	// Nodes take turns at yielding so many. One call releases them all.
@@ -163,7 +164,8 @@ func (c *Chooser) followHandovers(now mono.Instant) {
 		case o.token:
 			return now.Sub(o.askedAt) >= holderPatience
 		case 0:
-			return now.Sub(o.askedAt) >= vacancyPatience
+			v := c.vacancies.at(o.shard)
+			return now.Sub(o.askedAt) >= vacancyPatience || v != nil && v.lingers // A standby's lag is no work for the leader.
 		}
 		return true
 	})

@@ -26,6 +26,7 @@ type node struct {
 	invited  int32 // Its invitations, which count as load.
 	standing nodeStanding
 	queued   bool // For its turn.
+	probing  bool // It is in the line of those that have probes.
 	routed   bool // This leader knows the way to it...
 	byName   bool // ...and that is no good for rosters.
 
@@ -120,6 +121,26 @@ func (c *Chooser) awaitTurn(now mono.Instant, n *node) {
 	}
 }
 
+// awaitProbeTurn is awaitTurn for questions about shards that are led. Any turn takes those along.
+func (c *Chooser) awaitProbeTurn(n *node) {
+	if !n.probing {
+		n.probing = true
+		c.probeTurns.push(n)
+	}
+}
+
+// nextTurn takes from the two lines by turns, so that a vacancy does not wait for a whole fleet's probes, nor they for a storm's end.
+func (c *Chooser) nextTurn() (n *node) {
+	if c.probeNext = !c.probeNext; c.turns.len() == 0 || c.probeNext && c.probeTurns.len() > 0 {
+		n = c.probeTurns.pop()
+		n.probing = false
+	} else {
+		n = c.turns.pop()
+		n.queued = false
+	}
+	return n
+}
+
 // backlog leaves out the accepts of offers, and the expiries that open auctions wait for. Those are paced already, and each roster
 // that they held up would make other offers wait. It counts the offers that wait for room in the log.
 func (c *Chooser) backlog() registry.Backlog {
@@ -132,16 +153,17 @@ func (c *Chooser) backlog() registry.Backlog {
 }
 
 func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
-	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
-		n := c.turns.pop()
-		n.queued = false
+	for budget := 2 * sliceSize; budget > 0 && c.turns.len()+c.probeTurns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
+		n := c.nextTurn()
 		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(c.lots[n.id].all), maxNamed)/4
 		if message := c.addRoster(now, n, c.takeTurn(now, n)); message != nil {
 			c.pace.spend(now, message)
 			send(n.id, message)
 		}
-		if len(n.due)+len(n.yield)+len(n.probe) > 0 || c.columns[n.id].rosterDue {
+		if len(n.due)+len(n.yield) > 0 || c.columns[n.id].rosterDue {
 			c.awaitTurn(now, n)
+		} else if len(n.probe) > 0 {
+			c.awaitProbeTurn(n)
 		}
 	}
 }
@@ -169,7 +191,7 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
 			if c.office.Record(v.shard).Final {
-				catchingUp = append(catchingUp, v.name)
+				catchingUp, message.Goals = append(catchingUp, v.name), append(message.Goals, c.goalOf(now, v))
 				continue
 			}
 			message.Canvass = append(slices.Grow(message.Canvass, toCome), v.name)
@@ -178,9 +200,9 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		}
 	}
 	message.Vacant = uint32(len(message.Canvass))
-	message.Canvass = append(message.Canvass, catchingUp...)
-	asks := len(message.Canvass)+len(message.Invite) > 0
+	asks := len(message.Canvass)+len(catchingUp)+len(message.Invite) > 0
 	c.AddCanvass(message, takeSome(&n.probe)) // They are paced by the clock, and take no room in the window.
+	message.Canvass = slices.Insert(message.Canvass, int(message.Vacant), catchingUp...)
 	if asks || len(message.Canvass) > 0 {
 		message.Revision = c.office.Revision()
 	}

@@ -74,6 +74,9 @@ type Chooser struct {
 	walks    queue[*walk]
 	meter    meter
 
+	probeTurns queue[*node]
+	probeNext  bool // That line has the next turn.
+
 	moving map[lease.ShardID]bool // The shards that are in moves.
 	moves  queue[wait]
 
@@ -242,7 +245,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
 	c.survey(now)
 	c.resume(now)
-	c.endWaits(now, &c.resting, c.gather)
+	c.endWaits(now, &c.resting, c.endRest)
 	c.endWaits(now, &c.gathering, c.canvass)
 	c.followReroutes(now)
 	c.continueWalks(now)

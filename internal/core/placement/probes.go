@@ -63,7 +63,7 @@ func (c *Chooser) noteRestart(id lease.NodeID) {
 // from holder to holder it asks each once for all of its shards.
 func (c *Chooser) remeasure(now mono.Instant) {
 	p, nodes := &c.probes, c.office.Nodes()
-	if c.turns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
+	if c.turns.len()+c.probeTurns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
 		return
 	}
 	for budget := skipsPerStep * probesPerTick; budget > 0 && p.toVisit > 0; p.toVisit-- {
@@ -141,7 +141,7 @@ func (c *Chooser) memberRestarted(s *lease.Shard, record *succession.Record) boo
 func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
 	if n := c.node(s.Holder); len(n.probe) < len(c.office.Node(n.id).Held) {
 		n.probe = append(n.probe, s.Name)
-		c.awaitTurn(now, n)
+		c.awaitProbeTurn(n)
 	}
 }
 

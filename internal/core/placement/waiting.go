@@ -147,6 +147,11 @@ func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, all *ballot, best *of
 			return o.node
 		}
 	}
+	for _, o := range all.offers { // A choice by load alone is not worth a wait.
+		if o.position, o.load = best.position, best.load; v.bid(o.node).closingIn() && o.beats(best) && now.Sub(s.VacatedAt()) < retryAfter {
+			return o.node
+		}
+	}
 	if !all.Reaches(all.of(best.node)) && all.of(s.LastHolder) == nil { // A max_lag allows it, but the last holder may be back in a moment.
 		return best.node
 	}

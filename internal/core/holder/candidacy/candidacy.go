@@ -35,10 +35,12 @@ type Candidate struct {
 
 	canvassed map[string]canvass // The application is finding its position.
 	wanted    *[]string          // The shards whose positions it has yet to be asked for.
-	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts, unless it has a last position here.
-	bids    gathering[bid]
-	bidding bool
-	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
+	// The questions that are to be answered again once their replicas have caught up, and when those are next read.
+	chases  map[string]canvass
+	chaseAt mono.Instant
+	// A shard's latest bid counts, unless it has a last position here. Answers about the shards that the node leads have a lane of
+	// their own, since they may come by the thousand and no vacancy waits for them.
+	bids, probed lane
 	// The shards whose last positions are among the bids that have gathered, and whether the call that is under way may have one.
 	toTell  map[string]bool
 	telling bool
@@ -50,10 +52,17 @@ type Candidate struct {
 	seen     []uint64  // The ids of the latest.
 }
 
+// Bids gather in a lane while a call with earlier ones is under way.
+type lane struct {
+	gathering[bid]
+	call   *calls.Op
+	sendAt mono.Instant // Zero unless bids are waiting for other positions.
+}
+
 type bid struct {
-	reading       Reading
-	canvassedAt   uint64
-	decline, last bool
+	reading                   Reading
+	canvassedAt               uint64
+	decline, last, catchingUp bool
 }
 
 type restart struct {
@@ -68,6 +77,9 @@ type canvass struct {
 	hung     bool // The application has taken so long that the replica counts as down.
 	spoiled  bool // The reading that is under way does not count.
 	again    bool // Another must follow that one.
+
+	goal   goal
+	chased time.Duration // For so long the replica has been short of that. It has said so.
 
 	roster *roster // The answer is for an offer, and not for a bid.
 	place  int
@@ -101,6 +113,7 @@ func New(positions bool, alarm *mono.Alarm, table *calls.Table, wanted *[]string
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table, wanted: wanted,
 		fit: map[string]bool{}, restarts: map[string]restart{}, canvassed: map[string]canvass{}, toTell: map[string]bool{},
+		chases: map[string]canvass{},
 	}
 }
 
@@ -133,6 +146,7 @@ func (c *Candidate) restarted(shards []string) {
 		delete(c.toTell, shard)
 	}
 	c.bids.drop(c.restarting)
+	c.probed.drop(c.restarting)
 	c.invitations.drop(c.restarting)
 	c.dropOffers(c.restarting)
 }
@@ -141,6 +155,7 @@ func (c *Candidate) restarting(shard string) bool { return c.restarts[shard].unt
 
 // spoil discards the reading of a shard that is under way, if there is one.
 func (c *Candidate) spoil(shard string) {
+	delete(c.chases, shard)
 	if asked, finding := c.canvassed[shard]; finding {
 		asked.leaveRoster()
 		asked.spoiled, asked.again = true, false
@@ -211,10 +226,14 @@ func (c *Candidate) WithdrawAll(now mono.Instant) {
 
 // Canvassed takes a notice's canvass. A replica that is unfit still gives its position, since it may be a member of a quorum.
 func (c *Candidate) Canvassed(notice *pb.Notice, holds func(shard string) bool) {
-	c.bids.expect(len(notice.Canvass))
+	c.bids.expect(int(min(notice.Vacant, pb.MaxShards)) + len(notice.Goals))
 	c.expectReadings(len(notice.Canvass))
 	for i, shard := range notice.Canvass {
-		c.canvass(shard, canvass{revision: notice.Revision, vacant: i < int(notice.Vacant), held: c.positions && holds(shard)})
+		question := canvass{revision: notice.Revision, vacant: i < int(notice.Vacant), held: c.positions && holds(shard)}
+		if place := i - int(notice.Vacant); place >= 0 && place < len(notice.Goals) {
+			question.goal = goal{notice.Goals[place].GetEpoch(), notice.Goals[place].GetPosition()}
+		}
+		c.canvass(shard, question)
 	}
 }
 
@@ -228,13 +247,14 @@ func (c *Candidate) expectReadings(count int) {
 
 // canvass takes a question that is to be answered with a bid.
 func (c *Candidate) canvass(shard string, question canvass) {
+	delete(c.chases, shard)
 	fit, stands := c.fit[shard]
 	switch asked, finding := c.canvassed[shard]; {
 	case !stands && !question.held, !fit && !c.positions, c.restarting(shard):
 		c.decline(shard, question.revision)
-	case c.bids.findOverdue(shard) != nil: // To read it again would only put the node further behind. The notice will be repeated if need be.
+	case c.laneOf(question).findOverdue(shard) != nil: // To read it again would only put the node further behind. The notice will be repeated if need be.
 	case !c.positions:
-		c.gather(shard, bid{})
+		c.gather(&c.bids, shard, bid{})
 	case !finding:
 		c.canvassed[shard] = question
 		*c.wanted = append(*c.wanted, shard)
@@ -243,8 +263,8 @@ func (c *Candidate) canvass(shard string, question canvass) {
 			c.decline(shard, question.revision)
 		}
 		asked.leaveRoster()
-		// A replica that was read for a shard that was led may have gone on receiving.
-		if asked.spoiled || question.vacant && !asked.vacant {
+		// A replica that was read for a shard that was led may have gone on receiving, and a reading from before a handover is of no use to it.
+		if asked.spoiled || asked.chased > 0 || question.vacant && !asked.vacant || question.goal != asked.goal && question.goal != (goal{}) {
 			question.hung, question.spoiled, question.again = asked.hung, true, true
 			asked = question
 		}
@@ -263,6 +283,7 @@ func (c *Candidate) Invited(shards []string, revision uint64) {
 		case !c.Fit(shard):
 			c.decline(shard, revision)
 		case revision >= c.restarts[shard].toldBy:
+			delete(c.chases, shard)
 			c.invitations.add(shard, struct{}{})
 		}
 	}
@@ -302,6 +323,8 @@ func (c *Candidate) Answer(shard string, r Reading) {
 	case asked.roster != nil:
 		asked.roster.unread--
 		asked.roster.read = append(asked.roster.read, placedReading{shard, asked.place, r})
+	case asked.chased > 0:
+		c.takeChased(shard, asked, r)
 	default:
 		c.bid(shard, asked, r)
 	}
@@ -311,12 +334,19 @@ func (c *Candidate) Answer(shard string, r Reading) {
 func (c *Candidate) bid(shard string, asked canvass, r Reading) {
 	switch fit, stands := c.fit[shard]; {
 	case r.Failed, !asked.held && (!stands || r.None && !fit):
-		c.gather(shard, bid{reading: Reading{Following: r.Following}, canvassedAt: asked.revision, decline: true})
+		c.gather(c.laneOf(asked), shard, bid{reading: Reading{Following: r.Following}, canvassedAt: asked.revision, decline: true})
 	case r.None:
-		c.gather(shard, bid{reading: Reading{Following: r.Following}})
+		c.gather(c.laneOf(asked), shard, bid{reading: Reading{Following: r.Following}})
 	default:
-		c.gather(shard, bid{reading: r, canvassedAt: asked.revision})
+		c.gather(c.laneOf(asked), shard, bid{reading: r, canvassedAt: asked.revision, catchingUp: c.chase(shard, asked, r)})
 	}
+}
+
+func (c *Candidate) laneOf(question canvass) *lane {
+	if question.held && !question.vacant && question.goal == (goal{}) {
+		return &c.probed
+	}
+	return &c.bids
 }
 
 // Hung ends a reading that the application has given up, and asks for another. Canvasses of the shard are declined until one is answered.
@@ -354,34 +384,44 @@ func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
 }
 
 func (c *Candidate) decline(shard string, revision uint64) {
-	c.gather(shard, bid{canvassedAt: revision, decline: true})
+	c.gather(&c.bids, shard, bid{canvassedAt: revision, decline: true})
 }
 
 // gather lets no bid take the place of a last position, or the release would go without it. A notice that is left unanswered is repeated.
-func (c *Candidate) gather(shard string, b bid) {
+func (c *Candidate) gather(into *lane, shard string, b bid) {
 	if !c.toTell[shard] {
-		c.bids.add(shard, b)
+		into.add(shard, b)
 	}
 }
 
-// SendBids starts one call with the bids that have gathered, unless one is under way.
+// SendBids starts one call with the bids that have gathered in each lane, unless one is under way.
 func (c *Candidate) SendBids(now mono.Instant) {
-	if c.bidding || c.bids.empty() || c.calls.Incarnation() == 0 {
+	c.send(now, &c.bids)
+	c.send(now, &c.probed)
+}
+
+func (c *Candidate) send(now mono.Instant, l *lane) {
+	if l.call != nil || l.empty() || c.calls.Incarnation() == 0 {
 		return
 	}
-	c.bidAt = cmp.Or(c.bidAt, now.Add(bidGather))
-	if len(c.canvassed) > 0 && !c.retired && !c.alarm.Due(now, c.bidAt) {
+	l.sendAt = cmp.Or(l.sendAt, now.Add(bidGather))
+	if len(c.canvassed) > 0 && !c.retired && !c.alarm.Due(now, l.sendAt) {
 		return
 	}
 	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: uint64(c.calls.Incarnation())}
-	all := make([]pb.BidRequest_Bid, min(c.bids.len(), pb.MaxShards))
+	all := make([]pb.BidRequest_Bid, min(l.len(), pb.MaxShards))
 	request.Bids = make([]*pb.BidRequest_Bid, 0, len(all))
-	c.telling = len(c.toTell) > 0
-	for shard, b := range c.bids.take {
-		delete(c.toTell, shard)
+	purpose := calls.ToBid
+	if l == &c.bids && len(c.toTell) > 0 {
+		purpose, c.telling = calls.ToTellLast, true
+	}
+	for shard, b := range l.take {
+		if b.last {
+			delete(c.toTell, shard)
+		}
 		next := &all[len(request.Bids)]
 		next.Shard, next.CanvassedAt, next.Decline, next.Last = shard, b.canvassedAt, b.decline, b.last
-		next.Unread, next.OwnsQuorum = b.last && b.decline, b.reading.OwnsQuorum
+		next.Unread, next.OwnsQuorum, next.CatchingUp = b.last && b.decline, b.reading.OwnsQuorum, b.catchingUp
 		next.Position, next.Ordered, next.Following = b.reading.Position, b.reading.Ordered, b.reading.Following
 		if b.reading.HasEpoch {
 			next.Epoch = new(b.reading.Epoch)
@@ -390,17 +430,18 @@ func (c *Candidate) SendBids(now mono.Instant) {
 			break
 		}
 	}
-	c.bidding = true
-	c.bidAt = 0
-	purpose := calls.ToBid
-	if c.telling {
-		purpose = calls.ToTellLast
-	}
-	c.calls.Start(now, calls.NewOp(purpose, &pb.Call{Request: &pb.Call_Bid{Bid: request}}))
+	l.call, l.sendAt = calls.NewOp(purpose, &pb.Call{Request: &pb.Call_Bid{Bid: request}}), 0
+	c.calls.Start(now, l.call)
 }
 
-// BidsFinished notes that the call of SendBids has finished.
-func (c *Candidate) BidsFinished() { c.bidding, c.telling = false, false }
+// BidsFinished takes a call of SendBids that has finished.
+func (c *Candidate) BidsFinished(op *calls.Op) {
+	if op == c.probed.call {
+		c.probed.call = nil
+	} else {
+		c.bids.call, c.telling = nil, false
+	}
+}
 
 // Telling reports whether the cluster has yet to hear of a last position.
 func (c *Candidate) Telling() bool { return len(c.toTell) > 0 || c.telling }

@@ -10,6 +10,7 @@ import (
 
 var (
 	failovers = flag.Int("failovers", 300, "how many failovers each mode is searched for; the full search has 10000")
+	handovers = flag.Int("handovers", 20, "how many handovers are timed in each story")
 	first     = flag.Uint64("first", 1, "the first seed")
 	keepGoing = flag.Bool("keep-going", false, "go on after a failure")
 	traced    = flag.Bool("traced", false, "run only the first seed, and print all that happens")

@@ -56,7 +56,7 @@ func timeHandover(t *testing.T, seed uint64, meanwhile func(w *world.World, stan
 		all = append(all, &trailer{World: w, next: holder.Reading{HasEpoch: true}})
 		all[i].start(fmt.Sprint("n", i+1))
 	}
-	w.Run(15*time.Second + w.Draw(world.Range{Max: time.Second}))
+	w.Run(4*time.Second + w.Draw(world.Range{Max: time.Second}))
 	leads := func(r *trailer) bool { return r.token != 0 }
 	i := slices.IndexFunc(all, leads)
 	old, token, began := all[i], holder.Token(all[i].token), w.Now()
@@ -91,14 +91,17 @@ func TestAHandoverEndsSoonAfterAStandbyHasCaughtUp(t *testing.T) {
 		{"a standby restarts", 500 * ms, func(_ *world.World, r *trailer) { r.node.Kill(); r.start(r.node.Name) }},
 		{"the leader stops", time.Second, func(w *world.World, _ *trailer) { w.After(w.Draw(world.Range{Max: 100 * ms}), w.Leader().Terminate) }},
 	} {
-		var times []time.Duration
-		for seed := range uint64(*handovers) {
-			times = append(times, timeHandover(t, seed+1, story.meanwhile))
-		}
-		slices.Sort(times)
-		t.Logf("%s: median %v, p99 %v, longest %v", story.name, times[len(times)/2], times[len(times)*99/100], slices.Max(times))
-		if slices.Max(times) > story.limit {
-			t.Errorf("when %s, a handover takes up to %v", story.name, slices.Max(times))
-		}
+		t.Run(story.name, func(t *testing.T) {
+			t.Parallel()
+			var times []time.Duration
+			for seed := range uint64(*handovers) {
+				times = append(times, timeHandover(t, seed+1, story.meanwhile))
+			}
+			slices.Sort(times)
+			t.Logf("median %v, p99 %v, longest %v", times[len(times)/2], times[len(times)*99/100], slices.Max(times))
+			if slices.Max(times) > story.limit {
+				t.Errorf("a handover takes up to %v", slices.Max(times))
+			}
+		})
 	}
 }

@@ -85,7 +85,7 @@ func (RebalanceRequest_Mode) EnumDescriptor() ([]byte, []int) {
 type RebalanceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mode  RebalanceRequest_Mode  `protobuf:"varint,1,opt,name=mode,proto3,enum=tenure.v1.RebalanceRequest_Mode" json:"mode,omitempty"`
-	// The most moves to begin in a second, up to 10,000. Zero means a sixtieth of the leases, but at least 100 and at most 4,000.
+	// The most moves to begin in a second, up to 50,000. Zero means a sixtieth of the leases, but at least 100.
 	Rate uint32 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
 	// Among a shard's candidates of the highest priority, prefer those in this zone. It is NOT_FOUND if no node has registered there.
 	// While the automatic mode is on, a single run and a dry run take its zone by default, and a single run may not name another.

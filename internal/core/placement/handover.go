@@ -13,23 +13,25 @@ import (
 // end. The leader therefore keeps as many open as it has lately filled in the time that one should take, however many there are to do.
 
 const (
-	handoverTime = 200 * time.Millisecond
+	handoverTime = 100 * time.Millisecond
 	// So many may be open however few have been filled: handoverTime's work where each handover takes four calls of its own.
 	// Where the round trips alone exceed handoverTime, this bounds the rate.
 	leastOpen = 2048
-	// A holder may take any time to finish its work, and keeps a place only for this long.
+	// A holder may take any time to finish its work, and keeps a place only for this long, and again once it has stopped.
 	// Since that is less than handoverTime, the number that may be open grows until the leader is the limit.
 	holderPatience = handoverTime / 2
 	// A shard that nobody takes keeps its place for as long as a canvass can last.
 	vacancyPatience = timesTold * repeatEvery
-	// Nodes take turns at yielding so many. One call releases them all.
-	shedTogether = 1024
+	// A node that is short of CPU looks just like one whose holders are finishing their work. So it may have only this many handovers
+	// open, or such a part of its leases if that is more.
+	shedTogether, shedRounds = 256, 8
 )
 
 // handovers paces the requests to yield that come by the thousand.
 type handovers struct {
-	open  []handover
-	limit int // Of those, by the last measurement. The present one counts as soon as it is higher.
+	open   []handover
+	places int // How many of those take one.
+	limit  int // Of the places, by the last measurement. The present one counts as soon as it is higher.
 	// When the present measurement began, and how many vacancies had been filled by then.
 	measuredAt   mono.Instant
 	filledBefore uint64
@@ -50,14 +52,16 @@ type handover struct {
 	shard   lease.ShardID
 	token   lease.Token
 	askedAt mono.Instant
+	from    *shedder // Nil if it is for rebalancing.
 }
 
 // A shedder is a node that is drained or leaving. A pass goes through its leases from the last to the first, because when one
 // is removed the last takes its place.
 type shedder struct {
-	node    lease.NodeID
-	leaving uint64 // The incarnation that has said so, if any has.
-	left    int    // The leases that this pass has yet to look at. It is in the line just if there are any.
+	node       lease.NodeID
+	leaving    uint64 // The incarnation that has said so, if any has.
+	left       int    // The leases that this pass has yet to look at. It is in the line just if there are any.
+	open, room int    // Its handovers, and how many this pass allows.
 	// What this pass and the last have asked for. To ask again opens no handover, or a holder that will not yield would slow the rest.
 	asked, askedBefore map[lease.Token]bool
 	yielded            map[string]bool // What its drain has asked for, until another is known to lead that.
@@ -92,7 +96,7 @@ func (c *Chooser) beginPass(n *lease.Node) {
 	}
 	s.askedBefore, s.asked = s.asked, nil
 	if s.left = len(n.Held); s.left > 0 {
-		s.asked = map[lease.Token]bool{}
+		s.asked, s.room = map[lease.Token]bool{}, max(shedTogether, s.left/shedRounds)
 		c.handovers.line.push(s)
 	}
 }
@@ -100,15 +104,17 @@ func (c *Chooser) beginPass(n *lease.Node) {
 // MayHandOver reports whether a shard that was yielded now would be granted at once. Failovers go first.
 func (c *Chooser) MayHandOver(now mono.Instant) bool {
 	h := &c.handovers
-	return len(h.open) < max(leastOpen, h.limit, int(c.meter.filled-h.filledBefore)) && c.Progress(now).Saturated < handoverTime/4
+	return h.places < max(leastOpen, h.limit, int(c.meter.filled-h.filledBefore)) && c.Progress(now).Saturated < handoverTime/4
 }
 
 // shed gives the nodes that are in the line their turns.
 func (c *Chooser) shed(now mono.Instant) {
 	h := &c.handovers
-	for budget := sliceSize; budget > 0 && h.line.len() > 0 && c.MayHandOver(now); {
+	for budget, turns := sliceSize, h.line.len(); budget > 0 && turns > 0 && c.MayHandOver(now); turns-- {
 		s := h.line.pop()
-		budget -= 1 + c.shedSome(now, s)
+		if budget--; s.open <= s.room/2 { // One call releases many.
+			budget -= c.shedSome(now, s)
+		}
 		if s.left > 0 {
 			h.line.push(s)
 		} else if s.leaving != 0 && !c.office.Node(s.node).Drained {
@@ -122,7 +128,7 @@ func (c *Chooser) shedSome(now mono.Instant, s *shedder) (looked int) {
 	if !n.Drained && s.leaving != n.Incarnation {
 		s.left = 0
 	}
-	for s.left = min(s.left, len(n.Held)); s.left > 0 && looked < shedTogether; looked++ {
+	for s.left = min(s.left, len(n.Held)); s.left > 0 && looked < maxNamed && s.open < s.room; looked++ {
 		s.left--
 		id := n.Held[s.left]
 		switch token := c.office.Shard(id).Token; {
@@ -134,7 +140,8 @@ func (c *Chooser) shedSome(now mono.Instant, s *shedder) (looked int) {
 		default:
 			s.asked[token] = true
 			s.noteYield(n, c.office.Shard(id))
-			c.openHandover(now, id)
+			s.open++
+			c.openHandover(now, id, s)
 		}
 	}
 	return looked
@@ -150,29 +157,53 @@ func (s *shedder) noteYield(n *lease.Node, shard *lease.Shard) {
 	s.yielded[shard.Name] = true
 }
 
-func (c *Chooser) openHandover(now mono.Instant, id lease.ShardID) {
+func (c *Chooser) openHandover(now mono.Instant, id lease.ShardID, from *shedder) {
 	s := c.office.Shard(id)
-	c.handovers.open = append(c.handovers.open, handover{id, s.Token, now})
+	c.handovers.open = append(c.handovers.open, handover{id, s.Token, now, from})
+	c.handovers.places++
 	c.askToYield(now, s)
 }
 
 // followHandovers closes those that are over, and measures how many may be open.
 func (c *Chooser) followHandovers(now mono.Instant) {
 	h := &c.handovers
+	h.places = 0
 	h.open = slices.DeleteFunc(h.open, func(o handover) bool {
-		switch c.office.Shard(o.shard).Token {
-		case o.token:
-			return now.Sub(o.askedAt) >= holderPatience
-		case 0:
-			v := c.vacancies.at(o.shard)
-			return now.Sub(o.askedAt) >= vacancyPatience || v != nil && v.lingers // A standby's lag is no work for the leader.
+		if c.isOver(now, o) {
+			if o.from != nil {
+				o.from.open--
+			}
+			return true
 		}
-		return true
+		if c.takesPlace(now, o) {
+			h.places++
+		}
+		return false
 	})
 	if took := now.Sub(h.measuredAt); took >= handoverTime {
 		h.limit = int(time.Duration(c.meter.filled-h.filledBefore) * handoverTime / took)
 		h.measuredAt, h.filledBefore = now, c.meter.filled
 	}
+}
+
+// isOver also gives up on a holder that has yet to stop when the request would be repeated, and on a shard that nobody takes.
+func (c *Chooser) isOver(now mono.Instant, o handover) bool {
+	switch token := c.office.Shard(o.shard).Token; {
+	case token == o.token && !c.reports[o.shard].stopped:
+		return now.Sub(o.askedAt) >= repeatEvery
+	case token == o.token, token == 0:
+		return now.Sub(o.askedAt) >= vacancyPatience
+	}
+	return true
+}
+
+// takesPlace reports whether a handover is work for the cluster at present. It is none while a holder finishes its own work, or a standby lags.
+func (c *Chooser) takesPlace(now mono.Instant, o handover) bool {
+	if c.office.Shard(o.shard).Token == o.token {
+		return now.Sub(o.askedAt) < holderPatience || c.reports[o.shard].stopped
+	}
+	v := c.vacancies.at(o.shard)
+	return v == nil || !v.lingers || v.has(invited)
 }
 
 // HandOver asks a shard's holder to yield, and favours an heir until Disinherit. The vacancy is canvassed all the same, so the heir
@@ -191,7 +222,7 @@ func (c *Chooser) HandOver(now mono.Instant, id lease.ShardID, heir lease.NodeID
 	if t := c.trouble(id); t != nil { // The caller has forgiven the heir's failures, which would send the shard back.
 		t.failures = t.without(heir)
 	}
-	c.openHandover(now, id)
+	c.openHandover(now, id, nil)
 }
 
 // favour puts the heir first, and then the last holder, so that a move which fails leaves the loads as they were.

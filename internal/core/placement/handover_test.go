@@ -96,6 +96,27 @@ func TestALargerDrainTakesLongerAndLeavesNoShardUnledForLonger(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsSlowToAnswerIsAskedForFewLeasesAtATime(t *testing.T) {
+	w := newWave(12, 24_000, 1)
+	n := w.drained[0]
+	held, asked := len(n.Held), map[uint64]bool{}
+	w.yields = func(_ *lease.Node, tokens []uint64) {
+		for _, token := range tokens {
+			asked[token] = true
+		}
+	}
+	w.office.Propose(command(pb.CallOf(&pb.DrainRequest{Node: n.Name})))
+	for end := w.now.Add(5 * time.Second); len(asked) == 0 && w.now < end; {
+		w.turn()
+	}
+	for end := w.now.Add(repeatEvery / 2); w.now < end; {
+		w.turn()
+	}
+	if len(asked) == 0 || len(asked) > max(shedTogether, held/shedRounds) {
+		t.Errorf("it was asked for %d of %d", len(asked), held)
+	}
+}
+
 func TestHoldersThatWillNotYieldSlowOthersOnlyOnce(t *testing.T) {
 	w := newWave(60, 120_000, 20)
 	w.stubborn = map[lease.NodeID]bool{}

@@ -307,6 +307,10 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 	s.chooser.Drain(s.now, n)
 	for asked := 0; asked < want; {
 		before := asked
+		for i := range s.chooser.handovers.open { // The holder has had its time.
+			s.chooser.handovers.open[i].askedAt = s.now.Add(-repeatEvery)
+		}
+		s.chooser.followHandovers(s.now)
 		s.chooser.TakeNotices(s.now, func(_ lease.NodeID, notice *pb.Notice) { asked += len(notice.Yield) })
 		if asked == before || asked-before > sliceSize {
 			t.Fatalf("%d of %d leases had been asked for, and one call asked for %d more", before, want, asked-before)

@@ -38,7 +38,7 @@ type Candidate struct {
 	// The questions that are to be answered again once their replicas have caught up, and when those are next read.
 	chases  map[string]canvass
 	chaseAt mono.Instant
-	// A shard's latest bid counts, unless it has a last position here. Answers about the shards that the node leads have a lane of
+	// A shard's latest bid counts, unless it has a last position here. Answers about shards that are led have a lane of
 	// their own, since they may come by the thousand and no vacancy waits for them.
 	bids, probed lane
 	// The shards whose last positions are among the bids that have gathered, and whether the call that is under way may have one.
@@ -251,16 +251,16 @@ func (c *Candidate) canvass(shard string, question canvass) {
 	fit, stands := c.fit[shard]
 	switch asked, finding := c.canvassed[shard]; {
 	case !stands && !question.held, !fit && !c.positions, c.restarting(shard):
-		c.decline(shard, question.revision)
+		c.decline(c.laneOf(question), shard, question.revision)
 	case c.laneOf(question).findOverdue(shard) != nil: // To read it again would only put the node further behind. The notice will be repeated if need be.
 	case !c.positions:
-		c.gather(&c.bids, shard, bid{})
+		c.gather(c.laneOf(question), shard, bid{})
 	case !finding:
 		c.canvassed[shard] = question
 		*c.wanted = append(*c.wanted, shard)
 	default:
 		if asked.hung {
-			c.decline(shard, question.revision)
+			c.decline(c.laneOf(question), shard, question.revision)
 		}
 		asked.leaveRoster()
 		// A replica that was read for a shard that was led may have gone on receiving, and a reading from before a handover is of no use to it.
@@ -281,7 +281,7 @@ func (c *Candidate) Invited(shards []string, revision uint64) {
 	for _, shard := range shards {
 		switch {
 		case !c.Fit(shard):
-			c.decline(shard, revision)
+			c.decline(&c.bids, shard, revision)
 		case revision >= c.restarts[shard].toldBy:
 			delete(c.chases, shard)
 			c.invitations.add(shard, struct{}{})
@@ -343,7 +343,7 @@ func (c *Candidate) bid(shard string, asked canvass, r Reading) {
 }
 
 func (c *Candidate) laneOf(question canvass) *lane {
-	if question.held && !question.vacant && question.goal == (goal{}) {
+	if !question.vacant && question.goal == (goal{}) {
 		return &c.probed
 	}
 	return &c.bids
@@ -383,8 +383,8 @@ func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
 	c.spoil(shard) // Its answer must not take the place of this one.
 }
 
-func (c *Candidate) decline(shard string, revision uint64) {
-	c.gather(&c.bids, shard, bid{canvassedAt: revision, decline: true})
+func (c *Candidate) decline(into *lane, shard string, revision uint64) {
+	c.gather(into, shard, bid{canvassedAt: revision, decline: true})
 }
 
 // gather lets no bid take the place of a last position, or the release would go without it. A notice that is left unanswered is repeated.

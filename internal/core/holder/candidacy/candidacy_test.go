@@ -12,7 +12,7 @@ func TestASlowReplicaSaysNothingAndAHungOneDeclinesUntilItAnswers(t *testing.T) 
 	c := New(true, nil, nil, new([]string))
 	c.fit["a"] = true
 	canvass := func() (declines bool) {
-		c.Canvassed(&pb.Notice{Canvass: []string{"a"}, Revision: 1}, func(string) bool { return false })
+		c.Canvassed(&pb.Notice{Canvass: []string{"a"}, Vacant: 1, Revision: 1}, func(string) bool { return false })
 		for _, b := range c.bids.take {
 			declines = b.decline
 		}
@@ -54,7 +54,7 @@ func TestNothingTakesThePlaceOfALastPositionThatWaitsToBeSent(t *testing.T) {
 func TestADenseNodeBidsForEveryShardThoughItIsAskedAgainAndAgain(t *testing.T) {
 	const calls = 5
 	var wanted []string
-	c, notice := New(true, nil, nil, &wanted), &pb.Notice{Revision: 1}
+	c, notice := New(true, nil, nil, &wanted), &pb.Notice{Vacant: calls * pb.MaxShards, Revision: 1}
 	for i := range calls * pb.MaxShards {
 		notice.Canvass = append(notice.Canvass, fmt.Sprint(i))
 		c.fit[fmt.Sprint(i)] = true

@@ -21,7 +21,7 @@ func TestRebalance(t *testing.T) {
 	c.tenure("lease", "rebalance", "--dry-run").succeeds(`6 leases on 2 nodes`, `\na +6 +3\n`, `\n[u-z] +a +b\n`, `3 shards would move`)
 	c.tenure("node", "list").succeeds(`\na +live +6 `)
 	c.tenure("lease", "rebalance", "--dry-run", "--json").succeeds(`"moves":3`)
-	c.tenure("lease", "rebalance", "--rate", "99999").fails("the limit is 10000")
+	c.tenure("lease", "rebalance", "--rate", "99999").fails("the limit is 50000")
 	c.tenure("lease", "rebalance", "--rate", "0").fails("at least 1")
 	c.tenure("lease", "rebalance", "--auto", "--prefer-zone", "east").fails(`no node has registered in zone "east"`)
 	c.tenure("lease", "rebalance").succeeds("every node is within a tenth")

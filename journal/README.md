@@ -150,6 +150,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [flat-table](flat-table.md) | a record is one cache line with no pointer, and `lease` is only the proof | stands |  |
 | [auctions](auctions.md) | a plain vacancy has no object, is planned while the ttl runs down, and takes one round trip | stands |  |
 | [where-the-time-goes](where-the-time-goes.md) | a lost zone with positions waits for the leader's one loop, and a handover for a timer | a measurement |  |
+| [planned-moves](planned-moves.md) | a standby says when it has the last writes, and a drain is paced for each node | stands |  |
 | [lab-at-scale](lab-at-scale.md) | a lab for 20,000 nodes, with routers and delays | stands |  |
 | [faults](faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](clocks.md) | judging machines whose clocks differ | stands |  |

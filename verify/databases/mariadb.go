@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -23,7 +24,7 @@ type mariadbEngine struct{}
 const (
 	// mariadbSettings are those of docs/use/mariadb.md.
 	mariadbSettings = "--read-only --log-bin=bin --relay-log=relay --log-slave-updates --gtid-strict-mode --init-rpl-role=SLAVE " +
-		"--sync-binlog=1 --sync-relay-log=1 --innodb-flush-log-at-trx-commit=3"
+		"--slave-parallel-threads=4 --sync-binlog=1 --sync-relay-log=1 --innodb-flush-log-at-trx-commit=3"
 	mariadbSmall = "--innodb-log-file-size=8M --innodb-buffer-pool-size=16M --skip-name-resolve"
 	mariadbUsers = `FLUSH PRIVILEGES;
 CREATE USER tenure IDENTIFIED BY 'secret'; GRANT ALL ON *.* TO tenure;
@@ -113,13 +114,14 @@ func (mariadbEngine) role(ctx context.Context, r *replica) (role role, err error
 	defer rows.Close()
 	names, _ := rows.Columns() // Scan then fails.
 	values := make([]any, len(names))
+	var lag int
 	for i, name := range names {
-		if values[i] = new(any); name == "Master_Host" {
-			values[i] = &role.follows
-		}
+		values[i] = cmp.Or(map[string]any{"Master_Host": &role.follows, "Seconds_Behind_Master": &lag}[name], any(new(any)))
 	}
 	rows.Next()
-	err = rows.Scan(values...)
+	if err = rows.Scan(values...); lag > 1 { // One that is being rebuilt can neither confirm a write nor take the shard.
+		role.follows = ""
+	}
 	return role, err
 }
 

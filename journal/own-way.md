@@ -66,8 +66,9 @@ That would explain the 1,207 leases. We did not run the large fleet, so it is in
 | Renewals and metadata for 2 ms, and then all by their shares, with grants at their whole weight | 2 of 200. But see below. |
 | **A turn's shares as they were, and then renewals alone until they have had 4 ms** | 0 of 60 |
 
-**The fourth starved the failover,** which no squeeze showed. We killed a zone and the leader of 4,500 nodes and 450,000 shards. The last grant came after 5.9, 8.1 and over 17 s, against 5.6, 6.0 and 6.8 s before.
-We think that grants waited in the inbox until they were dropped and sent again, but did not trace that. So grants keep all that they had.
+**A slowdown of the failover is unexplained.** We killed a zone and the leader of 4,500 nodes and 450,000 shards, with everything on four cores that others also used. Before these changes the last grant came after 5.6, 5.7, 6.0 and 6.8 s.
+With the fourth option it came after 5.9, 8.1 and over 17 s, so we guessed that grants were starved, and gave them back all that they had. It then came after 7.8, 10.8, 16.1 and over 17 s, and that last run was void and lost leases.
+So the guess was wrong, or not all. The servers had less CPU in the slow runs, and the last four had other, later changes too. The time went between a node's accept and its grant. This needs a quiet machine.
 
 ## The other entries
 

@@ -177,3 +177,15 @@ func TestNoHeartbeatFollowsLargeWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeNoticeThatTricklesMovesNoRenewals(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	before, _ := w.node.routing.Carriers()
+	for range 10 {
+		w.node.Receiving(w.now, before.Session)
+		w.advance(10 * time.Millisecond)
+	}
+	if after, _ := w.node.routing.Carriers(); after != before {
+		t.Errorf("renewals have moved from %v to %v", before, after)
+	}
+}

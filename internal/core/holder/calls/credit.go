@@ -64,6 +64,9 @@ func (t *Table) Bulky() bool {
 	return slices.ContainsFunc(t.gates[:], func(g gate) bool { return g.bytesOf(g.waiting)+g.bytesOf(g.open) > bulkBytes })
 }
 
+// Reading reports whether any read is open.
+func (t *Table) Reading() bool { return t.gateOf(reading).open.calls > 0 }
+
 func (t *Table) gateOf(c Class) *gate { return &t.gates[c-reading] }
 
 func (g *gate) enter(now mono.Instant, op *Op) {

@@ -22,7 +22,8 @@ type bulk struct {
 // weigh finds whether the carrier of reads and writes is laden. The size of a first answer shows only as it arrives.
 func (r *Router) weigh(now mono.Instant) {
 	carrier := r.carrier[calls.Data]
-	if r.calls.Bulky() || carrier != nil && carrier.partsSince != 0 && now.Sub(carrier.partsSince) >= r.patience {
+	trickles := carrier != nil && carrier.partsSince != 0 && now.Sub(carrier.partsSince) >= r.patience
+	if r.calls.Bulky() || trickles && r.calls.Reading() { // A large notice follows the heartbeats, so moving those would only have it sent again.
 		r.bulk.until = now.Add(probeEvery)
 	}
 	for _, s := range r.open {

@@ -20,6 +20,22 @@
 
 The driver has about 1,100 lines, where 500 were planned. PostgreSQL cannot be demoted, read or told to follow by SQL alone, so a third of that is files and processes.
 
+## What it showed
+
+[The manual](../docs/use/postgresql.md#how-long-commits-stop) has the comparison with Patroni. Tenure's rows had three cores to themselves, and Patroni's ran two at a time on those.
+Patroni did not recover from a hung primary in either of two tries. In the one whose logs were read, that primary woke and held the lock again, its successor was rewound, and no synchronous standby was named again.
+
+| `pgbench` with 8 clients, in four alternating runs of 3 s | under `hold` | the same three servers with no manager |
+|---|---|---|
+| `-S`, transactions a second | 22,100 to 26,100 | 23,900 to 27,700 |
+| `-N` | 800 to 1,160 | 790 to 1,310 |
+
+The machine was crowded. Reads averaged 7% less under `hold`, and 23% less in three earlier runs beside a rig of faults. No query passes through `hold`, and the difference was not traced.
+
+Seeds 1 to 3 of the rig, with 67 faults each, lost none of 151,445 commits, and no two primaries confirmed at once. 26 faults took a primary together with the one standby that had its last writes. With no quorum, the first such fault lost 73.
+Four earlier runs ended early, at faults 8, 87, 10 and 110, with nothing lost until then. In two the rig raced with the driver for a directory, and one found the empty lock file below.
+In the last, all three servers restarted, and half a second after the promotion the primary's disk was wiped. The shard then waited for good, as line 7 of the rule says it must until a new reading is logged. The rig now waits for that reading before it wipes.
+
 ## Wrong guesses
 
 - **That a promotion can wait for a standby for as long as it takes.** `hold` rebuilds a replica only once the holder leads, so a holder whose one live standby had forked would have waited for ever. It now waits 5 s, and the check finishes the work.

@@ -46,12 +46,14 @@ In the lab, with `--positions quorum`, on four cores of a machine whose load was
 
 | workload | before: p99, longest | after |
 |---|--:|--:|
-| `handovers.yaml` with 400 nodes, 40,000 shards and 500 handovers a second | 492, 547 | 207, 267 |
+| `handovers.yaml` with 400 nodes, 40,000 shards and 500 handovers a second | 492, 547 | 207, 267 and 218, 311 |
 | the same at 200 a second, while the leader is stopped twice | 1,261, 1,463 | 549, 997 |
 | the first two waves of `dense-waves.yaml` with 60 nodes and 100,000 shards; all void, since the nodes' core was full | 1,355, 1,687 | 294, 376 and 365, 481 |
 | Redis under `tenure hold`, the longest of three moves as a client sees it | 120 | 120 |
+| the same for PostgreSQL; we did not trace where that time goes | 890 | 870 |
 
 An earlier run of all the dense waves gave 833 and 964 before, so the noise is large.
+Nodes that know of no goals took 430 and 442 ms at the median under the new servers, as before. Their p99 was 758 in a void run and 587 in another, against 492 in the one run before.
 
 **Dense nodes.** The goal alone gained nothing there: 1,596 ms at p99. Nor did counting a holder again once it had stopped (1,497), or aiming at 100 ms in place of 200 (1,304).
 The wait was at the nodes. One that is short of CPU looks like one whose holders are finishing their work, so the leader went on asking, and a whole drain was open at once.

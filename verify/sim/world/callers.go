@@ -136,13 +136,15 @@ type Process struct {
 	number    int32 // For the judge. Those of holders are lower.
 	firstSent map[*pb.Call]Time
 	won       map[uint64]string // The shard of each token that it has been told of.
+	// When each release was first sent, by its bytes. A release has no request id, so an equal one is a retry, and may be told of the first one's success.
+	firstEqual map[string]Time
 }
 
 const firstProcess = 1 << 16
 
 // Registered returns the process that has been told of an incarnation.
 func (w *World) Registered(name string, incarnation uint64) *Process {
-	p := &Process{name, incarnation, int32(firstProcess + len(w.processes)), map[*pb.Call]Time{}, map[uint64]string{}}
+	p := &Process{name, incarnation, int32(firstProcess + len(w.processes)), map[*pb.Call]Time{}, map[uint64]string{}, map[string]Time{}}
 	w.processes = append(w.processes, p)
 	return p
 }
@@ -165,9 +167,12 @@ func (p *Process) Send(s *Server, call *pb.Call, plain bool, then func(*pb.Answe
 	// Until it is answered it is in the record as a call that may yet take effect.
 	op, from, sent := history.Op{Node: p.number, Sent: p.firstSent[call]}, len(w.ops), w.now
 	w.recordCall(op, call, nil)
+	first := p.noteRelease(w, call)
 	s.call(call, plain, func(a *pb.Answer) {
 		end := len(w.ops)
-		op.Ended = w.now
+		if op.Ended = w.now; release != nil && history.OutcomeOf(a) == history.OK {
+			op.Sent = first
+		}
 		if token := a.GetAcquire().GetToken(); token != 0 && !plain && call.GetAcquire().RequestId != 0 {
 			// A relay resends such a call. Its first copy may have won an earlier lease, and the answer be to one that only renewed.
 			// The judge lets a call of several attempts account for a lower token, and never for a higher one.
@@ -195,7 +200,7 @@ func (p *Process) sendReleases(s *Server, call *pb.Call, plain bool, then func(*
 			w.recordCall(history.Op{Node: p.number, Sent: p.firstSent[call]}, pb.CallOf(one), nil)
 		}
 	}
-	end := len(w.ops)
+	end, first := len(w.ops), p.noteRelease(w, call)
 	s.call(call, plain, func(a *pb.Answer) {
 		for i := from; i < end; i++ {
 			op := &w.ops[i]
@@ -203,10 +208,21 @@ func (p *Process) sendReleases(s *Server, call *pb.Call, plain bool, then func(*
 			if slices.Contains(a.GetReleaseMany().GetStale(), op.Token) {
 				op.Outcome = history.Stale
 				op.Flags |= history.Doubt // A relay's earlier copy may have released it.
+			} else if op.Outcome == history.OK {
+				op.Sent = first
 			}
 		}
 		then(a)
 	})
+}
+
+// noteRelease returns when the process first sent a request that is equal to this one.
+func (p *Process) noteRelease(w *World, call *pb.Call) Time {
+	key := string(wire.Encode(&pb.Call{Request: call.Request}))
+	if _, sent := p.firstEqual[key]; !sent {
+		p.firstEqual[key] = w.now
+	}
+	return p.firstEqual[key]
 }
 
 func isDeletable(call *pb.Call) bool {

@@ -19,7 +19,6 @@ A shard is three lines, and is touched at its expiry and at its grant. Each of t
 - **One wave.** The readings are the accept. The call is held, and logged as an ordinary accept of what it won, so no log command changed.
   If the leader does not know the roster, the node sends the same request with its names, and all the rules for copies of an accept apply as they did.
 - **Keep only the highest offer.** An auction is one cache line, for any number of candidates.
-- **Read while the expiry commits.** A suspected holder whose time has run out can be renewed only after a `Clear`, and that ends its auctions. The expiry counts as one more answer to wait for.
 - **Anything else falls back** to the canvass by name, which is unchanged.
 
 ## Options that were not built
@@ -33,6 +32,7 @@ A shard is three lines, and is touched at its expiry and at its grant. Each of t
 | Tell a node of its grants by a notice, and hold no call | A lost notice costs two heartbeats, and every checker of ours knows grants as answers to calls. |
 | One command that expires and grants | The shard is fetched once, but the old holder's lists, its tokens and its loss are then touched in no order, which is five more lines. |
 | Count the ttl from the last leader's knowledge; renew with no leader | Each is less safe, and gains under a second. See [last-seen](last-seen.md). |
+| Read the candidates while the expiries commit | It was built, and taken out. See the wrong guesses. |
 | Choose an heir before the ttl is over | It loses the writes that are confirmed after the reading. |
 
 ## What each step gained
@@ -50,11 +50,15 @@ The figure is the time from the fault to the last grant.
 | the same, beside a cheaper lab | 45 | Offers timed out in the line for the log. Each was dropped, so all candidates of its shards were read again, and that fed itself. |
 | offers outlast their calls; candidates are read while the expiry commits | 6.5 | The limit of a second on holding an offer was reached. |
 | no such limit; no ping behind an offer | 7.6, with 17% of the host's CPU stolen | The loop alone: no auction fell back. |
+| no lookup between an expiry and its grant | 6.1, 6.2 | The loop. On `large-fleet.yaml`, and a slow host, it was 8.5: offers were closed while their expiries waited, and 170,000 shards were asked for again. |
+| candidates are read only after the expiry again | 5.7, 5.9 | The loop: 0.7 s for the expiries, 0.4 for the wave, and 1.6 for the grants. |
 
 In `BenchmarkFailover`, on a crowded machine, the loop took 9.4 µs a shard by name, 4.6 with auctions, and 2.7 once a grant no longer read its auction.
 
 ## Wrong guesses
 
+- **That reading the candidates while the expiries commit would save the wave's time.** It would if the loop had time to spare. It has none, so the offers only delayed the expiries that they waited for. In turn on one host, the last grant came after 6.06 and 6.18 s with it, and 5.71 and 5.91 without.
+  It was also unsafe. A standby that had stopped receiving for its reading could be told to follow the silent holder again, whose lease was still shown. The cure for that would have been a new field in the API.
 - **That the processor's prefetch instruction would be three times as good as a load.** In C it was: 13 ns against 38 for three lines. In Go, with a call for each record and real work between, it was 52 against 79, and no better with small pages. That did not earn assembly. The commit before "Keep to plain loads for prefetching" has it.
 - **That a table of 1 MB for all nodes stays in the cache.** While a storm streams through, each look at it cost as much as a prefetched line of memory. Only tables of a byte or two for each node stayed.
 - **That a limit on holding an offer protects anything.** Every auction ends in a bounded time, so every offer does. The limit fired only when the leader was behind, and then made it more so.

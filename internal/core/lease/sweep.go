@@ -61,10 +61,6 @@ type doomed struct {
 	by     mono.Instant // The last of their deadlines.
 }
 
-// RunsOutAt returns the instant after which no lease of a suspected node may be acted on, unless the log first clears the node.
-// It is zero if that is not known.
-func (n *Node) RunsOutAt() mono.Instant { return n.visit.doomed.by }
-
 func (t *Table) listDoomed(n *Node) {
 	d := doomed{tokens: make([]uint64, len(n.Held))}
 	for i, id := range n.Held {

@@ -11,7 +11,7 @@ import (
 // only the highest offer so far, and costs a tenth of a canvass. It has no rule of its own. Whether a vacancy is plain is for
 // plans.go to say.
 //
-// The auctions of a suspected holder are prepared while its ttl runs down (ahead.go). Once that is over, the candidates are asked by
+// The auctions of a suspected holder are prepared while its ttl runs down (ahead.go). Once a lease has ended, the candidates are asked by
 // rosters, and answer with offers (rosters.go, offers.go).
 //
 // Whatever the rule was not shown ends an auction: a change to the shard or to a candidate's standing, a decline, or an offer that does
@@ -30,8 +30,7 @@ type auction struct {
 
 	stage      auctionStage
 	kind       succession.Kind // Of the offers that count.
-	awaited    uint8           // How many candidates have yet to offer, and one more while the shard is held.
-	held       bool            // The log has yet to end the last lease.
+	awaited    uint8           // How many candidates have yet to offer.
 	rank       rank            // The leader's.
 	candidates uint8           // How many the shard had when it was planned.
 	tries      uint8           // How often it has been begun again.
@@ -49,7 +48,7 @@ type auctionStage uint8
 
 const (
 	over     auctionStage = iota
-	prepared              // The last holder may still be writing, so nobody may be read.
+	prepared              // The shard is still held, so nobody may be read.
 	open
 	won // The leader's call is being held for its other shards, or has gone to the log.
 )
@@ -59,10 +58,11 @@ type rank uint8
 
 type auctions struct {
 	byShard[auction]
-	prepared, vacant int // How many are at that stage, and how many are not held.
+	vacant int // Those that are beyond being prepared.
 	// The shards whose grants are on their way through the log, and will call for nothing more.
 	sold   shardSet
 	unused []auction // They are allocated in blocks.
+	ahead  queue[preparation]
 
 	// An auction of an earlier era was judged under other terms.
 	era   uint16
@@ -100,7 +100,7 @@ func (c *Chooser) noteStanding(now mono.Instant, record *lease.Node) {
 		}
 	}
 	if standing.givenUp && len(record.Held) > 0 && c.rosters.enabled {
-		c.ahead.toPrepare.push(preparation{record.ID, new(len(record.Held))})
+		c.auctions.ahead.push(preparation{record.ID, new(len(record.Held))})
 	}
 }
 
@@ -116,7 +116,6 @@ func (c *Chooser) auctionOff(now mono.Instant, v *vacancy) bool {
 	a.since, a.tries = v.since, v.tries
 	v.in = nil
 	c.vacancies.remove(v.shard)
-	c.auctions.vacant++
 	c.openAuction(now, a)
 	return true
 }
@@ -143,7 +142,6 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 		a.best.Epoch = 0
 	}
 	c.auctions.add(id, a)
-	c.auctions.prepared++
 	for i, n := range plan.asked {
 		c.addLot(n, lot{auction: a, shard: id, rank: plan.ranks[i]}, s)
 	}
@@ -153,7 +151,7 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 // openAuction takes one that is prepared, and whose shard is vacant.
 func (c *Chooser) openAuction(now mono.Instant, a *auction) {
 	a.stage = open
-	c.auctions.prepared--
+	c.auctions.vacant++
 	for _, candidate := range c.office.Shard(a.shard).Candidates {
 		if c.classOf(candidate.Node) != givenUp {
 			c.awaitRoster(now, candidate.Node)
@@ -172,10 +170,10 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		return s.Successor == 0
 	}
 	switch a := c.auctions.at(touch.Shard); {
-	case a.held && c.lapsedAsPrepared(now, a, s, touch):
+	case a.stage == prepared && c.lapsedAsPrepared(now, a, s, touch):
 		c.noteLapse(now, a)
 		return true
-	case a.held:
+	case a.stage == prepared:
 		c.reconsider(now, a)
 	case s.Token != 0:
 		if c.node(s.Holder).tells {
@@ -201,7 +199,7 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 // reconsider takes an auction whose terms may have changed.
 func (c *Chooser) reconsider(now mono.Instant, a *auction) {
 	switch {
-	case a.held:
+	case a.stage == prepared:
 		c.endAuction(a)
 		c.prepare(now, a.shard)
 	case c.inLog(a): // It is settled once the log has had its say.
@@ -216,7 +214,7 @@ func (c *Chooser) inLog(a *auction) bool { return a.stage == won && c.tally(a.of
 
 // dissolveFor takes bids by name. An auction has no place for one, such as a decline or the last holder's last word.
 func (c *Chooser) dissolveFor(now mono.Instant, names []string, bids []*pb.BidRequest_Bid) {
-	if c.auctions.count == c.auctions.prepared {
+	if c.auctions.vacant == 0 {
 		return
 	}
 	for i, id := range c.office.ShardsNamed(names) {
@@ -232,9 +230,7 @@ func (c *Chooser) dissolve(now mono.Instant, a *auction) { c.reopen(now, a, maxT
 
 // reopen makes a vacancy of an auction whose shard was vacant. If it no longer is, the change that says so is about to be reviewed.
 func (c *Chooser) reopen(now mono.Instant, a *auction, tries uint8) {
-	if c.endAuction(a); a.held {
-		return
-	}
+	c.endAuction(a)
 	v := c.addVacancy(a.shard, a.since)
 	if v.tries = tries; c.office.Shard(a.shard).Vacant() {
 		c.canvass(now, v)
@@ -244,10 +240,7 @@ func (c *Chooser) reopen(now mono.Instant, a *auction, tries uint8) {
 // endAuction is the only way in which one comes to be over.
 func (c *Chooser) endAuction(a *auction) {
 	c.release(a)
-	if a.stage == prepared {
-		c.auctions.prepared--
-	}
-	if !a.held {
+	if a.stage != prepared {
 		c.auctions.vacant--
 	}
 	if a.stage != won {

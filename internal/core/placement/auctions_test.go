@@ -158,33 +158,16 @@ func TestALostHoldersShardIsGrantedInOneRoundTripAndNobodyIsReadBefore(t *testin
 	}
 }
 
-// ttlOver is doomed, just after the holder's ttl has run out. The log has yet to end its lease.
-func ttlOver(t *testing.T) *market {
+func TestNobodyIsReadUntilTheLogHasEndedTheLease(t *testing.T) {
 	m := doomed(t)
-	m.trade(m.office.NodeNamed("n1").RunsOutAt().Sub(m.now) - tick)
+	m.trade(time.Minute)
 	if len(m.sent) > 0 {
-		t.Fatalf("before the ttl was over, the notices were %v", m.sent)
+		t.Fatalf("while the shard was still shown as held, the notices were %v", m.sent)
 	}
 	m.positions = map[string]int{"n2": 20, "n3": 21}
-	m.ends("n1", 3*tick)
-	m.hasSent(2, 0, 0)
-	return m
-}
-
-func TestCandidatesAreReadWhileTheExpiryCommits(t *testing.T) {
-	m := ttlOver(t)
 	m.expireAll("n1")
-	m.ends("n3", tick)
+	m.ends("n3", 2*tick)
 	m.hasSent(2, 0, 0)
-}
-
-func TestWhatWasReadCountsForNothingIfTheHolderIsClearedAfterAll(t *testing.T) {
-	m := ttlOver(t)
-	m.commit(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: "n1"}}})
-	m.suspect("n1")
-	m.positions["n2"] = 30
-	m.expireAll("n1")
-	m.ends("n2", 2*tick)
 }
 
 func TestAHolderThatIsHeardAgainLeavesNothingToBeAskedLater(t *testing.T) {

@@ -122,7 +122,7 @@ func (v *vacancy) reading(n lease.NodeID) succession.Reading {
 func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
 	ids := c.vacancies.first(few)
 	if c.auctions.vacant > 0 {
-		ids = append(ids, slices.DeleteFunc(c.auctions.first(few), func(id lease.ShardID) bool { return c.auctions.at(id).held })...)
+		ids = append(ids, slices.DeleteFunc(c.auctions.first(few), func(id lease.ShardID) bool { return c.auctions.at(id).stage == prepared })...)
 	}
 	for _, held := range [...]map[lease.ShardID]bool{c.troubles.restless, c.promotions.overdue} {
 		if len(held) <= sliceSize { // More would take too long to sort.

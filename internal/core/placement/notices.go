@@ -141,13 +141,10 @@ func (c *Chooser) nextTurn() (n *node) {
 	return n
 }
 
-// backlog leaves out the accepts of offers, and the expiries that open auctions wait for. Those are paced already, and each roster
-// that they held up would make other offers wait. It counts the offers that wait for room in the log.
+// backlog leaves out the accepts of offers. Those are paced already, and each roster that they held up would make other offers wait.
+// It counts the offers that wait for room in the log.
 func (c *Chooser) backlog() registry.Backlog {
 	log := c.office.Backlog()
-	if a := &c.auctions; a.count-a.vacant > a.prepared {
-		log.Weight, log.Expiring = log.Weight-c.office.Expiring()/4, false
-	}
 	log.Weight = max(0, log.Weight-c.offers.inLog) + messageWeight*len(c.offers.ready)
 	return log
 }

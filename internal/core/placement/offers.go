@@ -62,7 +62,7 @@ type offers struct {
 	free    []offerID
 
 	held       []*Offer     // Those that are not ready, oldest first, and some that are.
-	news       int          // The readings and the expiries that auctions have taken since they were last followed...
+	news       int          // The readings that auctions have taken since they were last followed...
 	flowingAt  mono.Instant // ...and when those were last enough to bring the held offers on.
 	followedAt mono.Instant
 	ready      []*Offer

@@ -55,7 +55,6 @@ type Chooser struct {
 
 	vacancies byShard[vacancy]
 	auctions  auctions
-	ahead     ahead
 	rosters   rosters
 	offers    offers
 	// A vacancy that has no bids, and does not sleep, is in one of these: its last canvass has come to nothing, or it is about to ask.
@@ -251,9 +250,7 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	c.continueWalks(now)
 	c.prepareAhead(now)
 	c.shed(now)
-	if c.openAhead(now) { // Otherwise each node would be asked for a few of its shards at a time.
-		c.giveTurns(now, send)
-	}
+	c.giveTurns(now, send)
 	if c.turns.len() == 0 {
 		c.meter.keptUp(now)
 	} else {

@@ -132,7 +132,7 @@ func (c *Chooser) dropBids(now mono.Instant, id lease.NodeID) {
 func (c *Chooser) dropAllBids(now mono.Instant, id lease.ShardID) {
 	switch a := c.auctions.at(id); {
 	case a == nil:
-	case a.held:
+	case a.stage == prepared:
 		c.reconsider(now, a)
 	case c.inLog(a):
 		a.since = c.office.Revision()

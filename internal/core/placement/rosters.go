@@ -78,7 +78,7 @@ func (c *Chooser) noteStaleLots(id lease.ShardID) {
 // takeLots removes up to so many of a node's lots whose auctions are open, and all whose auctions are over. It reports whether it has left any that is open.
 func (c *Chooser) takeLots(n lease.NodeID, most int) (taken lotList, more bool) {
 	l := &c.lots[n]
-	if c.auctions.prepared == 0 && !c.columns[n].staleLots && len(l.all) <= most { // All are open, so none need be read.
+	if c.auctions.vacant == c.auctions.count && !c.columns[n].staleLots && len(l.all) <= most { // All are open, so none need be read.
 		taken, *l = *l, lotList{}
 		return taken, false
 	}

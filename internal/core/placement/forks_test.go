@@ -471,6 +471,18 @@ func TestAHolderThatCouldNotReadItsLastPositionIsWaitedFor(t *testing.T) {
 	f.goesTo("n1", time.Second, 9, 8, 1)
 }
 
+func TestReplicasThatCannotLagWaitForNoLastPosition(t *testing.T) {
+	f := held(t)
+	f.send("n1", &pb.BidRequest_Bid{Last: true, Decline: true, Unread: true, CanvassedAt: f.explain().Token})
+	f.stop()
+	for _, node := range []string{"n2", "n3"} {
+		f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: "a"}}) // One with no date has no position.
+	}
+	if f.run(time.Second); !f.permits("a", "n2") && !f.permits("a", "n3") {
+		t.Errorf("neither may have the shard: %v", f.explain())
+	}
+}
+
 func TestAHolderWhoseLastReadingFailedIsNotWaitedFor(t *testing.T) {
 	f := held(t)
 	f.send("n1", &pb.BidRequest_Bid{Last: true, Decline: true, CanvassedAt: f.explain().Token})

@@ -92,7 +92,7 @@ func (v *Vacancy) Choose() Verdict {
 func (v *Vacancy) obstacleTo(o *Offer) (Obstacle, string) {
 	sure, rival := v.Sure(o), v.rivalAhead(o)
 	switch short := !v.nearEnough(o); {
-	case v.Unmeasured != "" && !v.Quorum.Set() && !v.hasOffered(v.Unmeasured):
+	case v.Unmeasured != "" && !v.Quorum.Set() && (v.Kind != None || o.Kind != None) && !v.hasOffered(v.Unmeasured):
 		return Unmeasured, v.Unmeasured
 	case (rival != nil || short) && sure != v.claim(o.Position):
 		return Unproven, o.Node

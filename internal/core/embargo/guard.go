@@ -50,8 +50,11 @@ func (g *Guard) Halted(shard string) string {
 	return ""
 }
 
-// LostAny reports whether there is a sign of lost history, of any shard.
-func (g *Guard) LostAny() bool { return g.parted || len(g.table.bars.nodes) > 0 }
+// LostHistoryOfNode reports whether there is a sign of lost history that the node has given, or that bears on every shard.
+func (g *Guard) LostHistoryOfNode(name string) bool {
+	_, barred := g.table.bars.find(name)
+	return barred || g.LostHistoryOf("")
+}
 
 // LostHistoryOf reports whether there is a sign of lost history in which the shard may have been granted.
 func (g *Guard) LostHistoryOf(shard string) bool {

@@ -137,6 +137,25 @@ func TestABarHaltsOnlyTheShardsOfItsCertificate(t *testing.T) {
 	}
 }
 
+func TestABarKeepsOnlyTheNodesOfItsShardsFromBeingForgotten(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	table.GoBy(wire.RulesOf10)
+	apply := func(c *pb.Call) *pb.Answer { return table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: c}}) }
+	for node, shard := range map[string]string{"inside": "a/1", "outside": "c/1"} {
+		incarnation := apply(pb.CallOf(&pb.RegisterRequest{Node: node})).GetRegister().GetIncarnation()
+		apply(pb.CallOf(&pb.StandRequest{Node: node, Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}}))
+	}
+	o, call := table.TakeOffice(0), pb.CallOf(&pb.HeartbeatRequest{Node: "barred"})
+	call.Certificate = &pb.Certificate{Prefixes: []string{"a/"}}
+	o.Bar(call, 500)
+	o.Apply(0, o.TakeProposals()[0])
+	for node, refused := range map[string]bool{"barred": true, "inside": true, "outside": false} {
+		if refusal := o.RefuseDeletion(pb.CallOf(&pb.ForgetRequest{Node: node, IfNoneSince: new(o.Revision())})); (refusal != nil) != refused {
+			t.Errorf("to forget %s, the refusal is {%v}", node, refusal)
+		}
+	}
+}
+
 func TestAnAcceptanceThatCannotWaitIsRefused(t *testing.T) {
 	o := barred(NewTable(&wire.Head{}), 500)
 	o.GoBy(wire.RulesOf9)

@@ -104,10 +104,19 @@ func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func([]
 	return narrowed
 }
 
+// lostHistoryAround reports whether a sign of lost history bears on a node or on its shards. A node whose certificate
+// has only some prefixes must not keep operators from forgetting the nodes of others.
+func (o *Office) lostHistoryAround(node string) bool {
+	n := o.NodeNamed(node)
+	return o.LostHistoryOfNode(node) || n != nil && slices.ContainsFunc(slices.Concat(n.Held, n.Stands, n.KeptStands()), func(id lease.ShardID) bool {
+		return o.LostHistoryOf(o.Shard(id).Name)
+	})
+}
+
 // RefuseDeletion is for a retirement or the forgetting of a node. While a loss shows, no date says which history it is of.
 func (o *Office) RefuseDeletion(c *pb.Call) *pb.Refusal {
 	forget, retire := c.GetForget(), c.GetRetire()
-	lost := forget != nil && o.LostAny() ||
+	lost := forget != nil && o.lostHistoryAround(forget.Node) ||
 		retire != nil && !retire.Undo && !orders.Keeps(retire) && !retire.DryRun && slices.ContainsFunc(retire.Shards, o.LostHistoryOf)
 	switch {
 	case lost:

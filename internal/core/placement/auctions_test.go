@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -386,4 +387,35 @@ func (m *market) level(a, b string) bool {
 	s, x, y := m.office.Shard(m.office.ShardNamed("a")), m.office.NodeNamed(a), m.office.NodeNamed(b)
 	samePosition := m.kind == pb.Offer_KIND_NONE || m.positions[a] == m.positions[b] && (m.epochs[a] == m.epochs[b] || m.kind != pb.Offer_PAIRED)
 	return samePosition && x.Drained == y.Drained && m.chooser.Rank(s, s.Candidate(x.ID), false) == m.chooser.Rank(s, s.Candidate(y.ID), false)
+}
+
+// The auction of "b" keeps the chooser from starting afresh.
+func TestNoRosterNamesAShardTwiceThoughItsNodeHasWithdrawnAndStoodAgain(t *testing.T) {
+	f := newFleet(t)
+	for _, shard := range []string{"a", "b"} {
+		f.acquire("n1", shard)
+		f.stand(&pb.Candidacy{Shard: shard}, "n1", "n2")
+	}
+	m := newMarket(f, true)
+	m.suspect("n1")
+	m.trade(tick)
+	m.withdraw("n2")
+	m.stand(&pb.Candidacy{Shard: "a"}, "n2")
+	m.expireAll("n1")
+	m.trade(tick)
+	if got := slices.Sorted(strings.FieldsSeq(m.inbox[0].notice.Roster.GetShards())); !slices.Equal(got, []string{"a", "b"}) {
+		t.Errorf("the roster has %v", got)
+	}
+}
+
+func TestANodeThatAlwaysHasAnAcquireInTheLogHoldsUpNoAuction(t *testing.T) {
+	m := doomed(t)
+	m.expireAll("n1")
+	m.trade(tick)
+	m.positions = map[string]int{"n2": 20, "n3": 21}
+	m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.office.Node(each.to), each.notice) })
+	m.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(&pb.AcquireRequest{Shard: "x", Node: "n2", Incarnation: m.incarnation("n2")})}})
+	m.office.TakeProposals()
+	m.chooser.TakeReady(m.now, m.chooser.Drop)
+	m.ends("n3", 3*tick)
 }

@@ -243,7 +243,7 @@ func (c *Chooser) handBack(id offerID) {
 // TakeReady hands back a few of the offers that have waited long enough. Give each to Award as it goes to the log, or else to Drop.
 // It keeps no more grants in the log than a sweep does expiries. The rest can still win more, and hold up no write.
 func (c *Chooser) TakeReady(now mono.Instant, proceed func(*Offer)) {
-	for q := &c.offers.closed; q.len() > 0 && !c.office.Accepting(c.office.Node(q.first().node.id)); {
+	for q := &c.offers.closed; q.len() > 0 && !c.isProposed(q.first()); {
 		c.settle(now, q.pop())
 	}
 	taken := 0
@@ -253,6 +253,10 @@ func (c *Chooser) TakeReady(now mono.Instant, proceed func(*Offer)) {
 		proceed(o)
 	}
 	c.offers.ready = slices.Delete(c.offers.ready, 0, taken)
+}
+
+func (c *Chooser) isProposed(o *Offer) bool {
+	return c.office.AcceptInLog(c.office.NameOf(o.node.id), o.Request.incarnation, o.Request.id)
 }
 
 // followOffers ends the waits that are over.

@@ -127,6 +127,11 @@ func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 	c.risks.note(&changes)
 	c.paused.note(now, changes)
 	c.noteTerms(changes.Policies != nil)
+	for _, page := range changes.Pages { // Its node may have left a shard, and the end of that auction would not find it.
+		if n := c.office.NodeNamed(page.Node); n != nil {
+			c.column(n.ID).staleLots = true
+		}
+	}
 	for _, record := range changes.Nodes {
 		if n := c.office.NodeNamed(record.Name); n != nil {
 			c.noteStanding(now, n)

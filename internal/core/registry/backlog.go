@@ -59,6 +59,11 @@ func (o *Office) Backlog() Backlog {
 // Accepting reports whether an accept or an acquire of the node's is on its way through the log.
 func (o *Office) Accepting(n *lease.Node) bool { return o.backlog.asking[n.Name] > 0 }
 
+// AcceptInLog reports whether that is so of the accept with a request id.
+func (o *Office) AcceptInLog(node string, incarnation, request uint64) bool {
+	return o.backlog.bulk[bulkID{node: node, incarnation: incarnation, accept: request}] > 0
+}
+
 // Repeats reports whether a call is plainly a copy of an accept or a stand that is in the log. Copies come when the
 // log is slow, so they are kept out of it, and wait for Recall. One that this misses is judged by the log like the first.
 //
@@ -87,7 +92,7 @@ func (o *Office) Repeats(call *pb.Call) bool {
 // MayRepeat is Repeats for an accept whose shards are not at hand. It is true at least whenever that would be.
 func (o *Office) MayRepeat(r *pb.AcceptRequest) bool {
 	n, _ := o.Current(r.Node, r.Incarnation)
-	return n != nil && (n.MayHaveHad(r.RequestId) || o.backlog.bulk[bulkID{node: r.Node, incarnation: r.Incarnation, accept: r.RequestId}] > 0)
+	return n != nil && (n.MayHaveHad(r.RequestId) || o.AcceptInLog(r.Node, r.Incarnation, r.RequestId))
 }
 
 // Recall answers a call that Repeats with what the earlier copy did. It returns nil if the call must wait for that

@@ -56,9 +56,11 @@ func (s *story) play() {
 		s.answerCall()
 	case "notice":
 		direct, _ := s.node.routing.Carriers()
-		s.node.Delivered(s.now, direct.Session, &pb.Delivery{Notices: []*pb.Notice{
-			{Canvass: s.list("canvass"), Vacant: uint32(s.number("vacant")), Invite: s.list("invite"), Yield: s.numbers("yield"), Revision: s.number("revision")},
-		}})
+		notice := &pb.Notice{Canvass: s.list("canvass"), Vacant: uint32(s.number("vacant")), Invite: s.list("invite"), Yield: s.numbers("yield"), Revision: s.number("revision")}
+		if s.d.HasArg("roster") {
+			notice.Roster = &pb.Roster{Id: s.number("roster"), Shards: strings.Join(s.list("of"), " ") + " "}
+		}
+		s.node.Delivered(s.now, direct.Session, &pb.Delivery{Notices: []*pb.Notice{notice}})
 	case "heartbeats": // shown or hidden, and with them how leases share the node's deadline.
 		s.showsBeats = s.word(0) == "shown"
 	case "credit": // Every server tells it at once.

@@ -252,6 +252,10 @@ func describe(call *pb.Call) string {
 	case *pb.Call_Acquire:
 		return fmt.Sprintf("acquire %s id=%d", r.Acquire.Shard, r.Acquire.RequestId)
 	case *pb.Call_Accept:
+		if offer := r.Accept.Offer; offer != nil {
+			readings, _ := offer.AppendReadings(nil)
+			return fmt.Sprintf("offer %v %v for roster %d id=%d", offer.Kind, readings, offer.Roster, r.Accept.RequestId)
+		}
 		return fmt.Sprintf("accept %s id=%d", strings.Join(r.Accept.Shards, ","), r.Accept.RequestId)
 	case *pb.Call_Release:
 		return fmt.Sprintf("release %s#%d", r.Release.Shard, r.Release.Token)

@@ -419,3 +419,26 @@ func TestANodeThatAlwaysHasAnAcquireInTheLogHoldsUpNoAuction(t *testing.T) {
 	m.chooser.TakeReady(m.now, m.chooser.Drop)
 	m.ends("n3", 3*tick)
 }
+
+// A roster has each standby stop receiving, and one that is short of a final position would then never reach it.
+func TestAStandbyThatIsCatchingUpWithAFinalPositionIsSentNoRoster(t *testing.T) {
+	for name, end := range map[string]func(*market){
+		"the holder stops": func(m *market) { m.stop(30) },
+		"it dies before its release": func(m *market) {
+			m.send("n1", &pb.BidRequest_Bid{Position: 30, CanvassedAt: m.explain().Token, Last: true})
+			m.suspect("n1")
+			m.expireAll("n1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMarket(synchronous(t), true)
+			m.positions = map[string]int{"n2": 20, "n3": 21}
+			end(m)
+			if m.ends("", 10*time.Second); m.sent["roster"]+m.sent["canvass"] > 0 {
+				t.Errorf("the notices of a vacancy were %v", m.sent)
+			}
+			m.positions["n3"] = 30
+			m.ends("n3", time.Second)
+		})
+	}
+}

@@ -49,6 +49,8 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 	switch {
 	case record.Kind == succession.Bare, len(record.Marks) > 0, record.Unmeasured != "":
 		return false
+	case record.Final: // A roster would stop the standbys from receiving, and they may have yet to reach it.
+		return false
 	case record.Kind == succession.None && (!record.Known.IsZero() || record.Quorum.Set()):
 		return false
 	case s.Token == 0 && c.planned(now, v) && now.Sub(s.VacatedAt()) < timing.ReplicaWait: // It may be worth waiting for one that is behind.

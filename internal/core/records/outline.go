@@ -23,7 +23,7 @@ func (t *Table) Uneventful(id lease.ShardID) bool {
 // of the record than that, when just those nodes answer.
 func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ succession.Reading, ok bool) {
 	f := t.ordinary(id)
-	if f == nil {
+	if f == nil || f.final {
 		return succession.Reading{}, false
 	}
 	votes, unrestarted := 0, 0

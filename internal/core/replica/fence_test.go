@@ -121,3 +121,13 @@ func TestManyCertificatesTogetherDoNotFillAClass(t *testing.T) {
 	}
 	s.wantReason(s.askAs("s1", put), 0)
 }
+
+// An offer names no shard, so only the leader can hold it against the certificate.
+func TestANodeThatIsNarrowedMakesNoOffer(t *testing.T) {
+	s := played(t)
+	heartbeat, _ := s.teamNode()
+	s.wantReason(s.askAs("s1", &pb.StandRequest{Node: "kv", Incarnation: heartbeat.Incarnation, Candidacies: []*pb.Candidacy{{Shard: "pg/1"}}}, "kv/", "pg/"), 0)
+	offer := &pb.AcceptRequest{Node: "kv", Incarnation: heartbeat.Incarnation, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1, Offer: &pb.Offer{Readings: []byte{0, 0, 0}}}
+	s.wantReason(s.askAs("s1", offer, "kv/", "pg/"), pb.Reason_CONFLICT)
+	s.wantReason(s.askAs("s1", offer, "kv/"), pb.Reason_STALE_INCARNATION)
+}

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
 )
 
 // A bidder is a node that keeps a session and its heartbeats, and makes only the calls that a story gives it.
@@ -211,4 +214,37 @@ func TestAnOfferWhoseCallHasTimedOutInTheLogIsGrantedOnce(t *testing.T) {
 	x.answer(x.send(offer))
 	s.Run(10 * time.Second)
 	x.wins(x.send(x.accept(1, "b")), "b")
+}
+
+// The node has been told that the request won nothing, and no longer looks for the shard.
+func TestAnOfferIsNotLoggedBesideAnEarlierCopyThatNamesItsShards(t *testing.T) {
+	s, x, _ := auctioned(t)
+	for _, server := range s.Servers {
+		server.SlowSyncs(Range{50 * time.Millisecond, 50 * time.Millisecond})
+	}
+	named := x.send(x.accept(1, "b"))
+	s.Run(10 * time.Millisecond)
+	x.isRefusedAs(x.send(x.offer(1, 5, "b")), pb.Reason_CONFLICT)
+	x.wins(named, "")
+}
+
+func TestMoreShardsThanARosterHoldsAreLedAgainAtOnce(t *testing.T) {
+	const shards, ttl = 2500, 2 * time.Second
+	s := newStory(t)
+	var all []*pb.Candidacy
+	for i := range shards {
+		all = append(all, &pb.Candidacy{Shard: fmt.Sprint(i)})
+	}
+	for _, name := range []string{"x", "y", "z"} {
+		n := s.StartNode(holder.Config{Name: name, Known: s.Config(), TTL: ttl}, 0)
+		n.OnceRegistered(func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, all, nil) }) })
+		s.Run(time.Second)
+	}
+	if held := len(s.Nodes[0].Acting()); held != shards {
+		t.Fatalf("the first node has %d shards", held)
+	}
+	s.Nodes[0].Kill()
+	if s.Run(ttl + 200*time.Millisecond); len(s.Nodes[1].Acting())+len(s.Nodes[2].Acting()) != shards {
+		t.Errorf("the others have %d and %d shards", len(s.Nodes[1].Acting()), len(s.Nodes[2].Acting()))
+	}
 }

@@ -55,6 +55,20 @@ The figure is the time from the fault to the last grant.
 
 In `BenchmarkFailover`, on a crowded machine, the loop took 9.4 µs a shard by name, 4.6 with auctions, and 2.7 once a grant no longer read its auction.
 
+## What a fresh tester found
+
+Each has a test that failed first. None was found by the simulator, or by the comparison with a canvass, which has one shard and no delays.
+
+| fault | cure |
+|---|---|
+| A standby that was read before the expiry had committed asked who held the shard, was told the old holder, and followed it again. A primary that outlasts its lease could then confirm a write that no reading had. | A lease says `holder_silent`, by the log's suspicion, and no standby begins to follow such a holder. To read only after the expiry would have cost the overlap. |
+| A roster told standbys to stop receiving while they were short of a final position, which they then never reached. | Such a shard is canvassed by name. |
+| A node that withdrew and stood again was sent a roster with one shard twice. A Go node with no positions would seek it twice, and panic. | A change to a node's candidacies has its lots looked over. |
+| One node that always had an acquire in the log kept every later offer from being settled. | An offer waits only for its own accept. |
+| With 200 shards under a `max_lag`, whose probes fall in different ticks, no tick was idle, and no quorum was read afresh. | Idleness is judged before the tick's own chores. |
+
+A roster that is sent again may name shards that have been granted since. Their standbys then stop receiving until they have asked for the holder, as after any late reading.
+
 ## Wrong guesses
 
 - **That reading the candidates while the expiries commit would save the wave's time.** It would if the loop had time to spare. It has none, so the offers only delayed the expiries that they waited for. In turn on one host, the last grant came after 6.06 and 6.18 s with it, and 5.71 and 5.91 without.

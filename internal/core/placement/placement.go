@@ -231,11 +231,11 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.window.expire(now, c.office.Backlog())
 	c.followOffers(now)
 	c.auctions.tidy()
+	c.remeasure(now) // The chores below give turns at nearly every tick, which would leave it no idle time.
 	c.repeat(now)
 	c.repeatMoves(now)
 	c.followHandovers(now)
 	c.repeatProbes(now)
-	c.remeasure(now)
 	c.reviewTroubles(now)
 	c.watchNodes(now)
 	c.dropOrders(now)

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -254,4 +256,20 @@ func TestTheSameQuorumAgainRaisesNoKnownPosition(t *testing.T) {
 	}
 	f.proveDead("n1")
 	f.goesTo("n3", time.Second, mute, 19, 20)
+}
+
+func TestAQuorumIsReadAfreshThoughOtherShardsAreProbedAtEveryTick(t *testing.T) {
+	f := synchronous(t)
+	for i := range probeEvery / tick {
+		shard := fmt.Sprint("bounded/", int(i))
+		f.acquire("n3", shard)
+		f.stand(&pb.Candidacy{Shard: shard, MaxLag: new(uint64(1))}, "n3")
+		f.run(tick)
+	}
+	newMarket(f, false).suspect("n2")
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n2", IfNoneSince: new(f.office.Revision())}))
+	f.told = nil
+	if f.run(5 * time.Second); !slices.Contains(f.told, "n1 canvass a") {
+		t.Error("the holder is not asked, though a member has restarted")
+	}
 }

@@ -61,7 +61,6 @@ Each has a test that failed first. None was found by the simulator, or by the co
 
 | fault | cure |
 |---|---|
-| A standby that was read before the expiry had committed asked who held the shard, was told the old holder, and followed it again. A primary that outlasts its lease could then confirm a write that no reading had. | A lease says `holder_silent`, by the log's suspicion, and no standby begins to follow such a holder. To read only after the expiry would have cost the overlap. |
 | A roster told standbys to stop receiving while they were short of a final position, which they then never reached. | Such a shard is canvassed by name. |
 | A node that withdrew and stood again was sent a roster with one shard twice. A Go node with no positions would seek it twice, and panic. | A change to a node's candidacies has its lots looked over. |
 | One node that always had an acquire in the log kept every later offer from being settled. | An offer waits only for its own accept. |

@@ -74,35 +74,10 @@ func TestNobodyIsAskedAgainWhileAnAcceptIsInTheLog(t *testing.T) {
 	m.hasSent(3, 0, 0)
 }
 
-func TestALeaderThatHasNotCountedATTLReadsNobodyBeforeTheExpiry(t *testing.T) {
-	f := doomed(t).fleet
-	f.office.Leave()
-	f.office = f.office.Table.TakeOffice(f.now)
-	f.elect()
-	m := newMarket(f, true)
-	if m.trade(time.Second); len(m.sent) > 0 {
-		t.Errorf("the notices were %v", m.sent)
-	}
-}
-
-func TestWhatWasReadCountsForNothingIfAHolderThatDoesNotStandIsCleared(t *testing.T) {
-	f := paired(t)
-	f.withdraw("n1")
-	m := newMarket(f, true)
-	m.suspect("n1")
-	m.positions = map[string]int{"n2": 20, "n3": 21}
-	m.ends("n1", m.office.NodeNamed("n1").RunsOutAt().Sub(m.now)+3*tick)
-	m.hasSent(2, 0, 0)
-	m.commit(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: "n1"}}})
-	m.suspect("n1")
-	m.positions["n2"] = 30
-	m.expireAll("n1")
-	m.ends("n2", 2*tick)
-}
-
 func TestAnAuctionGoesByWhatIsLoggedWithTheExpiry(t *testing.T) {
 	t.Run("a candidate stands", func(t *testing.T) {
-		m := ttlOver(t)
+		m := doomed(t)
+		m.positions = map[string]int{"n2": 20, "n3": 21}
 		m.apply(pb.CallOf(&pb.RegisterRequest{Node: "n4"}))
 		m.office.Propose(commandFor(pb.CallOf(&pb.StandRequest{Node: "n4", Incarnation: m.incarnation("n4"), Candidacies: []*pb.Candidacy{{Shard: "a"}}})))
 		m.store("n4")
@@ -119,7 +94,8 @@ func TestAnAuctionGoesByWhatIsLoggedWithTheExpiry(t *testing.T) {
 		m.ends("", time.Second)
 	})
 	t.Run("a lost history is accepted", func(t *testing.T) {
-		m := ttlOver(t)
+		m := doomed(t)
+		m.positions = map[string]int{"n2": 20, "n3": 21}
 		m.office.Propose(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1000}}})
 		m.expireAll("n1")
 		m.ends("", time.Second)

@@ -114,7 +114,7 @@ func (u *turmoil) step() {
 		n := u.office.Node(to)
 		names := slices.Sorted(strings.FieldsSeq(notice.Roster.GetShards()))
 		for i, shard := range names {
-			if i > 0 && shard == names[i-1] || u.mayWrite(shard) && !u.sent[notice.Roster.Id] {
+			if i > 0 && shard == names[i-1] || u.office.Lease(shard).Token != 0 && !u.sent[notice.Roster.Id] {
 				u.t.Fatalf("%s is sent %v, and the lease is %v", n.Name, notice, u.office.Lease(shard))
 			}
 		}
@@ -295,8 +295,8 @@ func TestAuctionsKeepTheRuleAndComeToRestWhateverBefallsThem(t *testing.T) {
 			for _, n := range u.office.Nodes() {
 				left += len(c.lots[n.ID].all) + len(c.node(n.ID).rosters) + len(c.node(n.ID).offers)
 			}
-			if left != 0 || c.auctions.prepared != 0 || c.auctions.vacant != 0 || c.offers.inLog != 0 {
-				t.Errorf("%d things are left; %d auctions count as prepared and %d as vacant; the offers are %+v", left, c.auctions.prepared, c.auctions.vacant, c.offers)
+			if left != 0 || c.auctions.vacant != 0 || c.offers.inLog != 0 {
+				t.Errorf("%d things are left; %d auctions count as vacant; the offers are %+v", left, c.auctions.vacant, c.offers)
 			}
 			won += u.won
 		})

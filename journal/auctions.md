@@ -68,6 +68,15 @@ Each has a test that failed first. None was found by the simulator, or by the co
 
 A roster that is sent again may name shards that have been granted since. Their standbys then stop receiving until they have asked for the holder, as after any late reading.
 
+## Other shapes
+
+One run each, after the last step. The figures are in [the manual](../docs/evidence/performance.md#failovers-with-positions). These causes have not been traced.
+
+- **Three regions.** Three elections took 2.97 s, so the leases ended at 7.8 s. Nine offers in ten had been made by 8.8 s, but half of the grants came only at 11 s, and the last at 17.2, after a second reading.
+  The log's window is a fixed weight, and a commit there takes 146 ms or more. That is our first suspect.
+- **Dense nodes.** The first drain took 33 s, and renewals waited 64 ms at the median. It has not been run at this size without positions, so we do not know whether the pacing of drains or the quorums are the cause.
+- **A quarter of the fleet on four cores in all** was led again in 4.27 s. So [the slowdown](own-way.md#the-leaders-loop) that was seen on crowded cores does not show on quiet ones.
+
 ## Wrong guesses
 
 - **That reading the candidates while the expiries commit would save the wave's time.** It would if the loop had time to spare. It has none, so the offers only delayed the expiries that they waited for. In turn on one host, the last grant came after 6.06 and 6.18 s with it, and 5.71 and 5.91 without.

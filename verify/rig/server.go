@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os/exec"
+	"sync/atomic"
 	"time"
 
 	"tenure/verify/lab/process"
@@ -22,8 +23,19 @@ const port = 17400
 // A Server is where one `tenure serve` listens and keeps its data. It outlasts its processes.
 type Server struct{ Name, Host, Dir string }
 
-// Subnet returns the start of some loopback addresses, which another rig on this machine is unlikely to draw too.
-func Subnet() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256)) }
+// Subnets are taken in order from a random one, so a process never has the same twice at once.
+var (
+	firstSubnet  = rand.N[uint32](subnets)
+	subnetsTaken atomic.Uint32
+)
+
+const subnets = 250 * 256
+
+// Subnet returns the start of some loopback addresses, which another process on this machine is unlikely to have too.
+func Subnet() string {
+	n := (firstSubnet + subnetsTaken.Add(1)) % subnets
+	return fmt.Sprintf("127.%d.%d.", 1+n/256, n%256)
+}
 
 func (s Server) Address() string     { return fmt.Sprint(s.Host, ":", port) }
 func (s Server) HTTPAddress() string { return fmt.Sprint(s.Host, ":", port+2) }

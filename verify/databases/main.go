@@ -6,6 +6,7 @@
 //	go run ./verify/databases compare redis    how long writes stop, under Tenure and under the database's usual manager
 //	go run ./verify/databases faults redis     random faults under load, which must lose no confirmed write
 //	go run ./verify/databases rest redis       what one `tenure hold` costs with many shards
+//	go run ./verify/databases crowd redis      many promotions at once, when the machine that leads every shard is lost
 //
 // Each shard has a replica in each of three zones. A zone has two machines for databases and one for a coordinator, and each
 // machine is a network namespace. The application writes through HAProxy. The whole rig has namespaces of its own, so it reaches
@@ -113,6 +114,7 @@ type commands struct {
 	Compare compareCommand `cmd:"" help:"Time each fault, under Tenure and under the database's usual manager."`
 	Faults  faultsCommand  `cmd:"" help:"Cause random faults under load, and check what was confirmed."`
 	Rest    restCommand    `cmd:"" help:"Measure one tenure hold that leads many idle shards."`
+	Crowd   crowdCommand   `cmd:"" help:"Lose the machine that leads every shard."`
 }
 
 // isolated, in the environment, says that we have namespaces of our own.

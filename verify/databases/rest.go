@@ -25,11 +25,7 @@ func (c *restCommand) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = s.close(err) }()
 	m := s.machines[0]
-	s.machines, m.replicas = s.machines[:1], nil
-	for _, sh := range s.shards {
-		sh.replicas = []*replica{{sh, m, m.dir + "/" + sh.name}}
-		m.replicas = append(m.replicas, sh.replicas[0])
-	}
+	s.crowd(m)
 	s.manager = unproxied{&tenure{site: s, noQuorum: true}}
 	if err := s.start(ctx); err != nil {
 		return err

@@ -1,0 +1,90 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+type crowdCommand struct {
+	options
+}
+
+// Run has one machine in each zone, with a replica of every shard. The first is made to lead them all, and is then lost.
+func (c *crowdCommand) Run(ctx context.Context) (err error) {
+	s, err := newSite(c.options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = s.close(err) }()
+	s.crowd(s.zone("a")[1], s.zone("b")[1], s.zone("c")[1])
+	s.manager = unproxied{&tenure{site: s}}
+	first, others := s.machines[0], s.machines[1:]
+	timed := func(what string, steps ...func() error) func() error {
+		return func() error {
+			began := time.Now()
+			if err := inOrder(steps...); err != nil {
+				return fmt.Errorf("%s: %w", what, err)
+			}
+			fmt.Printf("%s: %.1f s\n", what, time.Since(began).Seconds())
+			return nil
+		}
+	}
+	return inOrder(
+		timed("the first start", func() error { return s.start(ctx) }),
+		timed("all move to one machine", func() error { return s.drainAwhile(ctx, others, first) }),
+		func() error { return s.mend(ctx) },
+		timed("that machine is lost, until all are led", func() error { return lose(first) }, func() error { return s.awaitLed(ctx, others...) }),
+		timed("it returns, until all are whole", func() error { return s.mend(ctx) }),
+	)
+}
+
+// crowd leaves only some machines for databases, each with a replica of every shard.
+func (s *site) crowd(machines ...*machine) {
+	s.machines = machines
+	for _, sh := range s.shards {
+		sh.replicas = nil
+	}
+	for _, m := range machines {
+		m.replicas = nil
+		for _, sh := range s.shards {
+			r := &replica{sh, m, filepath.Join(m.dir, sh.name)}
+			sh.replicas, m.replicas = append(sh.replicas, r), append(m.replicas, r)
+		}
+	}
+}
+
+// drainAwhile keeps some machines drained until another leads every shard.
+func (s *site) drainAwhile(ctx context.Context, machines []*machine, to *machine) error {
+	steps := []func() error{func() error { return s.awaitLed(ctx, to) }}
+	for _, m := range machines {
+		undo, err := s.manager.drain(ctx, m)
+		if err != nil {
+			return err
+		}
+		steps = append(steps, undo)
+	}
+	return inOrder(steps...)
+}
+
+// awaitLed returns once one pass has found a primary of every shard on some machines.
+func (s *site) awaitLed(ctx context.Context, by ...*machine) error {
+	return eventually(ctx, func() error {
+		for _, sh := range s.shards {
+			if !slices.ContainsFunc(sh.replicas, func(r *replica) bool {
+				if !slices.Contains(by, r.machine) {
+					return false
+				}
+				role, err := r.role(ctx)
+				return err == nil && role.primary
+			}) {
+				return fmt.Errorf("%s has no primary there", sh.name)
+			}
+		}
+		return nil
+	})
+}

@@ -36,8 +36,7 @@ func (c *crowdCommand) Run(ctx context.Context) (err error) {
 	}
 	return inOrder(
 		timed("the first start", func() error { return s.start(ctx) }),
-		timed("all move to one machine", func() error { return s.drainAwhile(ctx, others, first) }),
-		func() error { return s.mend(ctx) },
+		func() error { return s.gather(ctx, first) },
 		timed("that machine is lost, until all are led", func() error { return lose(first) }, func() error { return s.awaitLed(ctx, others...) }),
 		timed("it returns, until all are whole", func() error { return s.mend(ctx) }),
 	)
@@ -58,17 +57,16 @@ func (s *site) crowd(machines ...*machine) {
 	}
 }
 
-// drainAwhile keeps some machines drained until another leads every shard.
-func (s *site) drainAwhile(ctx context.Context, machines []*machine, to *machine) error {
-	steps := []func() error{func() error { return s.awaitLed(ctx, to) }}
-	for _, m := range machines {
-		undo, err := s.manager.drain(ctx, m)
-		if err != nil {
-			return err
+// gather moves to a machine those of its shards that it does not lead.
+func (s *site) gather(ctx context.Context, m *machine) error {
+	for _, r := range m.replicas {
+		if role, err := r.role(ctx); err != nil || !role.primary {
+			if err := s.manager.move(ctx, r); err != nil {
+				return err
+			}
 		}
-		steps = append(steps, undo)
 	}
-	return inOrder(steps...)
+	return s.awaitLed(ctx, m)
 }
 
 // awaitLed returns once one pass has found a primary of every shard on some machines.

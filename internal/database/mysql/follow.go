@@ -72,8 +72,15 @@ func (d *driver) pointAt(v *visit, host, port string) error {
 	if v.do("SET GLOBAL gtid_slave_pos = ?", v.gtids().String()); v.err != nil {
 		return v.err
 	}
-	v.do("CHANGE MASTER TO master_host = ?, master_port = ?, master_user = ?, master_password = ?, master_use_gtid = slave_pos, "+
-		"master_connect_retry = 1", host, number, d.config.User, d.config.Passwd)
+	change := func() {
+		v.do("CHANGE MASTER TO master_host = ?, master_port = ?, master_user = ?, master_password = ?, master_use_gtid = slave_pos, "+
+			"master_connect_retry = 1", host, number, d.config.User, d.config.Passwd)
+	}
+	if change(); isError(v.err, errMasterInfo) { // A crash in a promotion can leave the name of a relay log that has been deleted.
+		v.err = nil
+		v.do("RESET SLAVE ALL")
+		change()
+	}
 	if refusal := refusalOf(v.err); refusal != nil { // Its text may quote the password.
 		return fmt.Errorf("CHANGE MASTER has failed with the error %d, as it does if the password is over 96 bytes", refusal.Number)
 	}

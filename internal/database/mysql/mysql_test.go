@@ -53,6 +53,7 @@ func TestMariaDB(t *testing.T) {
 		"a standby counts what it has received":           standbyCountsWhatItHasReceived,
 		"a commit that nobody answers is rolled back":     unansweredCommitIsRolledBack,
 		"a primary that crashes keeps what it confirmed":  crashKeepsWhatWasConfirmed,
+		"a crash in a promotion does not bar following":   crashInAPromotionBarsNoFollowing,
 		"no write has the id that a server starts with":   noWriteHasTheFirstID,
 		"a fork needs a rebuild":                          forkNeedsARebuild,
 		"an old disk is refused, and then catches up":     oldDiskCatchesUp,
@@ -237,6 +238,22 @@ func crashKeepsWhatWasConfirmed(a, b, c *replica) {
 	if p, behind := a.position(true), c.position(true); p.Offset <= behind.Offset || a.Check(a.ctx()) == nil {
 		a.t.Fatalf("it is at %v and the third at %v, and its check gives %v", p, behind, a.Check(a.ctx()))
 	}
+}
+
+// RESET SLAVE deletes the relay logs before the file that names them. These two have crashed in between.
+func crashInAPromotionBarsNoFollowing(a, b, c *replica) {
+	for _, r := range []*replica{b, c} {
+		r.position(true)
+		r.must(r.exec("STOP SLAVE"))
+		r.kill()
+		r.must(os.Remove(r.dir + "/relay.000001"))
+		r.must(os.Remove(r.dir + "/relay.000002"))
+		r.start()
+	}
+	a.kill()
+	b.lead(6, c)
+	b.write(2)
+	c.awaitRows(2)
 }
 
 // A standby that restarts goes on by itself under that id, and skips such a write.

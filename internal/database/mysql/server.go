@@ -16,7 +16,7 @@ import (
 )
 
 // These are the server's numbers for its errors.
-const errAccessDenied, errNoSuchThread, errNoSuchTable, errNoSuchVariable, errNeedsPrivilege, errNotInLog = 1045, 1094, 1146, 1193, 1227, 1236
+const errAccessDenied, errNoSuchThread, errNoSuchTable, errNoSuchVariable, errMasterInfo, errNeedsPrivilege, errNotInLog = 1045, 1094, 1146, 1193, 1201, 1227, 1236
 
 var errNotLeading = errors.New("it has become read-only, or semi-synchronous replication has been turned off")
 

@@ -170,6 +170,7 @@ func (c *faultsCommand) Run(ctx context.Context) (err error) {
 		lost, err := app.suffer(ctx, fmt.Sprint(i+1, " ", kind), faults[kind], random)
 		switch ran[kind]++; {
 		case err != nil:
+			s.manager.(*tenure).explain(ctx)
 			return fmt.Errorf("fault %d, %s: %w", i+1, kind, err)
 		case lost > 0 && c.Control:
 			fmt.Printf("With no quorum, fault %d lost %d confirmed writes, and the rig found that.\n", i+1, lost)

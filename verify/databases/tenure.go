@@ -117,6 +117,14 @@ func (t *tenure) settled(ctx context.Context) bool {
 	})
 }
 
+// explain prints what the servers say of each shard, which their logs do not have.
+func (t *tenure) explain(ctx context.Context) {
+	for _, s := range t.shards {
+		printed, _ := t.command(ctx, "lease", "get", s.name).CombinedOutput() // It has any error.
+		fmt.Fprintf(os.Stderr, "%s\n", printed)
+	}
+}
+
 func (t *tenure) lead(ctx context.Context, m *machine) error {
 	return t.ask(ctx, "cluster", "transfer", m.name)
 }

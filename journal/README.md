@@ -245,6 +245,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lossy-leader-stays](bug-lossy-leader-stays.md) | calls wait for a lossy leader, and long round trips have relayed writes refused | partly fixed |
 | [too-many-heartbeats](bug-too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
 | [first-start-stalls](bug-first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
+| [starved-hold](bug-starved-hold.md) | hundreds of databases on too few cores starve their own `hold` | open |
+| [rebuild-meets-a-restart](bug-rebuild-meets-a-restart.md) | a PostgreSQL shard waits if its primary crashes during a standby's rebuild | open |
 | [stay-costs-an-election](bug-stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 | [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
 

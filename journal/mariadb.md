@@ -24,6 +24,7 @@ A leader's position is that of a write of the driver's own, which a standby has 
   The first version missed that a session keeps its id, and that a standby which restarts goes on by itself under the configured one. A fault run's log showed that, though it lost nothing. A promotion now ends the sessions.
 - A standby answers for commits only if its primary had semi-synchronous replication on when it connected, and a standby with that on would wait for standbys of its own. So a standby asks the holder's database whether it has been promoted before it connects.
 - To stop receiving, a standby first tries to reach its primary to end the connection there. If that machine is gone, it takes `rpl_semi_sync_slave_kill_conn_timeout`, whose least is 1 s. That is the second by which MariaDB is slower than Redis after a lost zone.
+- A server that was killed in its promotion named a relay log that had been deleted, and then refused every `CHANGE MASTER` with the error 1201. The 13th fault of a random run found that. The driver now answers that error with `RESET SLAVE ALL`.
 - Oracle's MySQL has sets of GTIDs, a plugin for semi-synchronous replication and no rollback at recovery. It would share little of this, and is refused.
 
 The figures are in [Failover managers](../docs/evidence/databases.md).

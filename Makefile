@@ -60,7 +60,7 @@ failover:
 	$(call need,$(FAILOVER_PACKAGES))
 	go run ./verify/failover $(FLAGS)
 
-# A driver of `tenure hold` on real databases, as root: beside the database's usual manager, under 200 random faults, and at rest.
+# A driver of `tenure hold` on real databases, as root: beside the database's usual manager, under 200 random faults, at rest, and in a crowd.
 # Each takes up to half an hour. DATABASE is a name in verify/databases/main.go.
 DATABASE ?= redis
 DATABASE_PACKAGES := haproxy iproute2 mariadb-server nftables redis-server postgresql-15 patroni python3-etcd python3-idna etcd-server etcd-client

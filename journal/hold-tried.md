@@ -10,9 +10,13 @@ No confirmed write was lost in 124 rounds of Redis, 145 of PostgreSQL and 102 of
 | a move, a revocation or an outage of Tenure beyond the ttl, with one PostgreSQL standby down | The shard was unled until that came back. A demotion is a restart, which was reported, so the old holder did not count. In a move, the report raced with the last position and voided it | The restart in a sound database's own demotion is not reported, if it is seen within the times of a demotion and a check. To release a resumed lease as planned would have mended only the outage |
 | a Redis member was taken out of the holder's file, and left running | `WAIT` counted it, and 256 of 580 confirmed writes were lost when it died with the primary | The driver keeps the old quorum while too many replicas follow. That is a count, so it misses a stranger while a member is down. A login for each member would be exact |
 | a standby hung, or was pointed elsewhere, and no proxy asked `/replica` | After 20 s `health` said healthy, and `can-stop` approved the other standby | A driver's standby is looked at every 6 s, within the machine's ten rounds a second. That asks nothing of the cluster |
-| two shards named `redis://HOST/0` and `/1` | Each demoted the other's primary, for ever | The file is refused. A socket and a port of one server still pass for two |
+| two shards named `redis://HOST/0` and `/1` | Each demoted the other's primary, for ever | The file is refused. Running servers are asked for their process ids, so a socket and a port of one are refused too |
 | `--address` with a port, and two shards | The second's standbys were pointed at the first's server | It is refused, as is a driver with no address |
+| a shard was renamed in one standby's file | It was a new shard, and was promoted at once beside its own primary. A replica that was renamed later would have followed it, and dropped the real primary's writes | A promotion stores the shard's name with its token, and data of another name is refused. The cluster could not tell by the epoch, and a comparison of files at SIGHUP would have missed a restart |
+| a primary in use had a bad setting | `hold` demoted it, and then refused to start | Data that Tenure has never led is verified first. Any other is still demoted first: a server whose configuration was lost both starts as a primary and has bad settings |
 
-Three things were left. A MariaDB that is killed in its promotion can need a rebuild, for the one transaction that has its token.
+Two things were left, besides [the stranger](bug-redis-counts-a-stranger.md). A MariaDB that is killed in its promotion can need a rebuild, for the one transaction that has its token.
 A PostgreSQL with no data gives no position, so a shard whose other members have both restarted waits for an operator.
-A shard that is renamed in the file is a new shard, and is promoted at once. Under its old name the data then counts as another shard's.
+
+A second reader asked whether the restart that goes unreported can lose a write. A kill in the shutdown cannot, since PostgreSQL flushes WAL before it sends or confirms it, and a reboot is reported as a new generation.
+What is left is a data directory that is replaced by an older one between the stop and the start, within those few seconds. The manual warns of it.

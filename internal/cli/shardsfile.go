@@ -51,6 +51,9 @@ func (l *shardList) load() error {
 			return fmt.Errorf("--database: %w", err)
 		}
 	}
+	if err := c.inspect(shards); err != nil {
+		return err
+	}
 	l.shards.Store(&shards)
 	return nil
 }
@@ -74,6 +77,9 @@ func (l *shardList) readFile() error {
 	}
 	defer file.Close()
 	shards, err := l.command.parseShards(file)
+	if err == nil {
+		err = l.command.inspect(shards)
+	}
 	if err != nil {
 		return fmt.Errorf("the shards file %s: %w", l.command.ShardsFile, err)
 	}
@@ -98,8 +104,7 @@ func (c *holdCommand) setDatabase(shard *sidecar.Shard, text string) (err error)
 }
 
 func (c *holdCommand) open(shard sidecar.Shard, log *slog.Logger) (database.Database, error) {
-	own := *shard.Database // The driver may change it.
-	return drivers.Open(database.Config{URL: &own, Node: c.Node, Shard: shard.Shard, Log: log.With("shard", shard.Shard)})
+	return drivers.Open(database.Config{URL: shard.Database, Node: c.Node, Shard: shard.Shard, Log: log.With("shard", shard.Shard)})
 }
 
 // parseShards refuses a file with no shard, since that is what a reader finds while many editors are saving one.

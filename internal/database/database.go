@@ -11,6 +11,7 @@ package database
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
@@ -28,6 +29,9 @@ type Database interface {
 	// the database has started. An error that matches [ErrUnsuitable] keeps `tenure hold` from starting, or later makes the node unfit.
 	Verify(ctx context.Context, quorum client.Quorum) error
 
+	// Shard returns the name that the last promotion stored in the replicated data. It is empty if Tenure has never led that data.
+	Shard(ctx context.Context) (string, error)
+
 	// Processes returns the ids of those on this machine without which the database cannot lead. The end of the oldest counts as
 	// the database's death. Unless there is only one, it is called with each Check.
 	Processes(ctx context.Context) ([]int, error)
@@ -36,8 +40,8 @@ type Database interface {
 	// too. If the shard is vacant, the replica first stops receiving, until the next Follow.
 	Position(ctx context.Context, vacant bool) (client.Position, error)
 
-	// Promote stores the token in the replicated data, and only then lets the database take other writes. It may be called again
-	// with the same token, after a Demote. If ctx ends first, the database is killed.
+	// Promote stores the token and the shard's name in the replicated data, and only then lets the database take other writes. It may be
+	// called again with the same token, after a Demote. If ctx ends first, the database is killed.
 	Promote(ctx context.Context, p Promotion) error
 
 	// Check succeeds while the database leads and can take writes. It is called twice a second. It must not fail for want of standbys.
@@ -68,6 +72,8 @@ type Restarter interface {
 var (
 	// ErrUnsuitable means that the database is set up in a way that could lose writes or make two leaders. The error says what to change.
 	ErrUnsuitable = errors.New("the database is not set up for tenure hold")
+	// ErrOtherShard means that the data has been led under another name, under which its other replicas may still be.
+	ErrOtherShard = errors.New("its data is that of another shard")
 	// ErrBehind is Promote's refusal of a database that has lost writes since it offered its position.
 	ErrBehind = errors.New("the database is behind the position at which it was chosen")
 	// ErrNeedsRebuild is Follow's word that no later try can succeed with the data that the replica has.
@@ -81,6 +87,18 @@ type Config struct {
 	// Node is the name that this replica has among a quorum's members.
 	Node, Shard string
 	Log         *slog.Logger
+}
+
+// RenamedFrom is the setting of any driver's URL that lets a shard take over another's data.
+const RenamedFrom = "renamed-from"
+
+// CheckShard is given the name that the data has. Under a second name the database would be promoted beside its own primary.
+func (c Config) CheckShard(stored string) error {
+	if stored == "" || stored == c.Shard || stored == c.URL.Query().Get(RenamedFrom) {
+		return nil
+	}
+	return fmt.Errorf("%w: %w, %s; to rename that, stop tenure hold beside all of its replicas, add %s=%s to each URL's query, "+
+		"and start the last holder first", ErrUnsuitable, ErrOtherShard, stored, RenamedFrom, url.QueryEscape(stored))
 }
 
 // A Promotion is the order to lead.

@@ -27,16 +27,27 @@ type driven struct {
 func (d *driven) host() string { return fmt.Sprint(d.pair.subnet, 100+d.number) }
 
 func (p pair) driven(number int, settings string) *driven {
+	d := p.undriven(number)
+	d.configure(settings)
+	d.startHold().prints("standing")
+	return d
+}
+
+// undriven has its server, and no tenure hold yet.
+func (p pair) undriven(number int) *driven {
 	d := &driven{pair: p, number: number, name: fmt.Sprint("db-", number)}
 	check(p.t, os.Mkdir(p.path(d.name), 0o700))
 	p.write("password", password+"\n")
 	d.startServer()
 	d.database = "redis://" + d.host() + ":16379?password-file=password"
-	d.configure(settings)
-	script := `tenure=$1; shift 7; exec "$tenure" hold "$@"` // The times are left to their defaults.
-	d.process = p.hold(script, d.name, "--node", d.name, "--ttl=10s", "--address", d.host(), "--shards-file", d.name+"/shards", "--health-listen", p.healthAddress(number))
-	d.prints("standing")
 	return d
+}
+
+func (d *driven) startHold() *process {
+	p := d.pair
+	script := `tenure=$1; shift 7; exec "$tenure" hold "$@"` // The times are left to their defaults.
+	d.process = p.hold(script, d.name, "--node", d.name, "--ttl=10s", "--address", d.host(), "--shards-file", d.name+"/shards", "--health-listen", p.healthAddress(d.number))
+	return d.process
 }
 
 func (d *driven) configure(settings string) {
@@ -45,7 +56,7 @@ func (d *driven) configure(settings string) {
 
 func (d *driven) startServer() {
 	d.pair.write(d.name+"/conf", "replicaof 127.0.0.1 0\nappendonly yes\nappendfsync always\nrepl-diskless-sync-delay 0\nrequirepass "+password)
-	cmd := exec.Command("redis-server", "./conf", "--bind", d.host(), "--port", "16379")
+	cmd := exec.Command("redis-server", "./conf", "--bind", d.host(), "--port", "16379", "--unixsocket", "socket")
 	cmd.Dir = d.pair.path(d.name)
 	d.server = start(d.pair.t, cmd)
 	d.server.prints("Ready to accept")
@@ -129,6 +140,54 @@ func TestAcceptanceADriversQuorumIsKeptInStep(t *testing.T) {
 	p.redisSays(a.host(), "16379", "\n0", "CONFIG", "GET", "min-replicas-to-write")
 	neverPrinted(t, a.process, "stepping down")
 	neverPrinted(t, a.process, "word-of-the-test")
+}
+
+func TestAcceptanceAShardIsNotRenamedByMistake(t *testing.T) {
+	p := newPair(t)
+	a := p.driven(1, "")
+	a.prints("msg=leading")
+	b := p.driven(2, "")
+	b.prints("msg=following")
+	p.write("db-2/shards", "oders database="+b.database)
+	b.signal(syscall.SIGHUP)
+	b.prints("keeping the shards in use.*another shard, orders")
+	terminated(p, b.process)
+	b.succeeds()
+	b.startHold().fails("another shard, orders")
+
+	// A server that is down at the start is found out later. It is killed once its copy is on its disk.
+	p.redisSays(b.host(), "16379", "aof_rewrite_in_progress:0\r\naof_rewrite_scheduled:0", "INFO", "persistence")
+	b.server.kill()
+	b.startHold().prints("standing")
+	b.startServer()
+	b.prints("neither leads nor follows.*another shard, orders")
+	neverPrinted(t, b.process, "msg=leading")
+
+	for _, d := range []*driven{b, a} {
+		terminated(p, d.process)
+		d.succeeds()
+		p.write(d.name+"/shards", "sales database="+d.database+"&renamed-from=orders")
+	}
+	a.startHold().prints("msg=leading shard=sales")
+	b.startHold().prints("msg=following shard=sales")
+	p.redisSays(b.host(), "16379", `shard "sales"`, "FUNCTION", "LIST", "WITHCODE")
+}
+
+func TestAcceptanceOneServerIsNotTwoShardsByItsSocketAndItsPort(t *testing.T) {
+	p := newPair(t)
+	a := p.undriven(1)
+	a.configure("\ncarts database=redis:///proc/self/cwd/db-1/socket?password-file=password")
+	a.startHold().fails("orders and carts have one server")
+}
+
+func TestAcceptanceABadSettingIsRefusedBeforeAPrimaryInUseIsDemoted(t *testing.T) {
+	p := newPair(t)
+	a := p.undriven(1)
+	p.redisSays(a.host(), "16379", "OK", "REPLICAOF", "NO", "ONE")
+	p.redisSays(a.host(), "16379", "OK", "CONFIG", "SET", "appendfsync", "everysec")
+	a.configure("copies=2 members=db-1,db-2")
+	a.startHold().fails("appendfsync always")
+	p.redisSays(a.host(), "16379", "OK", "SET", "key", "value")
 }
 
 func TestAcceptanceHAProxySendsWritesToThePrimaryAndReadsToStandbys(t *testing.T) {

@@ -96,6 +96,8 @@ func (k *keeper) tend() {
 // describe returns what is worth logging. A holder that has only just been granted the shard is often not ready to be followed.
 func describe(e ending, after standby) string {
 	switch {
+	case errors.Is(e.err, database.ErrOtherShard):
+		return "the database neither leads nor follows"
 	case e.era != after.era || !after.follows || e.holder.Token == 0 || e.err == errPromoting:
 		return ""
 	case e.chore == rebuild && e.err == nil:
@@ -137,6 +139,10 @@ func (k *keeper) do(era context.Context, c chore, s standby) ending {
 	}
 	if s.unexamined {
 		k.examine(s.leased)
+	}
+	if trouble := k.recall().trouble; errors.Is(trouble, database.ErrOtherShard) { // To follow would overwrite that data.
+		e.err = trouble
+		return e
 	}
 	if s.leased || !s.follows && (s.holder.Token != 0 || k.recall().trouble == nil) {
 		return e
@@ -195,7 +201,11 @@ func (k *keeper) verify(ctx context.Context) error {
 	if !k.db.Driven { // It would queue for nothing.
 		return nil
 	}
-	return k.db.ask(ctx, k.db.CheckTime, func(ctx context.Context, d database.Database) error { return d.Verify(ctx, k.wish().Quorum) })
+	return k.db.ask(ctx, k.db.CheckTime, func(ctx context.Context, d database.Database) error {
+		stored, unread := d.Shard(ctx)
+		ours := database.Config{URL: k.wish().Database, Shard: k.db.Shard}
+		return cmp.Or(ours.CheckShard(stored), d.Verify(ctx, k.wish().Quorum), unread)
+	})
 }
 
 // steer has the turn, and so runs neither beside a promotion nor beside a reading for a vacancy. Both end the era before they take that.

@@ -28,6 +28,7 @@ type hooks struct {
 // Hooks have no settings that could be checked or changed, and keep no connection.
 
 func (hooks) Verify(context.Context, client.Quorum) error    { return nil }
+func (hooks) Shard(context.Context) (string, error)          { return "", nil }
 func (hooks) SetQuorum(context.Context, client.Quorum) error { return nil }
 func (hooks) Close()                                         {}
 

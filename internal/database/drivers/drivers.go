@@ -19,6 +19,10 @@ import (
 
 // Open makes no connection.
 func Open(c database.Config) (database.Database, error) {
+	own, query := *c.URL, c.URL.Query()
+	query.Del(database.RenamedFrom)
+	own.RawQuery = query.Encode()
+	c.URL = &own
 	switch c.URL.Scheme {
 	case "redis", "valkey":
 		return redis.Open(c)

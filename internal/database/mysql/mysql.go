@@ -30,6 +30,7 @@ import (
 
 type driver struct {
 	*server
+	shard string
 	// followed is the token of the holder that the standby was last pointed at.
 	followed atomic.Uint64
 }
@@ -40,7 +41,7 @@ func Open(c database.Config) (database.Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &driver{server: s}, nil
+	return &driver{server: s, shard: c.Shard}, nil
 }
 
 // startedWritable is put in init_slave by a demotion that finds the server writable since its start. That does nothing, lasts until the
@@ -75,6 +76,14 @@ func (v *visit) verify(quorum client.Quorum) error {
 		return fmt.Errorf("%w: %s", database.ErrUnsuitable, change)
 	}
 	return nil
+}
+
+func (d *driver) Shard(ctx context.Context) (name string, err error) {
+	err = d.visit(ctx, func(v *visit) error {
+		name = v.stored("shard")
+		return nil
+	})
+	return name, err
 }
 
 func (d *driver) Processes(ctx context.Context) ([]int, error) {
@@ -125,11 +134,17 @@ func (v *visit) position() client.Position {
 }
 
 func (v *visit) epoch() uint64 {
-	token, _ := strconv.ParseUint(v.row("SELECT token FROM tenure.epoch")["token"], 10, 64) // It is zero if there is none.
+	token, _ := strconv.ParseUint(v.stored("token"), 10, 64) // It is zero if there is none.
+	return token
+}
+
+// stored returns a column of what the last promotion wrote, if there has been one.
+func (v *visit) stored(column string) string {
+	row := v.row("SELECT " + column + " FROM tenure.epoch")
 	if isError(v.err, errNoSuchTable) {
 		v.err = nil
 	}
-	return token
+	return row[column]
 }
 
 // apply returns once all that the standby has received is applied. A restart forgets the rest, and is reported as one.
@@ -167,7 +182,7 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 		v.do("STOP SLAVE")
 		v.do("RESET SLAVE ALL")
 		if present.Epoch != p.Token { // Otherwise the lease has resumed, and the standbys are still connected.
-			v.storeToken(p.Token, present.Epoch == 0)
+			v.storeToken(d.shard, p.Token, present.Epoch == 0)
 		}
 		v.setQuorum(p.Quorum)
 		v.do("SET GLOBAL read_only = 0")
@@ -176,16 +191,16 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 }
 
 // storeToken waits for no standby. One that helps to confirm a later write has the token by then.
-func (v *visit) storeToken(token uint64, first bool) {
+func (v *visit) storeToken(shard string, token uint64, first bool) {
 	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0")
 	v.takeNewID()
 	// A session keeps the id that it began with. A standby that restarts may have that id too, and would skip the session's writes.
 	v.kill("CONNECTION", "user NOT IN (substring_index(user(), '@', 1), 'system user', 'event_scheduler')")
 	if first {
 		v.do("CREATE DATABASE IF NOT EXISTS tenure")
-		v.do("CREATE TABLE IF NOT EXISTS tenure.epoch (id INT PRIMARY KEY, token BIGINT UNSIGNED, readings BIGINT UNSIGNED) ENGINE = InnoDB")
+		v.do("CREATE TABLE IF NOT EXISTS tenure.epoch (id INT PRIMARY KEY, token BIGINT UNSIGNED, readings BIGINT UNSIGNED, shard BLOB) ENGINE = InnoDB")
 	}
-	v.do("REPLACE INTO tenure.epoch VALUES (1, ?, 0)", token)
+	v.do("REPLACE INTO tenure.epoch VALUES (1, ?, 0, ?)", token, shard)
 }
 
 func (v *visit) takeNewID() {

@@ -20,7 +20,7 @@ import (
 	"tenure/verify/rig"
 )
 
-const password = `se'cr"et\`
+const password, shard = `se'cr"et\`, "örders/1"
 
 var twoOfThree = client.Quorum{Members: []string{"a", "b", "c"}, Copies: 2}
 
@@ -64,10 +64,12 @@ func TestMariaDB(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a, b, c := newReplica(t, empty), newReplica(t, empty), newReplica(t, empty)
+			b.isOf("")
 			a.lead(5, b, c)
 			a.write(1)
 			b.awaitRows(1)
 			c.awaitRows(1)
+			b.isOf(shard)
 			story(a, b, c)
 		})
 	}
@@ -88,7 +90,7 @@ func newReplica(t *testing.T, from string) *replica {
 }
 
 func (r *replica) open(password string) *driver {
-	db, err := Open(database.Config{URL: &url.URL{Scheme: "mysql", Host: r.address(), User: url.UserPassword("tenure", password)}})
+	db, err := Open(database.Config{URL: &url.URL{Scheme: "mysql", Host: r.address(), User: url.UserPassword("tenure", password)}, Shard: shard})
 	r.must(err)
 	r.t.Cleanup(db.Close)
 	return db.(*driver)
@@ -161,6 +163,13 @@ func (r *replica) position(vacant bool) client.Position {
 	position, err := r.Position(r.ctx(), vacant)
 	r.must(err)
 	return position
+}
+
+func (r *replica) isOf(shard string) {
+	r.t.Helper()
+	if stored, err := r.Shard(r.ctx()); stored != shard || err != nil {
+		r.t.Fatalf("%s has the data of %q: %v", r.host, stored, err)
+	}
 }
 
 func (r *replica) promote(token uint64, offered client.Position) error {

@@ -53,12 +53,21 @@ func (d *driver) read(ctx context.Context, conn session, vacant bool) (position 
 	return position, err
 }
 
-func epoch(ctx context.Context, conn session) (token uint64, err error) {
+func epoch(ctx context.Context, conn session) (uint64, error) {
+	return stored[uint64](ctx, conn, "token")
+}
+
+func (d *driver) Shard(ctx context.Context) (string, error) {
+	return stored[string](ctx, d.pool, "shard")
+}
+
+// stored returns a column of what the last promotion wrote, if there has been one.
+func stored[T any](ctx context.Context, conn session, column string) (value T, err error) {
 	const undefinedTable = "42P01"
-	if err = conn.QueryRow(ctx, "select token from tenure.epoch").Scan(&token); sqlState(err) == undefinedTable || errors.Is(err, pgx.ErrNoRows) {
-		return 0, nil
+	if err = conn.QueryRow(ctx, "select "+column+" from tenure.epoch").Scan(&value); sqlState(err) == undefinedTable || errors.Is(err, pgx.ErrNoRows) {
+		err = nil
 	}
-	return token, err
+	return value, err
 }
 
 // commitWith flushes an empty record, and returns where that ends once one of the standbys has it, if any are named.
@@ -217,9 +226,9 @@ func (d *driver) takeOver(ctx context.Context, conn session, p database.Promotio
 	}
 	_, err = conn.Exec(ctx, `set local synchronous_commit = local;
 		create schema if not exists tenure;
-		create table if not exists tenure.epoch (token bigint not null) with (vacuum_truncate = off);
+		create table if not exists tenure.epoch (token bigint not null, shard text not null) with (vacuum_truncate = off);
 		delete from tenure.epoch;
-		insert into tenure.epoch values ($1)`, p.Token)
+		insert into tenure.epoch values ($1, $2)`, p.Token, d.shard)
 	return err
 }
 

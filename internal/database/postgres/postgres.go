@@ -30,6 +30,7 @@ const nobody = `"no standby yet"`
 
 type driver struct {
 	node   string
+	shard  string
 	login  login
 	pool   *pgxpool.Pool
 	server *server
@@ -48,7 +49,7 @@ func Open(c database.Config) (database.Database, error) {
 	}
 	query.Del("data-dir")
 	query.Del("start")
-	d := &driver{node: c.Node, server: s, pausing: make(chan struct{}, 1)}
+	d := &driver{node: c.Node, shard: c.Shard, server: s, pausing: make(chan struct{}, 1)}
 	d.quorum.Store(new(client.Quorum))
 	if d.login, err = loginOf(c.URL, query); err != nil {
 		return nil, err

@@ -29,6 +29,9 @@ func TestAcceptanceADemotedPrimaryGivesItsFinalPositionAndFollowsWithNoRebuild(t
 	if final.Epoch != 1 || final.Offset <= before.Offset || b.position(true) != final {
 		t.Fatalf("a led at %v and stopped at %v, and b is at %v", before, final, b.position(true))
 	}
+	if stored := must(b.Shard(b.ctx)); stored != "orders" {
+		t.Errorf("b has the data of %q", stored)
+	}
 	a.crash()
 	if a.write("data/postmaster.pid", ""); a.position(false) != final { // That is left by a kill at the very start.
 		t.Errorf("a restart has moved a from %v to %v", final, a.position(false))
@@ -274,6 +277,8 @@ func TestAcceptanceADemotionEndsAFrozenPrimaryAndIsNotFooledByRenamedData(t *tes
 		t.Error("a primary whose data has been renamed passes for demoted")
 	}
 	a.run("mv", "renamed", "data")
+	a.exec("insert into t values (1)")
+	before := a.position(false)
 	pids := must(a.Processes(a.ctx))
 	for _, pid := range pids {
 		_ = syscall.Kill(pid, syscall.SIGSTOP) // It may have ended.
@@ -286,7 +291,11 @@ func TestAcceptanceADemotionEndsAFrozenPrimaryAndIsNotFooledByRenamedData(t *tes
 			t.Errorf("process %d has outlived the demotion", pid)
 		}
 	}
+	if after := a.position(false); after.Offset < before.Offset { // The cluster is not told of this restart.
+		t.Errorf("the kill has moved it back from %v to %v", before, after)
+	}
 	a.promote(2, b, c)
+	a.awaitRows("1")
 }
 
 func TestAcceptanceTheQuorumIsKeptInStep(t *testing.T) {

@@ -32,6 +32,7 @@ type mark struct {
 	// Node and Run name the primary and that run of its server.
 	Node, Run string
 	Durable   bool
+	Shard     string
 }
 
 // tickSpan is above the bytes that can be written between two marks. It leaves room for a reign of 29 years at two marks a second.
@@ -39,18 +40,18 @@ const tickSpan = 10_000_000_000
 
 const (
 	library     = "tenure"
-	markPattern = "#!lua name=" + library + "\n-- epoch %d tick %d offset %d last %t node %q run %s durable %t\n"
+	markPattern = "#!lua name=" + library + "\n-- epoch %d tick %d offset %d last %t node %q run %s durable %t shard %q\n"
 )
 
 // store returns the command that does it.
 func (s *server) store(m mark) command {
 	s.stored = m
-	return command{"FUNCTION", "LOAD", "REPLACE", fmt.Sprintf(markPattern, m.Epoch, m.Tick, m.Offset, m.Last, m.Node, m.Run, m.Durable) +
+	return command{"FUNCTION", "LOAD", "REPLACE", fmt.Sprintf(markPattern, m.Epoch, m.Tick, m.Offset, m.Last, m.Node, m.Run, m.Durable, m.Shard) +
 		"redis.register_function('tenure_mark', function() end)"} // A library must have a function.
 }
 
 func parseMark(code string) (m mark, err error) {
-	if _, err := fmt.Sscanf(code, markPattern, &m.Epoch, &m.Tick, &m.Offset, &m.Last, &m.Node, &m.Run, &m.Durable); err != nil {
+	if _, err := fmt.Sscanf(code, markPattern, &m.Epoch, &m.Tick, &m.Offset, &m.Last, &m.Node, &m.Run, &m.Durable, &m.Shard); err != nil {
 		return m, fmt.Errorf("its function library `%s` is not ours: %w", library, err)
 	}
 	return m, nil
@@ -60,8 +61,11 @@ func (m mark) position() client.Position {
 	return client.Position{Epoch: m.Epoch, Offset: m.Tick * tickSpan}
 }
 
-func (v *visit) nextMark(node string, token uint64) mark {
-	next := mark{Epoch: token, Tick: 1, Offset: v.offset(), Node: node, Run: v.info["run_id"], Durable: v.durable()}
+func (d *driver) nextMark(v *visit, token uint64) mark {
+	next := mark{Epoch: token, Tick: 1, Offset: v.offset(), Node: d.node, Run: v.info["run_id"], Durable: v.durable()}
+	if token > 0 { // The demotion of a primary from before Tenure gives it to no shard.
+		next.Shard = d.shard
+	}
 	if token == v.mark.Epoch {
 		next.Tick = v.mark.Tick + 1
 	}

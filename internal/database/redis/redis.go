@@ -36,8 +36,8 @@ const userPrefix = "tenure-standby-"
 
 type driver struct {
 	*server
-	node string
-	log  *slog.Logger
+	node, shard string
+	log         *slog.Logger
 	// markedAt is the primary's offset just after its last mark. It belongs with the connection.
 	markedAt uint64
 }
@@ -48,7 +48,7 @@ func Open(c database.Config) (database.Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &driver{server: s, node: c.Node, log: c.Log}, nil
+	return &driver{server: s, node: c.Node, shard: c.Shard, log: c.Log}, nil
 }
 
 func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
@@ -56,6 +56,14 @@ func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
 		return fmt.Errorf("%w: %s must be among the quorum's members, since WAIT counts every replica", database.ErrUnsuitable, d.node)
 	}
 	return d.visit(ctx, func(v *visit) error { return v.verify(quorum) })
+}
+
+func (d *driver) Shard(ctx context.Context) (name string, err error) {
+	err = d.visit(ctx, func(v *visit) error {
+		name = v.mark.Shard
+		return v.unread
+	})
+	return name, err
 }
 
 func (v *visit) verify(quorum client.Quorum) error {
@@ -92,7 +100,7 @@ func (d *driver) Position(ctx context.Context, vacant bool) (position client.Pos
 	err = d.visitLoaded(ctx, func(v *visit) (err error) {
 		switch {
 		case v.leads(): // A standby that restarts can be sure of a mark, and of no place between two.
-			next := v.nextMark(d.node, v.mark.Epoch)
+			next := d.nextMark(v, v.mark.Epoch)
 			position = next.position()
 			return d.tick(v, next)
 		case vacant && !v.isMaster():
@@ -117,7 +125,7 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 		if p.Quorum.Copies > 0 {
 			v.config["min-replicas-to-write"] = strconv.Itoa(p.Quorum.Copies - 1)
 		}
-		if err := v.doUnhindered(command{"REPLICAOF", "NO", "ONE"}, d.store(v.nextMark(d.node, p.Token))); err != nil {
+		if err := v.doUnhindered(command{"REPLICAOF", "NO", "ONE"}, d.store(d.nextMark(v, p.Token))); err != nil {
 			return err
 		}
 		// No write can be confirmed until a standby can log in, and so not before the token is stored.
@@ -174,7 +182,7 @@ func (d *driver) Check(ctx context.Context) error {
 		case v.offset() == d.markedAt && !v.erased:
 			return nil
 		}
-		return d.tick(v, v.nextMark(d.node, v.mark.Epoch))
+		return d.tick(v, d.nextMark(v, v.mark.Epoch))
 	})
 }
 
@@ -225,7 +233,7 @@ func (d *driver) demote(v *visit) error {
 	commands := []command{nowhere, {"CLIENT", "KILL", "TYPE", "normal"}, {"CLIENT", "KILL", "TYPE", "pubsub"}}
 	switch {
 	case v.leads(), v.unread == nil && v.mark.Tick == 0 && v.hasKeys(): // The second is a primary from before Tenure.
-		last := v.nextMark(d.node, v.mark.Epoch)
+		last := d.nextMark(v, v.mark.Epoch)
 		last.Last = true
 		commands = append([]command{d.store(last)}, commands...)
 	case v.mark.Epoch > 0:

@@ -219,6 +219,19 @@ func TestAStandbyThatCrashedIsStillAheadOfOneThatLacksItsWrite(t *testing.T) {
 	}
 }
 
+func TestOnlyAMemberConfirmsAWrite(t *testing.T) {
+	a, b, c := trio(t)
+	bug := known.Bug(t, "redis-counts-a-stranger")
+	b.position(true) // Both members stop receiving.
+	c.position(true)
+	if stranger := newReplica(t, "d"); stranger.Follow(stranger.ctx(), a.holder(5)) != nil {
+		return
+	}
+	if a.write("second", 1); !b.has("second") && !c.has("second") {
+		bug.Errorf("WAIT has confirmed a write that only the primary and a stranger have")
+	}
+}
+
 func TestAPrimaryThatIsNotDurableIsBehindARunningStandbyAfterARestart(t *testing.T) {
 	a, b, _ := trio(t)
 	a.run("CONFIG", "SET", "appendfsync", "everysec")

@@ -247,6 +247,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [first-start-stalls](bug-first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
 | [starved-hold](bug-starved-hold.md) | hundreds of databases on too few cores starve their own `hold` | open |
 | [rebuild-meets-a-restart](bug-rebuild-meets-a-restart.md) | a PostgreSQL shard waits if its primary crashes during a standby's rebuild | open |
+| [mariadb-commits-stall](bug-mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | open |
 | [stay-costs-an-election](bug-stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 | [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
 

@@ -15,4 +15,5 @@ The watchdog then kills every primary, and their restarts and full copies take t
 The client logs "may have two leaders" whenever `OnLease` outlasts its lease. Under `hold` the watchdog or the kernel kills the database before that, and the same shard's log has the watchdog's stop first.
 These runs had no writers, so they do not prove that no two primaries confirmed.
 
-A run with the databases at the lowest priority was void, since the disk stalled. So neither a higher priority for `hold` nor a limit on the standbys that copy at once has been tried.
+On two cores and with the data in memory, that line was logged 1,091 times. With the databases at the lowest priority it was logged once, but 1,363 reigns ended for a late check, and that run did not settle either.
+So a higher priority for `hold` is no cure by itself. A limit on the standbys that copy at once has not been tried.

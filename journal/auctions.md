@@ -70,11 +70,12 @@ A roster that is sent again may name shards that have been granted since. Their 
 
 ## Other shapes
 
-One run each, after the last step. The figures are in [the manual](../docs/evidence/performance.md#failovers-with-positions). These causes have not been traced.
+These were run after the last step. The figures are in [the manual](../docs/evidence/performance.md#failovers-with-positions). These causes have not been traced.
 
 - **Three regions.** Three elections took 2.97 s, so the leases ended at 7.8 s. Nine offers in ten had been made by 8.8 s, but half of the grants came only at 11 s, and the last at 17.2, after a second reading.
-  The log's window is a fixed weight, and a commit there takes 146 ms or more. That is our first suspect.
+  The log's window is a fixed weight, and a commit there takes 146 ms or more. That was our first suspect, but in a second run, with one election, all were granted within 0.9 s of the last expiry. So look first at what follows several elections.
 - **Dense nodes.** The first drain took 33 s, and renewals waited 64 ms at the median. It has not been run at this size without positions, so we do not know whether the pacing of drains or the quorums are the cause.
+  Six seconds into the drain the loop was only a quarter busy. When a rack was stopped it was full.
 - **A quarter of the fleet on four cores in all** was led again in 4.27 s. So [the slowdown](own-way.md#the-leaders-loop) that was seen on crowded cores does not show on quiet ones.
 
 ## Wrong guesses

@@ -401,7 +401,8 @@ func TestEachMachinePlaysItsPart(t *testing.T) {
 		return p
 	}
 	parts := []*process.Process{start("0", "fleet", "--part", "0/2"), start("1", "fleet", "--part", "1/2")}
-	servers := []*process.Process{start("s1", "host", "--name", "s1", "--start-at", fmt.Sprint(time.Now().Unix()+15))}
+	const toLoad = 45 // In seconds. Under the race detector, and beside other tests, starting and loading can take 15.
+	servers := []*process.Process{start("s1", "host", "--name", "s1", "--start-at", fmt.Sprint(time.Now().Unix()+toLoad))}
 	for _, name := range []string{"s2", "s3", "s4"} {
 		servers = append(servers, start(name, "host", "--name", name))
 	}

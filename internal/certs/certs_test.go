@@ -250,9 +250,9 @@ func TestAnAuthorityIsNeverReplaced(t *testing.T) {
 func TestWhoMayDoWhat(t *testing.T) {
 	callers := []Caller{{}, {Role: Reader, Name: "n1"}, {Role: Node, Name: "n1"}, {Role: Node, Name: "n2"}, {Role: Operator, Name: "n1"}, {Role: Server, Name: "n1"}}
 	allowed := map[string][]Caller{
-		"get_lease check get_meta list_meta list_leases list_nodes status history find_leases failovers":                                                                           callers[1:],
-		"register deregister heartbeat stand bid acquire accept renew release release_many leave put delete quorum follows":                                                        callers[2:3],
-		"move revoke drain rebalance reshape cancel transfer upgrade set_spares confirm keyspace accept_loss ban bans pause resume forget retire policy accept_shard_loss rebuilt": callers[4:],
+		"get_lease check get_meta list_meta list_leases list_nodes status history find_leases failovers":                                                                                             callers[1:],
+		"register deregister heartbeat stand bid acquire accept renew release release_many leave put delete quorum follows sponsor retract":                                                          callers[2:3],
+		"move revoke drain rebalance reshape cancel transfer upgrade set_spares confirm keyspace accept_loss ban bans pause resume forget retire policy accept_shard_loss rebuilt old_nodes_stopped": callers[4:],
 	}
 	want := map[string][]Caller{}
 	for kinds, callers := range allowed {

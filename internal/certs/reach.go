@@ -23,6 +23,7 @@ func (c Caller) Authorize(call *pb.Call) *pb.Refusal {
 func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat, *pb.Call_Leave, *pb.Call_Register, *pb.Call_Deregister, *pb.Call_ListNodes, *pb.Call_Status: // They name no shard.
+	case *pb.Call_Sponsor, *pb.Call_Retract: // They bear only on shards that the node holds or has stood for.
 	case *pb.Call_History: // It is of the servers alone.
 	case *pb.Call_Renew:
 		return reachEach(c, r.Renew.GetLeases(), (*pb.RenewRequest_Held).GetShard)

@@ -26,9 +26,9 @@ import (
 var rights = map[string]string{
 	"anybody": `cluster/status cluster/history cluster/describe lease/get lease/check lease/list lease/find lease/failovers lease/watch meta/get meta/list node/list`,
 	"node": `node/register node/deregister node/heartbeat node/stand node/bid lease/acquire lease/accept lease/renew lease/release lease/releasemany node/leave
-		meta/put meta/delete node/follows lease/quorum`,
+		meta/put meta/delete node/follows lease/quorum node/sponsor node/retract`,
 	"operator": `cluster/reshape cluster/setspares cluster/upgrade cluster/cancel cluster/transfer cluster/ban cluster/bans cluster/seen cluster/acceptrisk cluster/acceptloss cluster/openetcd cluster/reserve cluster/found lease/move lease/revoke lease/rebalance lease/pause lease/resume lease/retire node/forget node/drain
-		lease/policy lease/acceptloss node/rebuilt`,
+		lease/policy lease/acceptloss node/rebuilt cluster/oldnodesstopped`,
 	"backup": `cluster/backup cluster/notebackup`,
 }
 

@@ -75,6 +75,10 @@ func (c *Call) Actor() (node string, incarnation uint64) {
 		a = r.Quorum
 	case *Call_Follows:
 		a = r.Follows
+	case *Call_Sponsor:
+		a = r.Sponsor
+	case *Call_Retract:
+		a = r.Retract
 	case *Call_Put:
 		a = r.Put
 	case *Call_Delete:
@@ -98,7 +102,7 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 	case *Call_Heartbeat:
 		return cmp.Or(ValidName("node", r.Heartbeat.GetNode()), atMost("tokens", len(r.Heartbeat.GetTokens()), MaxRenewals))
 	case *Call_Register:
-		return r.Register.validate()
+		return cmp.Or(r.Register.validate(), r.Register.validateBerth())
 	case *Call_Deregister:
 		return ValidName("node", r.Deregister.GetNode())
 	case *Call_Stand:
@@ -127,6 +131,12 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 		return cmp.Or(ValidName("node", r.Rebuilt.GetNode()), validPrefix(r.Rebuilt.GetPrefix()), requireDate(c))
 	case *Call_Follows:
 		return r.Follows.validate()
+	case *Call_Sponsor:
+		return r.Sponsor.validate()
+	case *Call_Retract:
+		return r.Retract.validate()
+	case *Call_OldNodesStopped:
+		return requireDate(c)
 	case *Call_Rebalance:
 		return r.Rebalance.validate()
 	case *Call_GetLease:

@@ -82,7 +82,7 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 			inner = m.Mutable(field).Message()
 		case field.Name() == "seconds":
 			m.Set(field, protoreflect.ValueOfInt64(1))
-		case field.Name() == "request_id", field.Name() == "canvassed_at", field.Name() == "if_none_since":
+		case field.Name() == "request_id", field.Name() == "canvassed_at", field.Name() == "if_none_since", field.Name() == "berth":
 			m.Set(field, protoreflect.ValueOfUint64(1))
 		}
 		if inner != nil {

@@ -749,7 +749,9 @@ type StatusResponse struct {
 	// Absent unless an operator has named spares.
 	Healing *Healing `protobuf:"bytes,251,opt,name=healing,proto3" json:"healing,omitempty"`
 	// Since a restore or an accepted loss, etcd's locks are refused under every prefix that OpenEtcd has not opened.
-	EtcdShut      bool `protobuf:"varint,330,opt,name=etcd_shut,json=etcdShut,proto3" json:"etcd_shut,omitempty"`
+	EtcdShut bool `protobuf:"varint,330,opt,name=etcd_shut,json=etcdShut,proto3" json:"etcd_shut,omitempty"`
+	// Absent unless some node has had the failsafe.
+	Failsafe      *Failsafe `protobuf:"bytes,180,opt,name=failsafe,proto3" json:"failsafe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +982,13 @@ func (x *StatusResponse) GetEtcdShut() bool {
 	return false
 }
 
+func (x *StatusResponse) GetFailsafe() *Failsafe {
+	if x != nil {
+		return x.Failsafe
+	}
+	return nil
+}
+
 type OpenEtcdRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An empty one opens every key.
@@ -1200,7 +1209,9 @@ type AcceptLossRequest struct {
 	// The revision of the status that showed the loss. If another has been accepted since, the request is TOO_OLD.
 	IfNoneSince uint64 `protobuf:"varint,1,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
 	// The operator's word that no lease or promotion of the lost history can still be running, so that grants need not wait.
-	LeasesEnded   bool `protobuf:"varint,2,opt,name=leases_ended,json=leasesEnded,proto3" json:"leases_ended,omitempty"`
+	LeasesEnded bool `protobuf:"varint,2,opt,name=leases_ended,json=leasesEnded,proto3" json:"leases_ended,omitempty"`
+	// Nodes had the failsafe in the lost history, though the cluster may not know that. Without leases_ended, grants then wait for OldNodesStopped.
+	HadSponsors   bool `protobuf:"varint,3,opt,name=had_sponsors,json=hadSponsors,proto3" json:"had_sponsors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1256,13 @@ func (x *AcceptLossRequest) GetIfNoneSince() uint64 {
 func (x *AcceptLossRequest) GetLeasesEnded() bool {
 	if x != nil {
 		return x.LeasesEnded
+	}
+	return false
+}
+
+func (x *AcceptLossRequest) GetHadSponsors() bool {
+	if x != nil {
+		return x.HadSponsors
 	}
 	return false
 }
@@ -3597,7 +3615,7 @@ var File_tenure_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xe8\x01\n" +
+	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xe8\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3653,7 +3671,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xcf\b\n" +
+	"\rStatusRequest\"\x81\t\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3686,7 +3704,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18+ \x03(\tR\bwarnings\x12\x19\n" +
 	"\aversion\x18\xfa\x01 \x01(\rR\aversion\x12-\n" +
 	"\ahealing\x18\xfb\x01 \x01(\v2\x12.tenure.v1.HealingR\ahealing\x12\x1c\n" +
-	"\tetcd_shut\x18\xca\x02 \x01(\bR\betcdShut\x1a/\n" +
+	"\tetcd_shut\x18\xca\x02 \x01(\bR\betcdShut\x120\n" +
+	"\bfailsafe\x18\xb4\x01 \x01(\v2\x13.tenure.v1.FailsafeR\bfailsafe\x1a/\n" +
 	"\x05Unled\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\"M\n" +
@@ -3703,10 +3722,11 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12\x1d\n" +
 	"\n" +
 	"noticed_at\x18\x03 \x01(\x04R\tnoticedAt\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"Z\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"}\n" +
 	"\x11AcceptLossRequest\x12\"\n" +
 	"\rif_none_since\x18\x01 \x01(\x04R\vifNoneSince\x12!\n" +
-	"\fleases_ended\x18\x02 \x01(\bR\vleasesEnded\"F\n" +
+	"\fleases_ended\x18\x02 \x01(\bR\vleasesEnded\x12!\n" +
+	"\fhad_sponsors\x18\x03 \x01(\bR\vhadSponsors\"F\n" +
 	"\x12AcceptLossResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"o\n" +
@@ -3866,7 +3886,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\xab\t\n" +
+	"\rFoundResponse2\x85\n" +
+	"\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
@@ -3876,7 +3897,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\aUpgrade\x12\x19.tenure.v1.UpgradeRequest\x1a\x1a.tenure.v1.UpgradeResponse\x12F\n" +
 	"\tSetSpares\x12\x1b.tenure.v1.SetSparesRequest\x1a\x1c.tenure.v1.SetSparesResponse\x12I\n" +
 	"\n" +
-	"AcceptLoss\x12\x1c.tenure.v1.AcceptLossRequest\x1a\x1d.tenure.v1.AcceptLossResponse\x12C\n" +
+	"AcceptLoss\x12\x1c.tenure.v1.AcceptLossRequest\x1a\x1d.tenure.v1.AcceptLossResponse\x12X\n" +
+	"\x0fOldNodesStopped\x12!.tenure.v1.OldNodesStoppedRequest\x1a\".tenure.v1.OldNodesStoppedResponse\x12C\n" +
 	"\bOpenEtcd\x12\x1a.tenure.v1.OpenEtcdRequest\x1a\x1b.tenure.v1.OpenEtcdResponse\x12<\n" +
 	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x124\n" +
 	"\x03Ban\x12\x15.tenure.v1.BanRequest\x1a\x16.tenure.v1.BanResponse\x127\n" +
@@ -3966,6 +3988,9 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*Rebalancing)(nil),               // 58: tenure.v1.Rebalancing
 	(*Pause)(nil),                     // 59: tenure.v1.Pause
 	(*Fleet)(nil),                     // 60: tenure.v1.Fleet
+	(*Failsafe)(nil),                  // 61: tenure.v1.Failsafe
+	(*OldNodesStoppedRequest)(nil),    // 62: tenure.v1.OldNodesStoppedRequest
+	(*OldNodesStoppedResponse)(nil),   // 63: tenure.v1.OldNodesStoppedResponse
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
@@ -3988,74 +4013,77 @@ var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	60, // 17: tenure.v1.StatusResponse.fleet:type_name -> tenure.v1.Fleet
 	11, // 18: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
 	29, // 19: tenure.v1.StatusResponse.healing:type_name -> tenure.v1.Healing
-	12, // 20: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
-	55, // 21: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
-	4,  // 22: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	52, // 23: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	52, // 24: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	52, // 25: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 26: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 27: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 28: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	55, // 29: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
-	55, // 30: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
-	53, // 31: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
-	55, // 32: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
-	55, // 33: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
-	55, // 34: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
-	54, // 35: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
-	35, // 36: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
-	2,  // 37: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 38: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 39: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 40: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 41: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	44, // 42: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	24, // 43: tenure.v1.Description.build:type_name -> tenure.v1.Build
-	3,  // 44: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	24, // 45: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
-	55, // 46: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
-	7,  // 47: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	16, // 48: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	18, // 49: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	20, // 50: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	22, // 51: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	25, // 52: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
-	27, // 53: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
-	13, // 54: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
-	9,  // 55: tenure.v1.ClusterService.OpenEtcd:input_type -> tenure.v1.OpenEtcdRequest
-	30, // 56: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	36, // 57: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
-	38, // 58: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
-	40, // 59: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
-	42, // 60: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	45, // 61: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	31, // 62: tenure.v1.ClusterService.NoteBackup:input_type -> tenure.v1.NoteBackupRequest
-	47, // 63: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	49, // 64: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 65: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	17, // 66: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	19, // 67: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	21, // 68: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	23, // 69: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	26, // 70: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
-	28, // 71: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
-	14, // 72: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
-	10, // 73: tenure.v1.ClusterService.OpenEtcd:output_type -> tenure.v1.OpenEtcdResponse
-	33, // 74: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	37, // 75: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
-	39, // 76: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
-	41, // 77: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
-	43, // 78: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	46, // 79: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	32, // 80: tenure.v1.ClusterService.NoteBackup:output_type -> tenure.v1.NoteBackupResponse
-	48, // 81: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	50, // 82: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	65, // [65:83] is the sub-list for method output_type
-	47, // [47:65] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	61, // 20: tenure.v1.StatusResponse.failsafe:type_name -> tenure.v1.Failsafe
+	12, // 21: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
+	55, // 22: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	4,  // 23: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	52, // 24: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	52, // 25: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	52, // 26: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	4,  // 27: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	4,  // 28: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 29: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	55, // 30: tenure.v1.SetSparesRequest.dead_after:type_name -> google.protobuf.Duration
+	55, // 31: tenure.v1.SetSparesRequest.at_most_every:type_name -> google.protobuf.Duration
+	53, // 32: tenure.v1.Healing.spares:type_name -> tenure.v1.Healing.Spare
+	55, // 33: tenure.v1.Healing.dead_after:type_name -> google.protobuf.Duration
+	55, // 34: tenure.v1.Healing.at_most_every:type_name -> google.protobuf.Duration
+	55, // 35: tenure.v1.Healing.rests_for:type_name -> google.protobuf.Duration
+	54, // 36: tenure.v1.Healing.dead:type_name -> tenure.v1.Healing.Dead
+	35, // 37: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	2,  // 38: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 39: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 40: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 41: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 42: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	44, // 43: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	24, // 44: tenure.v1.Description.build:type_name -> tenure.v1.Build
+	3,  // 45: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	24, // 46: tenure.v1.Healing.Spare.build:type_name -> tenure.v1.Build
+	55, // 47: tenure.v1.Healing.Dead.silence:type_name -> google.protobuf.Duration
+	7,  // 48: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	16, // 49: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	18, // 50: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	20, // 51: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	22, // 52: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	25, // 53: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
+	27, // 54: tenure.v1.ClusterService.SetSpares:input_type -> tenure.v1.SetSparesRequest
+	13, // 55: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
+	62, // 56: tenure.v1.ClusterService.OldNodesStopped:input_type -> tenure.v1.OldNodesStoppedRequest
+	9,  // 57: tenure.v1.ClusterService.OpenEtcd:input_type -> tenure.v1.OpenEtcdRequest
+	30, // 58: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	36, // 59: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	38, // 60: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	40, // 61: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
+	42, // 62: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	45, // 63: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	31, // 64: tenure.v1.ClusterService.NoteBackup:input_type -> tenure.v1.NoteBackupRequest
+	47, // 65: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	49, // 66: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 67: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	17, // 68: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	19, // 69: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	21, // 70: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	23, // 71: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	26, // 72: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
+	28, // 73: tenure.v1.ClusterService.SetSpares:output_type -> tenure.v1.SetSparesResponse
+	14, // 74: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	63, // 75: tenure.v1.ClusterService.OldNodesStopped:output_type -> tenure.v1.OldNodesStoppedResponse
+	10, // 76: tenure.v1.ClusterService.OpenEtcd:output_type -> tenure.v1.OpenEtcdResponse
+	33, // 77: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	37, // 78: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	39, // 79: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	41, // 80: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
+	43, // 81: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	46, // 82: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	32, // 83: tenure.v1.ClusterService.NoteBackup:output_type -> tenure.v1.NoteBackupResponse
+	48, // 84: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	50, // 85: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	67, // [67:86] is the sub-list for method output_type
+	48, // [48:67] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -4064,6 +4092,7 @@ func file_tenure_v1_cluster_proto_init() {
 		return
 	}
 	file_tenure_v1_balance_proto_init()
+	file_tenure_v1_failsafe_proto_init()
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{}

@@ -19,24 +19,25 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClusterService_Status_FullMethodName     = "/tenure.v1.ClusterService/Status"
-	ClusterService_Reshape_FullMethodName    = "/tenure.v1.ClusterService/Reshape"
-	ClusterService_Cancel_FullMethodName     = "/tenure.v1.ClusterService/Cancel"
-	ClusterService_History_FullMethodName    = "/tenure.v1.ClusterService/History"
-	ClusterService_Transfer_FullMethodName   = "/tenure.v1.ClusterService/Transfer"
-	ClusterService_Upgrade_FullMethodName    = "/tenure.v1.ClusterService/Upgrade"
-	ClusterService_SetSpares_FullMethodName  = "/tenure.v1.ClusterService/SetSpares"
-	ClusterService_AcceptLoss_FullMethodName = "/tenure.v1.ClusterService/AcceptLoss"
-	ClusterService_OpenEtcd_FullMethodName   = "/tenure.v1.ClusterService/OpenEtcd"
-	ClusterService_Backup_FullMethodName     = "/tenure.v1.ClusterService/Backup"
-	ClusterService_Ban_FullMethodName        = "/tenure.v1.ClusterService/Ban"
-	ClusterService_Bans_FullMethodName       = "/tenure.v1.ClusterService/Bans"
-	ClusterService_Seen_FullMethodName       = "/tenure.v1.ClusterService/Seen"
-	ClusterService_Describe_FullMethodName   = "/tenure.v1.ClusterService/Describe"
-	ClusterService_AcceptRisk_FullMethodName = "/tenure.v1.ClusterService/AcceptRisk"
-	ClusterService_NoteBackup_FullMethodName = "/tenure.v1.ClusterService/NoteBackup"
-	ClusterService_Reserve_FullMethodName    = "/tenure.v1.ClusterService/Reserve"
-	ClusterService_Found_FullMethodName      = "/tenure.v1.ClusterService/Found"
+	ClusterService_Status_FullMethodName          = "/tenure.v1.ClusterService/Status"
+	ClusterService_Reshape_FullMethodName         = "/tenure.v1.ClusterService/Reshape"
+	ClusterService_Cancel_FullMethodName          = "/tenure.v1.ClusterService/Cancel"
+	ClusterService_History_FullMethodName         = "/tenure.v1.ClusterService/History"
+	ClusterService_Transfer_FullMethodName        = "/tenure.v1.ClusterService/Transfer"
+	ClusterService_Upgrade_FullMethodName         = "/tenure.v1.ClusterService/Upgrade"
+	ClusterService_SetSpares_FullMethodName       = "/tenure.v1.ClusterService/SetSpares"
+	ClusterService_AcceptLoss_FullMethodName      = "/tenure.v1.ClusterService/AcceptLoss"
+	ClusterService_OldNodesStopped_FullMethodName = "/tenure.v1.ClusterService/OldNodesStopped"
+	ClusterService_OpenEtcd_FullMethodName        = "/tenure.v1.ClusterService/OpenEtcd"
+	ClusterService_Backup_FullMethodName          = "/tenure.v1.ClusterService/Backup"
+	ClusterService_Ban_FullMethodName             = "/tenure.v1.ClusterService/Ban"
+	ClusterService_Bans_FullMethodName            = "/tenure.v1.ClusterService/Bans"
+	ClusterService_Seen_FullMethodName            = "/tenure.v1.ClusterService/Seen"
+	ClusterService_Describe_FullMethodName        = "/tenure.v1.ClusterService/Describe"
+	ClusterService_AcceptRisk_FullMethodName      = "/tenure.v1.ClusterService/AcceptRisk"
+	ClusterService_NoteBackup_FullMethodName      = "/tenure.v1.ClusterService/NoteBackup"
+	ClusterService_Reserve_FullMethodName         = "/tenure.v1.ClusterService/Reserve"
+	ClusterService_Found_FullMethodName           = "/tenure.v1.ClusterService/Found"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -62,6 +63,8 @@ type ClusterServiceClient interface {
 	// leaps past that history's, so that no later token repeats one of its. As after a restore, nothing is then granted
 	// for the longest ttl. It does nothing unless the status has lost_history or other_histories.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
+	// OldNodesStopped starts the wait that follows a restore or an accepted loss, in a cluster whose nodes have had the failsafe.
+	OldNodesStopped(ctx context.Context, in *OldNodesStoppedRequest, opts ...grpc.CallOption) (*OldNodesStoppedResponse, error)
 	// OpenEtcd lets etcd's leases and locks be used again under a prefix of keys, after a restore or an accepted loss.
 	OpenEtcd(ctx context.Context, in *OpenEtcdRequest, opts ...grpc.CallOption) (*OpenEtcdResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
@@ -169,6 +172,16 @@ func (c *clusterServiceClient) AcceptLoss(ctx context.Context, in *AcceptLossReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcceptLossResponse)
 	err := c.cc.Invoke(ctx, ClusterService_AcceptLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) OldNodesStopped(ctx context.Context, in *OldNodesStoppedRequest, opts ...grpc.CallOption) (*OldNodesStoppedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OldNodesStoppedResponse)
+	err := c.cc.Invoke(ctx, ClusterService_OldNodesStopped_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -307,6 +320,8 @@ type ClusterServiceServer interface {
 	// leaps past that history's, so that no later token repeats one of its. As after a restore, nothing is then granted
 	// for the longest ttl. It does nothing unless the status has lost_history or other_histories.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
+	// OldNodesStopped starts the wait that follows a restore or an accepted loss, in a cluster whose nodes have had the failsafe.
+	OldNodesStopped(context.Context, *OldNodesStoppedRequest) (*OldNodesStoppedResponse, error)
 	// OpenEtcd lets etcd's leases and locks be used again under a prefix of keys, after a restore or an accepted loss.
 	OpenEtcd(context.Context, *OpenEtcdRequest) (*OpenEtcdResponse, error)
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
@@ -363,6 +378,9 @@ func (UnimplementedClusterServiceServer) SetSpares(context.Context, *SetSparesRe
 }
 func (UnimplementedClusterServiceServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedClusterServiceServer) OldNodesStopped(context.Context, *OldNodesStoppedRequest) (*OldNodesStoppedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OldNodesStopped not implemented")
 }
 func (UnimplementedClusterServiceServer) OpenEtcd(context.Context, *OpenEtcdRequest) (*OpenEtcdResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenEtcd not implemented")
@@ -555,6 +573,24 @@ func _ClusterService_AcceptLoss_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).AcceptLoss(ctx, req.(*AcceptLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_OldNodesStopped_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OldNodesStoppedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).OldNodesStopped(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_OldNodesStopped_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).OldNodesStopped(ctx, req.(*OldNodesStoppedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -770,6 +806,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _ClusterService_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "OldNodesStopped",
+			Handler:    _ClusterService_OldNodesStopped_Handler,
 		},
 		{
 			MethodName: "OpenEtcd",

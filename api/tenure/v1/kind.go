@@ -59,6 +59,10 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1 + len(r.Quorum.GetShards())/4, by, Idempotent, Logged | Dated}
 	case *Call_Follows: // A token says for which marks it speaks, however late it comes.
 		return Kind{Grants, 1 + len(r.Follows.GetShards())/8, ByNode, AtMostOnce, Logged}
+	case *Call_Sponsor: // It names the lists that it replaces.
+		return Kind{Grants, 1 + len(r.Sponsor.GetTokens())/8, ByNode, AtMostOnce, Logged}
+	case *Call_Retract:
+		return Kind{Grants, 1 + len(r.Retract.GetHolders())/64, ByNode, Idempotent, Diskless}
 	case *Call_AcceptShardLoss:
 		return Kind{Grants, 1 + len(r.AcceptShardLoss.GetShards())/4, ByOperator, Idempotent, Logged | Dated}
 	case *Call_Rebalance:
@@ -66,7 +70,7 @@ func (c *Call) Kind() Kind {
 			return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
 		}
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged | Dated}
-	case *Call_Move, *Call_Drain, *Call_Ban, *Call_SetSpares, *Call_Pause, *Call_Resume, *Call_Policy:
+	case *Call_Move, *Call_Drain, *Call_Ban, *Call_SetSpares, *Call_Pause, *Call_Resume, *Call_Policy, *Call_OldNodesStopped:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged | Dated}
 	case *Call_Forget, *Call_Rebuilt:
 		return Kind{Grants, candidacies, ByOperator, Idempotent, Logged | Dated}

@@ -117,7 +117,9 @@ type Lease struct {
 	// It is paused and unled, and its last holder may be about to take it back. To resume now would be to fail over.
 	HolderExpected bool `protobuf:"varint,175,opt,name=holder_expected,json=holderExpected,proto3" json:"holder_expected,omitempty"`
 	// When asked to explain, in a cluster that was restored or has waited out a lost history: how long ago that began, by the leader's wall clock. Writes from before may be lost.
-	RestoredAgo   *durationpb.Duration `protobuf:"bytes,176,opt,name=restored_ago,json=restoredAgo,proto3" json:"restored_ago,omitempty"`
+	RestoredAgo *durationpb.Duration `protobuf:"bytes,176,opt,name=restored_ago,json=restoredAgo,proto3" json:"restored_ago,omitempty"`
+	// When asked to explain a lease, in a cluster where some node has had the failsafe.
+	Cover         *Cover `protobuf:"bytes,180,opt,name=cover,proto3" json:"cover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *Lease) GetHolderExpected() bool {
 func (x *Lease) GetRestoredAgo() *durationpb.Duration {
 	if x != nil {
 		return x.RestoredAgo
+	}
+	return nil
+}
+
+func (x *Lease) GetCover() *Cover {
+	if x != nil {
+		return x.Cover
 	}
 	return nil
 }
@@ -1519,9 +1528,12 @@ func (*MoveResponse) Descriptor() ([]byte, []int) {
 // It names the token, so that a late copy cannot strike the next holder. If that lease has ended, it is
 // refused with STALE_TOKEN.
 type RevokeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The operator's word that the holder's process is stopped, for a lease none of whose sponsors can retract. The lease loses
+	// its sponsors, and its ttl begins again. If the word is false, the shard can have two holders. It needs version 10.
+	HolderStopped bool `protobuf:"varint,3,opt,name=holder_stopped,json=holderStopped,proto3" json:"holder_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1568,6 +1580,13 @@ func (x *RevokeRequest) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *RevokeRequest) GetHolderStopped() bool {
+	if x != nil {
+		return x.HolderStopped
+	}
+	return false
 }
 
 type RevokeResponse struct {
@@ -2050,7 +2069,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\x8e\t\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xb7\t\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -2078,7 +2097,8 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\aunknown\x18\xad\x01 \x01(\bR\aunknown\x12\x1d\n" +
 	"\tpromoting\x18\xae\x01 \x01(\bR\tpromoting\x12(\n" +
 	"\x0fholder_expected\x18\xaf\x01 \x01(\bR\x0eholderExpected\x12=\n" +
-	"\frestored_ago\x18\xb0\x01 \x01(\v2\x19.google.protobuf.DurationR\vrestoredAgo\x1a\xf6\x02\n" +
+	"\frestored_ago\x18\xb0\x01 \x01(\v2\x19.google.protobuf.DurationR\vrestoredAgo\x12'\n" +
+	"\x05cover\x18\xb4\x01 \x01(\v2\x10.tenure.v1.CoverR\x05cover\x1a\xf6\x02\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1f\n" +
@@ -2187,10 +2207,11 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"acceptLoss\x88\x01\x01B\x10\n" +
 	"\x0e_if_none_sinceB\x0e\n" +
 	"\f_accept_loss\"\x0e\n" +
-	"\fMoveResponse\";\n" +
+	"\fMoveResponse\"b\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\x10\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +
+	"\x0eholder_stopped\x18\x03 \x01(\bR\rholderStopped\"\x10\n" +
 	"\x0eRevokeResponse\"\xac\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
@@ -2284,25 +2305,26 @@ var file_tenure_v1_lease_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),     // 29: google.protobuf.Duration
 	(*Quorum)(nil),                  // 30: tenure.v1.Quorum
 	(*Failover)(nil),                // 31: tenure.v1.Failover
-	(*Offer)(nil),                   // 32: tenure.v1.Offer
-	(*Description)(nil),             // 33: tenure.v1.Description
-	(Replica_Condition)(0),          // 34: tenure.v1.Replica.Condition
-	(*FailoversRequest)(nil),        // 35: tenure.v1.FailoversRequest
-	(*PauseRequest)(nil),            // 36: tenure.v1.PauseRequest
-	(*ResumeRequest)(nil),           // 37: tenure.v1.ResumeRequest
-	(*RetireRequest)(nil),           // 38: tenure.v1.RetireRequest
-	(*QuorumRequest)(nil),           // 39: tenure.v1.QuorumRequest
-	(*PolicyRequest)(nil),           // 40: tenure.v1.PolicyRequest
-	(*AcceptShardLossRequest)(nil),  // 41: tenure.v1.AcceptShardLossRequest
-	(*RebalanceRequest)(nil),        // 42: tenure.v1.RebalanceRequest
-	(*FailoversResponse)(nil),       // 43: tenure.v1.FailoversResponse
-	(*PauseResponse)(nil),           // 44: tenure.v1.PauseResponse
-	(*ResumeResponse)(nil),          // 45: tenure.v1.ResumeResponse
-	(*RetireResponse)(nil),          // 46: tenure.v1.RetireResponse
-	(*QuorumResponse)(nil),          // 47: tenure.v1.QuorumResponse
-	(*PolicyResponse)(nil),          // 48: tenure.v1.PolicyResponse
-	(*AcceptShardLossResponse)(nil), // 49: tenure.v1.AcceptShardLossResponse
-	(*RebalanceResponse)(nil),       // 50: tenure.v1.RebalanceResponse
+	(*Cover)(nil),                   // 32: tenure.v1.Cover
+	(*Offer)(nil),                   // 33: tenure.v1.Offer
+	(*Description)(nil),             // 34: tenure.v1.Description
+	(Replica_Condition)(0),          // 35: tenure.v1.Replica.Condition
+	(*FailoversRequest)(nil),        // 36: tenure.v1.FailoversRequest
+	(*PauseRequest)(nil),            // 37: tenure.v1.PauseRequest
+	(*ResumeRequest)(nil),           // 38: tenure.v1.ResumeRequest
+	(*RetireRequest)(nil),           // 39: tenure.v1.RetireRequest
+	(*QuorumRequest)(nil),           // 40: tenure.v1.QuorumRequest
+	(*PolicyRequest)(nil),           // 41: tenure.v1.PolicyRequest
+	(*AcceptShardLossRequest)(nil),  // 42: tenure.v1.AcceptShardLossRequest
+	(*RebalanceRequest)(nil),        // 43: tenure.v1.RebalanceRequest
+	(*FailoversResponse)(nil),       // 44: tenure.v1.FailoversResponse
+	(*PauseResponse)(nil),           // 45: tenure.v1.PauseResponse
+	(*ResumeResponse)(nil),          // 46: tenure.v1.ResumeResponse
+	(*RetireResponse)(nil),          // 47: tenure.v1.RetireResponse
+	(*QuorumResponse)(nil),          // 48: tenure.v1.QuorumResponse
+	(*PolicyResponse)(nil),          // 49: tenure.v1.PolicyResponse
+	(*AcceptShardLossResponse)(nil), // 50: tenure.v1.AcceptShardLossResponse
+	(*RebalanceResponse)(nil),       // 51: tenure.v1.RebalanceResponse
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
 	29, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
@@ -2310,65 +2332,66 @@ var file_tenure_v1_lease_proto_depIdxs = []int32{
 	30, // 2: tenure.v1.Lease.quorum:type_name -> tenure.v1.Quorum
 	31, // 3: tenure.v1.Lease.failover:type_name -> tenure.v1.Failover
 	29, // 4: tenure.v1.Lease.restored_ago:type_name -> google.protobuf.Duration
-	29, // 5: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	29, // 6: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	32, // 7: tenure.v1.AcceptRequest.offer:type_name -> tenure.v1.Offer
-	27, // 8: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 9: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	0,  // 10: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
-	1,  // 11: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	18, // 12: tenure.v1.FindLeasesRequest.stop:type_name -> tenure.v1.Stop
-	1,  // 13: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
-	1,  // 14: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	28, // 15: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	33, // 16: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
-	34, // 17: tenure.v1.Lease.Candidate.condition:type_name -> tenure.v1.Replica.Condition
-	1,  // 18: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 19: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 20: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 21: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 22: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 23: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
-	12, // 24: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	13, // 25: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	15, // 26: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	17, // 27: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
-	35, // 28: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
-	36, // 29: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
-	37, // 30: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
-	38, // 31: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
-	20, // 32: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	39, // 33: tenure.v1.LeaseService.Quorum:input_type -> tenure.v1.QuorumRequest
-	40, // 34: tenure.v1.LeaseService.Policy:input_type -> tenure.v1.PolicyRequest
-	41, // 35: tenure.v1.LeaseService.AcceptLoss:input_type -> tenure.v1.AcceptShardLossRequest
-	22, // 36: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	42, // 37: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
-	24, // 38: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 39: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 40: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 41: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 42: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	11, // 43: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
-	1,  // 44: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	14, // 45: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	16, // 46: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	19, // 47: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
-	43, // 48: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
-	44, // 49: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
-	45, // 50: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
-	46, // 51: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
-	21, // 52: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	47, // 53: tenure.v1.LeaseService.Quorum:output_type -> tenure.v1.QuorumResponse
-	48, // 54: tenure.v1.LeaseService.Policy:output_type -> tenure.v1.PolicyResponse
-	49, // 55: tenure.v1.LeaseService.AcceptLoss:output_type -> tenure.v1.AcceptShardLossResponse
-	23, // 56: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	50, // 57: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
-	25, // 58: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	39, // [39:59] is the sub-list for method output_type
-	19, // [19:39] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	32, // 5: tenure.v1.Lease.cover:type_name -> tenure.v1.Cover
+	29, // 6: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	29, // 7: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	33, // 8: tenure.v1.AcceptRequest.offer:type_name -> tenure.v1.Offer
+	27, // 9: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	0,  // 10: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	0,  // 11: tenure.v1.ReleaseManyRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	1,  // 12: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	18, // 13: tenure.v1.FindLeasesRequest.stop:type_name -> tenure.v1.Stop
+	1,  // 14: tenure.v1.FindLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 15: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	28, // 16: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	34, // 17: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	35, // 18: tenure.v1.Lease.Candidate.condition:type_name -> tenure.v1.Replica.Condition
+	1,  // 19: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 20: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 21: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 22: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 23: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 24: tenure.v1.LeaseService.ReleaseMany:input_type -> tenure.v1.ReleaseManyRequest
+	12, // 25: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	13, // 26: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	15, // 27: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	17, // 28: tenure.v1.LeaseService.Find:input_type -> tenure.v1.FindLeasesRequest
+	36, // 29: tenure.v1.LeaseService.Failovers:input_type -> tenure.v1.FailoversRequest
+	37, // 30: tenure.v1.LeaseService.Pause:input_type -> tenure.v1.PauseRequest
+	38, // 31: tenure.v1.LeaseService.Resume:input_type -> tenure.v1.ResumeRequest
+	39, // 32: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
+	20, // 33: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	40, // 34: tenure.v1.LeaseService.Quorum:input_type -> tenure.v1.QuorumRequest
+	41, // 35: tenure.v1.LeaseService.Policy:input_type -> tenure.v1.PolicyRequest
+	42, // 36: tenure.v1.LeaseService.AcceptLoss:input_type -> tenure.v1.AcceptShardLossRequest
+	22, // 37: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	43, // 38: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	24, // 39: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 40: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 41: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 42: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 43: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	11, // 44: tenure.v1.LeaseService.ReleaseMany:output_type -> tenure.v1.ReleaseManyResponse
+	1,  // 45: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	14, // 46: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	16, // 47: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	19, // 48: tenure.v1.LeaseService.Find:output_type -> tenure.v1.FindLeasesResponse
+	44, // 49: tenure.v1.LeaseService.Failovers:output_type -> tenure.v1.FailoversResponse
+	45, // 50: tenure.v1.LeaseService.Pause:output_type -> tenure.v1.PauseResponse
+	46, // 51: tenure.v1.LeaseService.Resume:output_type -> tenure.v1.ResumeResponse
+	47, // 52: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
+	21, // 53: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	48, // 54: tenure.v1.LeaseService.Quorum:output_type -> tenure.v1.QuorumResponse
+	49, // 55: tenure.v1.LeaseService.Policy:output_type -> tenure.v1.PolicyResponse
+	50, // 56: tenure.v1.LeaseService.AcceptLoss:output_type -> tenure.v1.AcceptShardLossResponse
+	23, // 57: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	51, // 58: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	25, // 59: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	40, // [40:60] is the sub-list for method output_type
+	20, // [20:40] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -2378,6 +2401,7 @@ func file_tenure_v1_lease_proto_init() {
 	}
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
+	file_tenure_v1_failsafe_proto_init()
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}

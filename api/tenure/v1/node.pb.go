@@ -40,7 +40,11 @@ type RegisterRequest struct {
 	IfNoneSince *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	// Optional: a number that changes whenever any of the node's replicas may have lost data, as at a reboot or a restart of the database.
 	// A registration counts as a restart of every replica, for their quorums, unless it gives the same one as the last. It needs version 10.
-	Generation    uint64 `protobuf:"fixed64,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"fixed64,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Optional, and both or neither: they turn the failsafe on, and need version 10. The berth is a random number in a file that the
+	// process has locked already, and keeps locked. Other nodes send their asks to the address.
+	Berth         uint64 `protobuf:"fixed64,8,opt,name=berth,proto3" json:"berth,omitempty"`
+	PeerAddress   string `protobuf:"bytes,9,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +126,20 @@ func (x *RegisterRequest) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RegisterRequest) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
+}
+
+func (x *RegisterRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
 }
 
 type RegisterResponse struct {
@@ -914,7 +932,10 @@ type Notice struct {
 	Roster *Roster `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The positions at which the last holders of some vacant shards stopped. There is one for each shard of the canvass that follows
 	// those which vacant counts, as far as this list goes. Their replicas must go on receiving. See BidRequest.Bid.catching_up.
-	Goals         []*Goal `protobuf:"bytes,7,rep,name=goals,proto3" json:"goals,omitempty"`
+	Goals []*Goal `protobuf:"bytes,7,rep,name=goals,proto3" json:"goals,omitempty"`
+	// These two are only for a node that has a berth. Answer the first with Sponsor, and the second with Retract.
+	Outdated      *Outdated `protobuf:"bytes,20,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Retract       *Rounds   `protobuf:"bytes,21,opt,name=retract,proto3" json:"retract,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +1015,20 @@ func (x *Notice) GetRoster() *Roster {
 func (x *Notice) GetGoals() []*Goal {
 	if x != nil {
 		return x.Goals
+	}
+	return nil
+}
+
+func (x *Notice) GetOutdated() *Outdated {
+	if x != nil {
+		return x.Outdated
+	}
+	return nil
+}
+
+func (x *Notice) GetRetract() *Rounds {
+	if x != nil {
+		return x.Retract
 	}
 	return nil
 }
@@ -1815,7 +1850,7 @@ var File_tenure_v1_node_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\x97\x02\n" +
+	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xd0\x02\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1826,7 +1861,9 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x06R\n" +
-	"generationB\x10\n" +
+	"generation\x12\x14\n" +
+	"\x05berth\x18\b \x01(\x06R\x05berth\x12!\n" +
+	"\fpeer_address\x18\t \x01(\tR\vpeerAddressB\x10\n" +
 	"\x0e_if_none_since\"I\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x13\n" +
@@ -1888,7 +1925,7 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x0fCandidacyDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x0f\n" +
-	"\rStandResponse\"\xd6\x01\n" +
+	"\rStandResponse\"\xb4\x02\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06vacant\x18\x05 \x01(\rR\x06vacant\x12\x16\n" +
@@ -1896,7 +1933,9 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12)\n" +
 	"\x06roster\x18\x06 \x01(\v2\x11.tenure.v1.RosterR\x06roster\x12%\n" +
-	"\x05goals\x18\a \x03(\v2\x0f.tenure.v1.GoalR\x05goals\"8\n" +
+	"\x05goals\x18\a \x03(\v2\x0f.tenure.v1.GoalR\x05goals\x12/\n" +
+	"\boutdated\x18\x14 \x01(\v2\x13.tenure.v1.OutdatedR\boutdated\x12+\n" +
+	"\aretract\x18\x15 \x01(\v2\x11.tenure.v1.RoundsR\aretract\"8\n" +
 	"\x04Goal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb3\x03\n" +
@@ -1954,7 +1993,7 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"#\n" +
 	"\rLeaveResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done2\xd5\x05\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done2\xd9\x06\n" +
 	"\vNodeService\x12C\n" +
 	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
 	"\n" +
@@ -1964,7 +2003,9 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x06Forget\x12\x18.tenure.v1.ForgetRequest\x1a\x19.tenure.v1.ForgetResponse\x124\n" +
 	"\x03Bid\x12\x15.tenure.v1.BidRequest\x1a\x16.tenure.v1.BidResponse\x12@\n" +
 	"\aRebuilt\x12\x19.tenure.v1.RebuiltRequest\x1a\x1a.tenure.v1.RebuiltResponse\x12@\n" +
-	"\aFollows\x12\x19.tenure.v1.FollowsRequest\x1a\x1a.tenure.v1.FollowsResponse\x12A\n" +
+	"\aFollows\x12\x19.tenure.v1.FollowsRequest\x1a\x1a.tenure.v1.FollowsResponse\x12@\n" +
+	"\aSponsor\x12\x19.tenure.v1.SponsorRequest\x1a\x1a.tenure.v1.SponsorResponse\x12@\n" +
+	"\aRetract\x12\x19.tenure.v1.RetractRequest\x1a\x1a.tenure.v1.RetractResponse\x12A\n" +
 	"\x04List\x12\x1b.tenure.v1.ListNodesRequest\x1a\x1c.tenure.v1.ListNodesResponse\x12:\n" +
 	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponse\x12:\n" +
 	"\x05Leave\x12\x17.tenure.v1.LeaveRequest\x1a\x18.tenure.v1.LeaveResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
@@ -2010,12 +2051,18 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),      // 24: google.protobuf.Duration
 	(Replica_Condition)(0),           // 25: tenure.v1.Replica.Condition
 	(*Roster)(nil),                   // 26: tenure.v1.Roster
-	(*ForgetRequest)(nil),            // 27: tenure.v1.ForgetRequest
-	(*RebuiltRequest)(nil),           // 28: tenure.v1.RebuiltRequest
-	(*FollowsRequest)(nil),           // 29: tenure.v1.FollowsRequest
-	(*ForgetResponse)(nil),           // 30: tenure.v1.ForgetResponse
-	(*RebuiltResponse)(nil),          // 31: tenure.v1.RebuiltResponse
-	(*FollowsResponse)(nil),          // 32: tenure.v1.FollowsResponse
+	(*Outdated)(nil),                 // 27: tenure.v1.Outdated
+	(*Rounds)(nil),                   // 28: tenure.v1.Rounds
+	(*ForgetRequest)(nil),            // 29: tenure.v1.ForgetRequest
+	(*RebuiltRequest)(nil),           // 30: tenure.v1.RebuiltRequest
+	(*FollowsRequest)(nil),           // 31: tenure.v1.FollowsRequest
+	(*SponsorRequest)(nil),           // 32: tenure.v1.SponsorRequest
+	(*RetractRequest)(nil),           // 33: tenure.v1.RetractRequest
+	(*ForgetResponse)(nil),           // 34: tenure.v1.ForgetResponse
+	(*RebuiltResponse)(nil),          // 35: tenure.v1.RebuiltResponse
+	(*FollowsResponse)(nil),          // 36: tenure.v1.FollowsResponse
+	(*SponsorResponse)(nil),          // 37: tenure.v1.SponsorResponse
+	(*RetractResponse)(nil),          // 38: tenure.v1.RetractResponse
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
 	24, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
@@ -2027,35 +2074,41 @@ var file_tenure_v1_node_proto_depIdxs = []int32{
 	9,  // 6: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
 	26, // 7: tenure.v1.Notice.roster:type_name -> tenure.v1.Roster
 	12, // 8: tenure.v1.Notice.goals:type_name -> tenure.v1.Goal
-	22, // 9: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	23, // 10: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 11: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 12: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 13: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	8,  // 14: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	27, // 15: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
-	13, // 16: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	28, // 17: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
-	29, // 18: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
-	15, // 19: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	17, // 20: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	19, // 21: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
-	1,  // 22: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 23: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 24: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 25: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	30, // 26: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
-	14, // 27: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	31, // 28: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
-	32, // 29: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
-	16, // 30: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	18, // 31: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	20, // 32: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	27, // 9: tenure.v1.Notice.outdated:type_name -> tenure.v1.Outdated
+	28, // 10: tenure.v1.Notice.retract:type_name -> tenure.v1.Rounds
+	22, // 11: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	23, // 12: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 13: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 14: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 15: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 16: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	29, // 17: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
+	13, // 18: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	30, // 19: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
+	31, // 20: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
+	32, // 21: tenure.v1.NodeService.Sponsor:input_type -> tenure.v1.SponsorRequest
+	33, // 22: tenure.v1.NodeService.Retract:input_type -> tenure.v1.RetractRequest
+	15, // 23: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	17, // 24: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	19, // 25: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 26: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 27: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 28: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 29: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	34, // 30: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	14, // 31: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	35, // 32: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
+	36, // 33: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
+	37, // 34: tenure.v1.NodeService.Sponsor:output_type -> tenure.v1.SponsorResponse
+	38, // 35: tenure.v1.NodeService.Retract:output_type -> tenure.v1.RetractResponse
+	16, // 36: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	18, // 37: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	20, // 38: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	26, // [26:39] is the sub-list for method output_type
+	13, // [13:26] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }
@@ -2063,6 +2116,7 @@ func file_tenure_v1_node_proto_init() {
 	if File_tenure_v1_node_proto != nil {
 		return
 	}
+	file_tenure_v1_failsafe_proto_init()
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_succession_proto_init()
 	file_tenure_v1_node_proto_msgTypes[0].OneofWrappers = []any{}

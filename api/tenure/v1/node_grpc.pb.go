@@ -27,6 +27,8 @@ const (
 	NodeService_Bid_FullMethodName        = "/tenure.v1.NodeService/Bid"
 	NodeService_Rebuilt_FullMethodName    = "/tenure.v1.NodeService/Rebuilt"
 	NodeService_Follows_FullMethodName    = "/tenure.v1.NodeService/Follows"
+	NodeService_Sponsor_FullMethodName    = "/tenure.v1.NodeService/Sponsor"
+	NodeService_Retract_FullMethodName    = "/tenure.v1.NodeService/Retract"
 	NodeService_List_FullMethodName       = "/tenure.v1.NodeService/List"
 	NodeService_Drain_FullMethodName      = "/tenure.v1.NodeService/Drain"
 	NodeService_Leave_FullMethodName      = "/tenure.v1.NodeService/Leave"
@@ -74,6 +76,9 @@ type NodeServiceClient interface {
 	// Rebuilt and Follows end the marks of replicas that give bare numbers. The first is an operator's word, and the second the node's own.
 	Rebuilt(ctx context.Context, in *RebuiltRequest, opts ...grpc.CallOption) (*RebuiltResponse, error)
 	Follows(ctx context.Context, in *FollowsRequest, opts ...grpc.CallOption) (*FollowsResponse, error)
+	// Sponsor and Retract are for nodes with the failsafe. Each answers a Notice.
+	Sponsor(ctx context.Context, in *SponsorRequest, opts ...grpc.CallOption) (*SponsorResponse, error)
+	Retract(ctx context.Context, in *RetractRequest, opts ...grpc.CallOption) (*RetractResponse, error)
 	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
@@ -177,6 +182,26 @@ func (c *nodeServiceClient) Follows(ctx context.Context, in *FollowsRequest, opt
 	return out, nil
 }
 
+func (c *nodeServiceClient) Sponsor(ctx context.Context, in *SponsorRequest, opts ...grpc.CallOption) (*SponsorResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SponsorResponse)
+	err := c.cc.Invoke(ctx, NodeService_Sponsor_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeServiceClient) Retract(ctx context.Context, in *RetractRequest, opts ...grpc.CallOption) (*RetractResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetractResponse)
+	err := c.cc.Invoke(ctx, NodeService_Retract_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeServiceClient) List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListNodesResponse)
@@ -249,6 +274,9 @@ type NodeServiceServer interface {
 	// Rebuilt and Follows end the marks of replicas that give bare numbers. The first is an operator's word, and the second the node's own.
 	Rebuilt(context.Context, *RebuiltRequest) (*RebuiltResponse, error)
 	Follows(context.Context, *FollowsRequest) (*FollowsResponse, error)
+	// Sponsor and Retract are for nodes with the failsafe. Each answers a Notice.
+	Sponsor(context.Context, *SponsorRequest) (*SponsorResponse, error)
+	Retract(context.Context, *RetractRequest) (*RetractResponse, error)
 	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
@@ -295,6 +323,12 @@ func (UnimplementedNodeServiceServer) Rebuilt(context.Context, *RebuiltRequest) 
 }
 func (UnimplementedNodeServiceServer) Follows(context.Context, *FollowsRequest) (*FollowsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Follows not implemented")
+}
+func (UnimplementedNodeServiceServer) Sponsor(context.Context, *SponsorRequest) (*SponsorResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Sponsor not implemented")
+}
+func (UnimplementedNodeServiceServer) Retract(context.Context, *RetractRequest) (*RetractResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Retract not implemented")
 }
 func (UnimplementedNodeServiceServer) List(context.Context, *ListNodesRequest) (*ListNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -470,6 +504,42 @@ func _NodeService_Follows_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_Sponsor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SponsorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Sponsor(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Sponsor_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Sponsor(ctx, req.(*SponsorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _NodeService_Retract_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetractRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Retract(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Retract_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Retract(ctx, req.(*RetractRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _NodeService_List_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListNodesRequest)
 	if err := dec(in); err != nil {
@@ -562,6 +632,14 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Follows",
 			Handler:    _NodeService_Follows_Handler,
+		},
+		{
+			MethodName: "Sponsor",
+			Handler:    _NodeService_Sponsor_Handler,
+		},
+		{
+			MethodName: "Retract",
+			Handler:    _NodeService_Retract_Handler,
 		},
 		{
 			MethodName: "List",

@@ -132,6 +132,9 @@ type Call struct {
 	//	*Call_AcceptShardLoss
 	//	*Call_Rebuilt
 	//	*Call_Follows
+	//	*Call_Sponsor
+	//	*Call_Retract
+	//	*Call_OldNodesStopped
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -623,6 +626,33 @@ func (x *Call) GetFollows() *FollowsRequest {
 	return nil
 }
 
+func (x *Call) GetSponsor() *SponsorRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Sponsor); ok {
+			return x.Sponsor
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetRetract() *RetractRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Retract); ok {
+			return x.Retract
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetOldNodesStopped() *OldNodesStoppedRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_OldNodesStopped); ok {
+			return x.OldNodesStopped
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -811,6 +841,18 @@ type Call_Follows struct {
 	Follows *FollowsRequest `protobuf:"bytes,74,opt,name=follows,proto3,oneof"`
 }
 
+type Call_Sponsor struct {
+	Sponsor *SponsorRequest `protobuf:"bytes,80,opt,name=sponsor,proto3,oneof"`
+}
+
+type Call_Retract struct {
+	Retract *RetractRequest `protobuf:"bytes,81,opt,name=retract,proto3,oneof"`
+}
+
+type Call_OldNodesStopped struct {
+	OldNodesStopped *OldNodesStoppedRequest `protobuf:"bytes,82,opt,name=old_nodes_stopped,json=oldNodesStopped,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -903,6 +945,12 @@ func (*Call_Rebuilt) isCall_Request() {}
 
 func (*Call_Follows) isCall_Request() {}
 
+func (*Call_Sponsor) isCall_Request() {}
+
+func (*Call_Retract) isCall_Request() {}
+
+func (*Call_OldNodesStopped) isCall_Request() {}
+
 // A ConfirmRequest asks the leader for Answer.read_index, and waits for no disk. A server sends one for all the
 // reads that it has gathered, for all of its watchers, or for a backup.
 type ConfirmRequest struct {
@@ -984,6 +1032,7 @@ type Answer struct {
 	//	*Answer_Keyspace
 	//	*Answer_AcceptShardLoss
 	//	*Answer_Rebuilt
+	//	*Answer_Sponsor
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1324,6 +1373,15 @@ func (x *Answer) GetRebuilt() *RebuiltResponse {
 	return nil
 }
 
+func (x *Answer) GetSponsor() *SponsorResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Sponsor); ok {
+			return x.Sponsor
+		}
+	}
+	return nil
+}
+
 type isAnswer_Response interface {
 	isAnswer_Response()
 }
@@ -1448,6 +1506,10 @@ type Answer_Rebuilt struct {
 	Rebuilt *RebuiltResponse `protobuf:"bytes,73,opt,name=rebuilt,proto3,oneof"`
 }
 
+type Answer_Sponsor struct {
+	Sponsor *SponsorResponse `protobuf:"bytes,80,opt,name=sponsor,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Response() {}
 
 func (*Answer_Heartbeat) isAnswer_Response() {}
@@ -1507,6 +1569,8 @@ func (*Answer_Keyspace) isAnswer_Response() {}
 func (*Answer_AcceptShardLoss) isAnswer_Response() {}
 
 func (*Answer_Rebuilt) isAnswer_Response() {}
+
+func (*Answer_Sponsor) isAnswer_Response() {}
 
 type Delivery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1741,9 +1805,9 @@ var File_tenure_v1_session_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/fleet.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\x1a\x1atenure/v1/succession.proto\".\n" +
+	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\x1a\x1atenure/v1/succession.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xbe\x15\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xfd\x16\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x128\n" +
@@ -1803,9 +1867,12 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x06policy\x18G \x01(\v2\x18.tenure.v1.PolicyRequestH\x00R\x06policy\x12O\n" +
 	"\x11accept_shard_loss\x18H \x01(\v2!.tenure.v1.AcceptShardLossRequestH\x00R\x0facceptShardLoss\x125\n" +
 	"\arebuilt\x18I \x01(\v2\x19.tenure.v1.RebuiltRequestH\x00R\arebuilt\x125\n" +
-	"\afollows\x18J \x01(\v2\x19.tenure.v1.FollowsRequestH\x00R\afollowsB\t\n" +
+	"\afollows\x18J \x01(\v2\x19.tenure.v1.FollowsRequestH\x00R\afollows\x125\n" +
+	"\asponsor\x18P \x01(\v2\x19.tenure.v1.SponsorRequestH\x00R\asponsor\x125\n" +
+	"\aretract\x18Q \x01(\v2\x19.tenure.v1.RetractRequestH\x00R\aretract\x12O\n" +
+	"\x11old_nodes_stopped\x18R \x01(\v2!.tenure.v1.OldNodesStoppedRequestH\x00R\x0foldNodesStoppedB\t\n" +
 	"\arequestJ\x04\b\x02\x10\x03J\x04\b\x1a\x10\x1b\"\x10\n" +
-	"\x0eConfirmRequest\"\xb7\x0e\n" +
+	"\x0eConfirmRequest\"\xef\x0e\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1846,7 +1913,8 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\aupgrade\x18\xfb\x01 \x01(\v2\x1a.tenure.v1.UpgradeResponseH\x00R\aupgrade\x12:\n" +
 	"\bkeyspace\x18\x98\x02 \x01(\v2\x1b.tenure.v1.KeyspaceResponseH\x00R\bkeyspace\x12P\n" +
 	"\x11accept_shard_loss\x18H \x01(\v2\".tenure.v1.AcceptShardLossResponseH\x00R\x0facceptShardLoss\x126\n" +
-	"\arebuilt\x18I \x01(\v2\x1a.tenure.v1.RebuiltResponseH\x00R\arebuiltB\n" +
+	"\arebuilt\x18I \x01(\v2\x1a.tenure.v1.RebuiltResponseH\x00R\arebuilt\x126\n" +
+	"\asponsor\x18P \x01(\v2\x1a.tenure.v1.SponsorResponseH\x00R\asponsorB\n" +
 	"\n" +
 	"\bresponse\"\xce\x01\n" +
 	"\bDelivery\x12+\n" +
@@ -1935,38 +2003,42 @@ var file_tenure_v1_session_proto_goTypes = []any{
 	(*AcceptShardLossRequest)(nil),  // 50: tenure.v1.AcceptShardLossRequest
 	(*RebuiltRequest)(nil),          // 51: tenure.v1.RebuiltRequest
 	(*FollowsRequest)(nil),          // 52: tenure.v1.FollowsRequest
-	(*Refusal)(nil),                 // 53: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),       // 54: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),        // 55: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),         // 56: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),           // 57: tenure.v1.RenewResponse
-	(*Lease)(nil),                   // 58: tenure.v1.Lease
-	(*WriteResponse)(nil),           // 59: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),         // 60: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),        // 61: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil),      // 62: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),       // 63: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),           // 64: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),          // 65: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),         // 66: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),         // 67: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),          // 68: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),        // 69: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),          // 70: tenure.v1.AcceptResponse
-	(*RetireResponse)(nil),          // 71: tenure.v1.RetireResponse
-	(*FindLeasesResponse)(nil),      // 72: tenure.v1.FindLeasesResponse
-	(*FailoversResponse)(nil),       // 73: tenure.v1.FailoversResponse
-	(*AcceptLossResponse)(nil),      // 74: tenure.v1.AcceptLossResponse
-	(*BansResponse)(nil),            // 75: tenure.v1.BansResponse
-	(*ReleaseManyResponse)(nil),     // 76: tenure.v1.ReleaseManyResponse
-	(*LeaveResponse)(nil),           // 77: tenure.v1.LeaveResponse
-	(*RebalanceResponse)(nil),       // 78: tenure.v1.RebalanceResponse
-	(*UpgradeResponse)(nil),         // 79: tenure.v1.UpgradeResponse
-	(*KeyspaceResponse)(nil),        // 80: tenure.v1.KeyspaceResponse
-	(*AcceptShardLossResponse)(nil), // 81: tenure.v1.AcceptShardLossResponse
-	(*RebuiltResponse)(nil),         // 82: tenure.v1.RebuiltResponse
-	(*Notice)(nil),                  // 83: tenure.v1.Notice
-	(*Configuration)(nil),           // 84: tenure.v1.Configuration
+	(*SponsorRequest)(nil),          // 53: tenure.v1.SponsorRequest
+	(*RetractRequest)(nil),          // 54: tenure.v1.RetractRequest
+	(*OldNodesStoppedRequest)(nil),  // 55: tenure.v1.OldNodesStoppedRequest
+	(*Refusal)(nil),                 // 56: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),       // 57: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),        // 58: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),         // 59: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),           // 60: tenure.v1.RenewResponse
+	(*Lease)(nil),                   // 61: tenure.v1.Lease
+	(*WriteResponse)(nil),           // 62: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),         // 63: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),        // 64: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),      // 65: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),       // 66: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),           // 67: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),          // 68: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),         // 69: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),         // 70: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),          // 71: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),        // 72: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),          // 73: tenure.v1.AcceptResponse
+	(*RetireResponse)(nil),          // 74: tenure.v1.RetireResponse
+	(*FindLeasesResponse)(nil),      // 75: tenure.v1.FindLeasesResponse
+	(*FailoversResponse)(nil),       // 76: tenure.v1.FailoversResponse
+	(*AcceptLossResponse)(nil),      // 77: tenure.v1.AcceptLossResponse
+	(*BansResponse)(nil),            // 78: tenure.v1.BansResponse
+	(*ReleaseManyResponse)(nil),     // 79: tenure.v1.ReleaseManyResponse
+	(*LeaveResponse)(nil),           // 80: tenure.v1.LeaveResponse
+	(*RebalanceResponse)(nil),       // 81: tenure.v1.RebalanceResponse
+	(*UpgradeResponse)(nil),         // 82: tenure.v1.UpgradeResponse
+	(*KeyspaceResponse)(nil),        // 83: tenure.v1.KeyspaceResponse
+	(*AcceptShardLossResponse)(nil), // 84: tenure.v1.AcceptShardLossResponse
+	(*RebuiltResponse)(nil),         // 85: tenure.v1.RebuiltResponse
+	(*SponsorResponse)(nil),         // 86: tenure.v1.SponsorResponse
+	(*Notice)(nil),                  // 87: tenure.v1.Notice
+	(*Configuration)(nil),           // 88: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -2017,48 +2089,52 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	50, // 45: tenure.v1.Call.accept_shard_loss:type_name -> tenure.v1.AcceptShardLossRequest
 	51, // 46: tenure.v1.Call.rebuilt:type_name -> tenure.v1.RebuiltRequest
 	52, // 47: tenure.v1.Call.follows:type_name -> tenure.v1.FollowsRequest
-	53, // 48: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	54, // 49: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	55, // 50: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	56, // 51: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	57, // 52: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	58, // 53: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	59, // 54: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	60, // 55: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	61, // 56: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	62, // 57: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	63, // 58: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	64, // 59: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	65, // 60: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	66, // 61: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	67, // 62: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	68, // 63: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	69, // 64: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	70, // 65: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	71, // 66: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
-	72, // 67: tenure.v1.Answer.find_leases:type_name -> tenure.v1.FindLeasesResponse
-	73, // 68: tenure.v1.Answer.failovers:type_name -> tenure.v1.FailoversResponse
-	74, // 69: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
-	75, // 70: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
-	76, // 71: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
-	77, // 72: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
-	78, // 73: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
-	79, // 74: tenure.v1.Answer.upgrade:type_name -> tenure.v1.UpgradeResponse
-	80, // 75: tenure.v1.Answer.keyspace:type_name -> tenure.v1.KeyspaceResponse
-	81, // 76: tenure.v1.Answer.accept_shard_loss:type_name -> tenure.v1.AcceptShardLossResponse
-	82, // 77: tenure.v1.Answer.rebuilt:type_name -> tenure.v1.RebuiltResponse
-	3,  // 78: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	83, // 79: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	6,  // 80: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	5,  // 81: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	84, // 82: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 83: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	4,  // 84: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	84, // [84:85] is the sub-list for method output_type
-	83, // [83:84] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	53, // 48: tenure.v1.Call.sponsor:type_name -> tenure.v1.SponsorRequest
+	54, // 49: tenure.v1.Call.retract:type_name -> tenure.v1.RetractRequest
+	55, // 50: tenure.v1.Call.old_nodes_stopped:type_name -> tenure.v1.OldNodesStoppedRequest
+	56, // 51: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	57, // 52: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	58, // 53: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	59, // 54: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	60, // 55: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	61, // 56: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	62, // 57: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	63, // 58: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	64, // 59: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	65, // 60: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	66, // 61: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	67, // 62: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	68, // 63: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	69, // 64: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	70, // 65: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	71, // 66: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	72, // 67: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	73, // 68: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	74, // 69: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
+	75, // 70: tenure.v1.Answer.find_leases:type_name -> tenure.v1.FindLeasesResponse
+	76, // 71: tenure.v1.Answer.failovers:type_name -> tenure.v1.FailoversResponse
+	77, // 72: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	78, // 73: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
+	79, // 74: tenure.v1.Answer.release_many:type_name -> tenure.v1.ReleaseManyResponse
+	80, // 75: tenure.v1.Answer.leave:type_name -> tenure.v1.LeaveResponse
+	81, // 76: tenure.v1.Answer.rebalance:type_name -> tenure.v1.RebalanceResponse
+	82, // 77: tenure.v1.Answer.upgrade:type_name -> tenure.v1.UpgradeResponse
+	83, // 78: tenure.v1.Answer.keyspace:type_name -> tenure.v1.KeyspaceResponse
+	84, // 79: tenure.v1.Answer.accept_shard_loss:type_name -> tenure.v1.AcceptShardLossResponse
+	85, // 80: tenure.v1.Answer.rebuilt:type_name -> tenure.v1.RebuiltResponse
+	86, // 81: tenure.v1.Answer.sponsor:type_name -> tenure.v1.SponsorResponse
+	3,  // 82: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	87, // 83: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	6,  // 84: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	5,  // 85: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	88, // 86: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 87: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	4,  // 88: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	88, // [88:89] is the sub-list for method output_type
+	87, // [87:88] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -2068,6 +2144,7 @@ func file_tenure_v1_session_proto_init() {
 	}
 	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
+	file_tenure_v1_failsafe_proto_init()
 	file_tenure_v1_fleet_proto_init()
 	file_tenure_v1_keyspace_proto_init()
 	file_tenure_v1_lease_proto_init()
@@ -2122,6 +2199,9 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_AcceptShardLoss)(nil),
 		(*Call_Rebuilt)(nil),
 		(*Call_Follows)(nil),
+		(*Call_Sponsor)(nil),
+		(*Call_Retract)(nil),
+		(*Call_OldNodesStopped)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[3].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -2154,6 +2234,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_Keyspace)(nil),
 		(*Answer_AcceptShardLoss)(nil),
 		(*Answer_Rebuilt)(nil),
+		(*Answer_Sponsor)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

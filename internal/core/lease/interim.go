@@ -117,7 +117,7 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.changing[r.Ban.Name] = true
 	case *pb.Call_Revoke, *pb.Call_Quorum: // The leader answers these by way of its own commands.
 	case *pb.Call_Forget: // As an Evict.
-	case *pb.Call_Policy, *pb.Call_AcceptShardLoss, *pb.Call_Rebuilt, *pb.Call_Follows:
+	case *pb.Call_Policy, *pb.Call_AcceptShardLoss, *pb.Call_Rebuilt, *pb.Call_Follows, *pb.Call_Sponsor, *pb.Call_OldNodesStopped:
 	case *pb.Call_Pause, *pb.Call_Resume, *pb.Call_Retire, *pb.Call_Keyspace:
 	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_SetSpares, *pb.Call_Put, *pb.Call_Delete:
 	default:

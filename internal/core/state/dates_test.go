@@ -123,6 +123,7 @@ func TestEveryDatedCommandIsTriedLate(t *testing.T) {
 	for _, request := range (requests{&pb.QuorumRequest{}, &pb.RebuiltRequest{}, &pb.AcceptShardLossRequest{}}) {
 		tried[request.ProtoReflect().Descriptor()] = true
 	}
+	tried[new(pb.OldNodesStoppedRequest).ProtoReflect().Descriptor()] = true // It needs an embargo, and has a test of its own.
 	fields := new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
 	for i := range fields.Len() {
 		call := &pb.Call{}

@@ -910,7 +910,9 @@ type Revoke struct {
 	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Tokens []uint64               `protobuf:"varint,2,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	// It is for the node's lateness, and no operator has asked for it.
-	Late          bool `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	// An operator says that the holder is stopped. Those of the leases that have sponsors lose them, and their ttls begin again.
+	HolderStopped bool `protobuf:"varint,4,opt,name=holder_stopped,json=holderStopped,proto3" json:"holder_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +964,13 @@ func (x *Revoke) GetTokens() []uint64 {
 func (x *Revoke) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *Revoke) GetHolderStopped() bool {
+	if x != nil {
+		return x.HolderStopped
 	}
 	return false
 }
@@ -1342,7 +1351,9 @@ type AcceptLoss struct {
 	Revision    uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	IfNoneSince uint64                 `protobuf:"varint,2,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
 	// Leases of that history may still be running.
-	Embargo       bool `protobuf:"varint,3,opt,name=embargo,proto3" json:"embargo,omitempty"`
+	Embargo bool `protobuf:"varint,3,opt,name=embargo,proto3" json:"embargo,omitempty"`
+	// As in the request.
+	HadSponsors   bool `protobuf:"varint,4,opt,name=had_sponsors,json=hadSponsors,proto3" json:"had_sponsors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1405,13 @@ func (x *AcceptLoss) GetIfNoneSince() uint64 {
 func (x *AcceptLoss) GetEmbargo() bool {
 	if x != nil {
 		return x.Embargo
+	}
+	return false
+}
+
+func (x *AcceptLoss) GetHadSponsors() bool {
+	if x != nil {
+		return x.HadSponsors
 	}
 	return false
 }
@@ -1698,9 +1716,13 @@ type Head struct {
 	// The revision at which the last embargo began. It is zero if that is first_revision, and was a restore's.
 	RestoredAt uint64 `protobuf:"varint,320,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// From first_revision on, etcd's locks are served only under the prefixes that an operator has opened.
-	Shut          bool `protobuf:"varint,330,opt,name=shut,proto3" json:"shut,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shut bool `protobuf:"varint,330,opt,name=shut,proto3" json:"shut,omitempty"`
+	// Some node has had the failsafe, in this history or in one that it outlives.
+	HadSponsors bool `protobuf:"varint,180,opt,name=had_sponsors,json=hadSponsors,proto3" json:"had_sponsors,omitempty"`
+	// The embargo's time does not run until an operator says that the old nodes are stopped.
+	AwaitsOldNodes bool `protobuf:"varint,181,opt,name=awaits_old_nodes,json=awaitsOldNodes,proto3" json:"awaits_old_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -1813,6 +1835,20 @@ func (x *Head) GetRestoredAt() uint64 {
 func (x *Head) GetShut() bool {
 	if x != nil {
 		return x.Shut
+	}
+	return false
+}
+
+func (x *Head) GetHadSponsors() bool {
+	if x != nil {
+		return x.HadSponsors
+	}
+	return false
+}
+
+func (x *Head) GetAwaitsOldNodes() bool {
+	if x != nil {
+		return x.AwaitsOldNodes
 	}
 	return false
 }
@@ -2202,8 +2238,11 @@ type Node struct {
 	// As in its registration. If that was the same as the one before, this is the incarnation that first gave it.
 	Generation      uint64 `protobuf:"fixed64,42,opt,name=generation,proto3" json:"generation,omitempty"`
 	GenerationSince uint64 `protobuf:"varint,43,opt,name=generation_since,json=generationSince,proto3" json:"generation_since,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in its registration.
+	Berth         uint64 `protobuf:"fixed64,44,opt,name=berth,proto3" json:"berth,omitempty"`
+	PeerAddress   string `protobuf:"bytes,45,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -2390,6 +2429,73 @@ func (x *Node) GetGenerationSince() uint64 {
 	return 0
 }
 
+func (x *Node) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
+}
+
+func (x *Node) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+// Sponsored has the sponsors of a node's leases, in order of token. It may still name leases that have ended.
+type Sponsored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Lists         *v1.SponsorLists       `protobuf:"bytes,2,opt,name=lists,proto3" json:"lists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sponsored) Reset() {
+	*x = Sponsored{}
+	mi := &file_wire_disk_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sponsored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sponsored) ProtoMessage() {}
+
+func (x *Sponsored) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sponsored.ProtoReflect.Descriptor instead.
+func (*Sponsored) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Sponsored) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Sponsored) GetLists() *v1.SponsorLists {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
 // Forgotten has a hash of the name and the request id of each registration without a date, of the nodes that one command forgot.
 type Forgotten struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2401,7 +2507,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2519,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[28]
+	mi := &file_wire_disk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2532,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{28}
+	return file_wire_disk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -2481,7 +2587,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2599,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[29]
+	mi := &file_wire_disk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2612,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{29}
+	return file_wire_disk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Shard) GetName() string {
@@ -2664,7 +2770,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2782,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[30]
+	mi := &file_wire_disk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2795,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{30}
+	return file_wire_disk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -2751,7 +2857,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2869,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[31]
+	mi := &file_wire_disk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2882,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{31}
+	return file_wire_disk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Succession) GetFloor() uint64 {
@@ -2883,7 +2989,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3001,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[32]
+	mi := &file_wire_disk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3014,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{32}
+	return file_wire_disk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Doubt) GetNode() string {
@@ -2966,7 +3072,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3084,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[33]
+	mi := &file_wire_disk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3097,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{33}
+	return file_wire_disk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -3024,7 +3130,7 @@ type KeyspaceHead struct {
 
 func (x *KeyspaceHead) Reset() {
 	*x = KeyspaceHead{}
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3142,7 @@ func (x *KeyspaceHead) String() string {
 func (*KeyspaceHead) ProtoMessage() {}
 
 func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[34]
+	mi := &file_wire_disk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3155,7 @@ func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceHead.ProtoReflect.Descriptor instead.
 func (*KeyspaceHead) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{34}
+	return file_wire_disk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyspaceHead) GetRevision() int64 {
@@ -3073,7 +3179,7 @@ type KeyspaceLease struct {
 
 func (x *KeyspaceLease) Reset() {
 	*x = KeyspaceLease{}
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3191,7 @@ func (x *KeyspaceLease) String() string {
 func (*KeyspaceLease) ProtoMessage() {}
 
 func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[35]
+	mi := &file_wire_disk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3204,7 @@ func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceLease.ProtoReflect.Descriptor instead.
 func (*KeyspaceLease) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{35}
+	return file_wire_disk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyspaceLease) GetId() int64 {
@@ -3142,7 +3248,7 @@ type KeyspaceSession struct {
 
 func (x *KeyspaceSession) Reset() {
 	*x = KeyspaceSession{}
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3260,7 @@ func (x *KeyspaceSession) String() string {
 func (*KeyspaceSession) ProtoMessage() {}
 
 func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[36]
+	mi := &file_wire_disk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3273,7 @@ func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyspaceSession.ProtoReflect.Descriptor instead.
 func (*KeyspaceSession) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{36}
+	return file_wire_disk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyspaceSession) GetId() uint64 {
@@ -3212,7 +3318,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3330,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[37]
+	mi := &file_wire_disk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3343,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{37}
+	return file_wire_disk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -3306,7 +3412,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3424,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[38]
+	mi := &file_wire_disk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3437,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{38}
+	return file_wire_disk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -3382,7 +3488,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[39]
+	mi := &file_wire_disk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3500,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[39]
+	mi := &file_wire_disk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3513,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{39}
+	return file_wire_disk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -3438,7 +3544,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[40]
+	mi := &file_wire_disk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3556,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[40]
+	mi := &file_wire_disk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3628,7 @@ type Learned_Shard struct {
 
 func (x *Learned_Shard) Reset() {
 	*x = Learned_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[41]
+	mi := &file_wire_disk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3640,7 @@ func (x *Learned_Shard) String() string {
 func (*Learned_Shard) ProtoMessage() {}
 
 func (x *Learned_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[41]
+	mi := &file_wire_disk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3752,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_wire_disk_proto_msgTypes[42]
+	mi := &file_wire_disk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3764,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[42]
+	mi := &file_wire_disk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3811,7 @@ type Pin_Shard struct {
 
 func (x *Pin_Shard) Reset() {
 	*x = Pin_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[43]
+	mi := &file_wire_disk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3823,7 @@ func (x *Pin_Shard) String() string {
 func (*Pin_Shard) ProtoMessage() {}
 
 func (x *Pin_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[43]
+	mi := &file_wire_disk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3863,7 @@ type Orders_Done struct {
 
 func (x *Orders_Done) Reset() {
 	*x = Orders_Done{}
-	mi := &file_wire_disk_proto_msgTypes[44]
+	mi := &file_wire_disk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3875,7 @@ func (x *Orders_Done) String() string {
 func (*Orders_Done) ProtoMessage() {}
 
 func (x *Orders_Done) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[44]
+	mi := &file_wire_disk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3919,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[45]
+	mi := &file_wire_disk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +3931,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[45]
+	mi := &file_wire_disk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3979,7 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x15wire/succession.proto\"\x9e\x01\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x15wire/succession.proto\"\x9e\x01\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x12\x14\n" +
@@ -3925,11 +4031,12 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04Warn\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x1b\n" +
 	"\x05Clear\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"H\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"o\n" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\x12\x12\n" +
-	"\x04late\x18\x03 \x01(\bR\x04late\"\xca\x01\n" +
+	"\x04late\x18\x03 \x01(\bR\x04late\x12%\n" +
+	"\x0eholder_stopped\x18\x04 \x01(\bR\rholderStopped\"\xca\x01\n" +
 	"\aReached\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x122\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1a.tenure.wire.Reached.ShardR\x06shards\x1aw\n" +
@@ -3984,12 +4091,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0eEndUnconfirmed\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"f\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\x89\x01\n" +
 	"\n" +
 	"AcceptLoss\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
 	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\x12\x18\n" +
-	"\aembargo\x18\x03 \x01(\bR\aembargo\"\x13\n" +
+	"\aembargo\x18\x03 \x01(\bR\aembargo\x12!\n" +
+	"\fhad_sponsors\x18\x04 \x01(\bR\vhadSponsors\"\x13\n" +
 	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\x88\x04\n" +
 	"\x04Step\x12\"\n" +
 	"\fkeeps_voters\x18\xab\x01 \x01(\bR\vkeepsVoters\x12*\n" +
@@ -4022,7 +4130,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd2\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa1\x04\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -4036,7 +4144,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06orders\x18\xab\x01 \x01(\v2\x13.tenure.wire.OrdersR\x06orders\x12 \n" +
 	"\vrestored_at\x18\xc0\x02 \x01(\x04R\n" +
 	"restoredAt\x12\x13\n" +
-	"\x04shut\x18\xca\x02 \x01(\bR\x04shut\"\xef\x01\n" +
+	"\x04shut\x18\xca\x02 \x01(\bR\x04shut\x12\"\n" +
+	"\fhad_sponsors\x18\xb4\x01 \x01(\bR\vhadSponsors\x12)\n" +
+	"\x10awaits_old_nodes\x18\xb5\x01 \x01(\bR\x0eawaitsOldNodes\"\xef\x01\n" +
 	"\x06Orders\x12\"\n" +
 	"\rspares_set_at\x18\x01 \x01(\x04R\vsparesSetAt\x12$\n" +
 	"\x0evoters_kept_at\x18\x02 \x01(\x04R\fvotersKeptAt\x12,\n" +
@@ -4066,7 +4176,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Spares\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\"\n" +
 	"\rdead_after_ns\x18\x02 \x01(\x03R\vdeadAfterNs\x12'\n" +
-	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xa7\a\n" +
+	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xe0\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -4096,7 +4206,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18* \x01(\x06R\n" +
 	"generation\x12)\n" +
-	"\x10generation_since\x18+ \x01(\x04R\x0fgenerationSince\x1ay\n" +
+	"\x10generation_since\x18+ \x01(\x04R\x0fgenerationSince\x12\x14\n" +
+	"\x05berth\x18, \x01(\x06R\x05berth\x12!\n" +
+	"\fpeer_address\x18- \x01(\tR\vpeerAddress\x1ay\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -4104,7 +4216,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05dated\x18\x03 \x01(\bR\x05dated\x12\x12\n" +
 	"\x04kept\x18\x04 \x01(\rR\x04keptB\f\n" +
 	"\n" +
-	"_kept_from\"C\n" +
+	"_kept_from\"N\n" +
+	"\tSponsored\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12-\n" +
+	"\x05lists\x18\x02 \x01(\v2\x17.tenure.v1.SponsorListsR\x05lists\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\x06R\brequests\"\xd1\x04\n" +
@@ -4212,7 +4327,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),                 // 1: tenure.wire.Batch
@@ -4243,39 +4358,41 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Membership)(nil),            // 26: tenure.wire.Membership
 	(*Spares)(nil),                // 27: tenure.wire.Spares
 	(*Node)(nil),                  // 28: tenure.wire.Node
-	(*Forgotten)(nil),             // 29: tenure.wire.Forgotten
-	(*Shard)(nil),                 // 30: tenure.wire.Shard
-	(*Known)(nil),                 // 31: tenure.wire.Known
-	(*Succession)(nil),            // 32: tenure.wire.Succession
-	(*Doubt)(nil),                 // 33: tenure.wire.Doubt
-	(*CandidacyPage)(nil),         // 34: tenure.wire.CandidacyPage
-	(*KeyspaceHead)(nil),          // 35: tenure.wire.KeyspaceHead
-	(*KeyspaceLease)(nil),         // 36: tenure.wire.KeyspaceLease
-	(*KeyspaceSession)(nil),       // 37: tenure.wire.KeyspaceSession
-	(*Identity)(nil),              // 38: tenure.wire.Identity
-	(*HighWater)(nil),             // 39: tenure.wire.HighWater
-	(*Bans)(nil),                  // 40: tenure.wire.Bans
-	(*Reached_Shard)(nil),         // 41: tenure.wire.Reached.Shard
-	(*Learned_Shard)(nil),         // 42: tenure.wire.Learned.Shard
-	(*Pauses_Pause)(nil),          // 43: tenure.wire.Pauses.Pause
-	(*Pin_Shard)(nil),             // 44: tenure.wire.Pin.Shard
-	(*Orders_Done)(nil),           // 45: tenure.wire.Orders.Done
-	(*Node_Registration)(nil),     // 46: tenure.wire.Node.Registration
-	(*v1.Call)(nil),               // 47: tenure.v1.Call
-	(*Reported)(nil),              // 48: tenure.wire.Reported
-	(*v1.BarredNode)(nil),         // 49: tenure.v1.BarredNode
-	(*Choice)(nil),                // 50: tenure.wire.Choice
-	(v1.Change_Phase)(0),          // 51: tenure.v1.Change.Phase
-	(*v1.Server)(nil),             // 52: tenure.v1.Server
-	(*v1.Rebalancing_Policy)(nil), // 53: tenure.v1.Rebalancing.Policy
-	(*v1.Configuration)(nil),      // 54: tenure.v1.Configuration
-	(*v1.Change)(nil),             // 55: tenure.v1.Change
-	(*v1.Candidacy)(nil),          // 56: tenure.v1.Candidacy
-	(*v1.Ban)(nil),                // 57: tenure.v1.Ban
+	(*Sponsored)(nil),             // 29: tenure.wire.Sponsored
+	(*Forgotten)(nil),             // 30: tenure.wire.Forgotten
+	(*Shard)(nil),                 // 31: tenure.wire.Shard
+	(*Known)(nil),                 // 32: tenure.wire.Known
+	(*Succession)(nil),            // 33: tenure.wire.Succession
+	(*Doubt)(nil),                 // 34: tenure.wire.Doubt
+	(*CandidacyPage)(nil),         // 35: tenure.wire.CandidacyPage
+	(*KeyspaceHead)(nil),          // 36: tenure.wire.KeyspaceHead
+	(*KeyspaceLease)(nil),         // 37: tenure.wire.KeyspaceLease
+	(*KeyspaceSession)(nil),       // 38: tenure.wire.KeyspaceSession
+	(*Identity)(nil),              // 39: tenure.wire.Identity
+	(*HighWater)(nil),             // 40: tenure.wire.HighWater
+	(*Bans)(nil),                  // 41: tenure.wire.Bans
+	(*Reached_Shard)(nil),         // 42: tenure.wire.Reached.Shard
+	(*Learned_Shard)(nil),         // 43: tenure.wire.Learned.Shard
+	(*Pauses_Pause)(nil),          // 44: tenure.wire.Pauses.Pause
+	(*Pin_Shard)(nil),             // 45: tenure.wire.Pin.Shard
+	(*Orders_Done)(nil),           // 46: tenure.wire.Orders.Done
+	(*Node_Registration)(nil),     // 47: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 48: tenure.v1.Call
+	(*Reported)(nil),              // 49: tenure.wire.Reported
+	(*v1.BarredNode)(nil),         // 50: tenure.v1.BarredNode
+	(*Choice)(nil),                // 51: tenure.wire.Choice
+	(v1.Change_Phase)(0),          // 52: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 53: tenure.v1.Server
+	(*v1.Rebalancing_Policy)(nil), // 54: tenure.v1.Rebalancing.Policy
+	(*v1.Configuration)(nil),      // 55: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 56: tenure.v1.Change
+	(*v1.SponsorLists)(nil),       // 57: tenure.v1.SponsorLists
+	(*v1.Candidacy)(nil),          // 58: tenure.v1.Candidacy
+	(*v1.Ban)(nil),                // 59: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	47, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	48, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
@@ -4289,50 +4406,51 @@ var file_wire_disk_proto_depIdxs = []int32{
 	6,  // 12: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 13: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
 	11, // 14: tenure.wire.Command.learned:type_name -> tenure.wire.Learned
-	48, // 15: tenure.wire.Command.reported:type_name -> tenure.wire.Reported
+	49, // 15: tenure.wire.Command.reported:type_name -> tenure.wire.Reported
 	12, // 16: tenure.wire.Command.count_pauses:type_name -> tenure.wire.Pauses
 	13, // 17: tenure.wire.Command.pin:type_name -> tenure.wire.Pin
-	49, // 18: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	50, // 18: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
 	17, // 19: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
 	25, // 20: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
-	50, // 21: tenure.wire.Command.choices:type_name -> tenure.wire.Choice
-	41, // 22: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	42, // 23: tenure.wire.Learned.shards:type_name -> tenure.wire.Learned.Shard
-	43, // 24: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
-	44, // 25: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
+	51, // 21: tenure.wire.Command.choices:type_name -> tenure.wire.Choice
+	42, // 22: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	43, // 23: tenure.wire.Learned.shards:type_name -> tenure.wire.Learned.Shard
+	44, // 24: tenure.wire.Pauses.pauses:type_name -> tenure.wire.Pauses.Pause
+	45, // 25: tenure.wire.Pin.shards:type_name -> tenure.wire.Pin.Shard
 	0,  // 26: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	51, // 27: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	52, // 28: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	52, // 27: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	53, // 28: tenure.wire.Step.to:type_name -> tenure.v1.Server
 	20, // 29: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
 	21, // 30: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
 	24, // 31: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
 	23, // 32: tenure.wire.Head.orders:type_name -> tenure.wire.Orders
-	45, // 33: tenure.wire.Orders.done:type_name -> tenure.wire.Orders.Done
-	53, // 34: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
-	53, // 35: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
-	54, // 36: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	55, // 37: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	46, // 33: tenure.wire.Orders.done:type_name -> tenure.wire.Orders.Done
+	54, // 34: tenure.wire.Rebalancing.automatic:type_name -> tenure.v1.Rebalancing.Policy
+	54, // 35: tenure.wire.Rebalancing.once:type_name -> tenure.v1.Rebalancing.Policy
+	55, // 36: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	56, // 37: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
 	21, // 38: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
 	20, // 39: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
 	21, // 40: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
 	27, // 41: tenure.wire.Membership.spares:type_name -> tenure.wire.Spares
-	46, // 42: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	31, // 43: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	32, // 44: tenure.wire.Shard.succession:type_name -> tenure.wire.Succession
-	33, // 45: tenure.wire.Succession.doubts:type_name -> tenure.wire.Doubt
-	33, // 46: tenure.wire.Succession.suspended:type_name -> tenure.wire.Doubt
-	56, // 47: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	54, // 48: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	39, // 49: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	21, // 50: tenure.wire.Identity.commit_hint:type_name -> tenure.wire.EntryID
-	57, // 51: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	33, // 52: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
-	33, // 53: tenure.wire.Learned.Shard.suspended:type_name -> tenure.wire.Doubt
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	47, // 42: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	57, // 43: tenure.wire.Sponsored.lists:type_name -> tenure.v1.SponsorLists
+	32, // 44: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	33, // 45: tenure.wire.Shard.succession:type_name -> tenure.wire.Succession
+	34, // 46: tenure.wire.Succession.doubts:type_name -> tenure.wire.Doubt
+	34, // 47: tenure.wire.Succession.suspended:type_name -> tenure.wire.Doubt
+	58, // 48: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	55, // 49: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	40, // 50: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	21, // 51: tenure.wire.Identity.commit_hint:type_name -> tenure.wire.EntryID
+	59, // 52: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	34, // 53: tenure.wire.Learned.Shard.doubts:type_name -> tenure.wire.Doubt
+	34, // 54: tenure.wire.Learned.Shard.suspended:type_name -> tenure.wire.Doubt
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -4364,15 +4482,15 @@ func file_wire_disk_proto_init() {
 		(*Command_Rebalanced)(nil),
 	}
 	file_wire_disk_proto_msgTypes[27].OneofWrappers = []any{}
-	file_wire_disk_proto_msgTypes[40].OneofWrappers = []any{}
 	file_wire_disk_proto_msgTypes[41].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -361,6 +361,8 @@ type BackupHeader struct {
 	// By the wall clock. No restore trusts a clock that is earlier.
 	TakenAtUnix int64     `protobuf:"varint,3,opt,name=taken_at_unix,json=takenAtUnix,proto3" json:"taken_at_unix,omitempty"`
 	Bans        []*v1.Ban `protobuf:"bytes,4,rep,name=bans,proto3" json:"bans,omitempty"`
+	// As in the Head.
+	HadSponsors bool `protobuf:"varint,5,opt,name=had_sponsors,json=hadSponsors,proto3" json:"had_sponsors,omitempty"`
 	// That of the cluster's configuration.
 	Version       uint32 `protobuf:"varint,250,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -423,6 +425,13 @@ func (x *BackupHeader) GetBans() []*v1.Ban {
 		return x.Bans
 	}
 	return nil
+}
+
+func (x *BackupHeader) GetHadSponsors() bool {
+	if x != nil {
+		return x.HadSponsors
+	}
+	return false
 }
 
 func (x *BackupHeader) GetVersion() uint32 {
@@ -521,13 +530,14 @@ const file_wire_files_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\tR\x06source\x1a.\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xac\x01\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xcf\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\"\n" +
 	"\rtaken_at_unix\x18\x03 \x01(\x03R\vtakenAtUnix\x12\"\n" +
-	"\x04bans\x18\x04 \x03(\v2\x0e.tenure.v1.BanR\x04bans\x12\x19\n" +
+	"\x04bans\x18\x04 \x03(\v2\x0e.tenure.v1.BanR\x04bans\x12!\n" +
+	"\fhad_sponsors\x18\x05 \x01(\bR\vhadSponsors\x12\x19\n" +
 	"\aversion\x18\xfa\x01 \x01(\rR\aversionB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
 
 var (

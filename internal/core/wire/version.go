@@ -53,6 +53,20 @@ var introduced = map[protoreflect.FullName]uint32{
 
 	"tenure.v1.KeyspaceRequest.OPEN_PREFIX": 10,
 	"tenure.wire.Head.shut":                 10,
+
+	"tenure.v1.AcceptLossRequest.had_sponsors": 10,
+	"tenure.v1.Call.old_nodes_stopped":         10,
+	"tenure.v1.Call.retract":                   10,
+	"tenure.v1.Call.sponsor":                   10,
+	"tenure.v1.RegisterRequest.berth":          10,
+	"tenure.v1.RegisterRequest.peer_address":   10,
+	"tenure.v1.RevokeRequest.holder_stopped":   10,
+	"tenure.wire.AcceptLoss.had_sponsors":      10,
+	"tenure.wire.Head.awaits_old_nodes":        10,
+	"tenure.wire.Head.had_sponsors":            10,
+	"tenure.wire.Node.berth":                   10,
+	"tenure.wire.Node.peer_address":            10,
+	"tenure.wire.Revoke.holder_stopped":        10,
 }
 
 // Build returns the versions of this build.

@@ -139,7 +139,8 @@ func (t *Table) enter(n *lease.Node, id lease.ShardID, c *pb.Candidacy) (slot in
 	asKept = place >= len(s.Candidates)
 	if place < 0 {
 		place = len(s.Entries())
-		s.Candidates = append(s.Entries(), lease.Candidate{Node: n.ID, Slot: int32(len(n.Slots()))})[:len(s.Candidates)]
+		t.RoomForCandidate(id)
+		s.Candidates[:place+1][place] = lease.Candidate{Node: n.ID, Slot: int32(len(n.Slots()))}
 		n.Stands = append(n.Slots(), id)[:len(n.Stands)]
 		s.KeptCount++
 		n.KeptCount++

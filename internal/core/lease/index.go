@@ -106,7 +106,7 @@ func (x *nodeIndex) TakeNodes() (records []*wire.Node) {
 }
 
 type shardIndex struct {
-	shards  [][]Shard // Not pointers to arrays: to check one of those for nil, Go reads the block's first byte, which is a cache miss.
+	blocks
 	lastID  ShardID
 	free    []ShardID
 	names   *index.Names
@@ -124,11 +124,6 @@ func (x *shardIndex) ShardIDs(yield func(ShardID) bool) {
 	}
 }
 
-// Shard is good until the next command. The shard with id zero is vacant and has no candidates.
-func (x *shardIndex) Shard(id ShardID) *Shard {
-	return &x.shards[uint32(id)/index.ShardsInBlock][uint32(id)%index.ShardsInBlock]
-}
-
 // LastShard is the highest id that a shard has had.
 func (x *shardIndex) LastShard() ShardID { return x.lastID }
 
@@ -140,10 +135,7 @@ func (x *shardIndex) AddShard(name string) ShardID {
 	id := x.ShardNamed(name)
 	if id == 0 {
 		id = x.freeID()
-		name = strings.Clone(name) // It may point into an entry of the log.
-		s := x.Shard(id)
-		s.Name = name
-		s.Init()
+		x.open(id, name)
 		x.names.Add(name, id)
 	}
 	return id
@@ -157,7 +149,7 @@ func (x *shardIndex) freeID() ShardID {
 	}
 	x.lastID++
 	if x.lastID%index.ShardsInBlock == 0 {
-		x.shards = append(x.shards, make([]Shard, index.ShardsInBlock))
+		x.addBlock()
 	}
 	return x.lastID
 }
@@ -192,7 +184,7 @@ func (x *shardIndex) RemoveShard(id ShardID) {
 	}
 	x.free = append(x.free, id)
 	x.names.Remove(x.Shard(id).Name, id)
-	*x.Shard(id) = Shard{}
+	x.empty(id)
 }
 
 // ShardNamed returns zero if the table has no such shard.

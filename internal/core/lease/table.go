@@ -102,7 +102,7 @@ type observed struct {
 }
 
 // A Shard is in the Table while it has a holder or a claim. It is just three cache lines, and the first has all that says when its lease ends.
-// Other packages change neither its Token nor its Holder.
+// Other packages change neither its Token nor its Holder. It may be given no other pointer: see blocks.go.
 type Shard struct {
 	grant
 	bookkeeping
@@ -180,7 +180,7 @@ func New(revision uint64, observer Observer) Table {
 	return Table{
 		revision:   Revision(max(revision, 1)), // To a watcher, zero means no revision.
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, RestingIDs: restingIDs},
-		shardIndex: shardIndex{shards: [][]Shard{make([]Shard, index.ShardsInBlock)}, names: index.NewNames()},
+		shardIndex: shardIndex{blocks: newBlocks(), names: index.NewNames()},
 		tokens:     newLiveTokens(),
 		addresses:  map[ShardID]string{},
 		local:      local{observer: observer},

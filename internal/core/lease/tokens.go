@@ -1,5 +1,7 @@
 package lease
 
+import "tenure/internal/core/index"
+
 // tokensInRun is as many ids as fit in a cache line.
 const tokensInRun = 16
 
@@ -17,57 +19,87 @@ func (s tokenSet) with(token Token) tokenSet {
 // liveTokens finds the shard that each live token is of. An accept's tokens are consecutive, and they tend to expire
 // together too, so they are kept in runs: one cache miss then serves several.
 type liveTokens struct {
-	runs  map[Token]run // By token/tokensInRun. None is all zeros.
-	count int
-	// The run that was changed last is here, and what the map has of it is out of date.
-	open   run
+	places map[Token]runID // By token/tokensInRun. No run there is all zeros.
+	runs   index.Column[run]
+	made   runID
+	free   []runID
+	count  int
+	// The run that was changed last, or nil.
+	open   *run
 	openAt Token
 }
 
 type run [tokensInRun]ShardID
 
-func newLiveTokens() liveTokens { return liveTokens{runs: map[Token]run{}} }
+// A runID is a place in the column. The run at zero stays empty.
+type runID = ShardID
+
+func newLiveTokens() liveTokens {
+	l := liveTokens{places: map[Token]runID{}}
+	l.runs.At(0)
+	return l
+}
+
+func (l *liveTokens) runOf(token Token) *run {
+	if token/tokensInRun == l.openAt && l.open != nil {
+		return l.open
+	}
+	return l.runs.Find(l.places[token/tokensInRun])
+}
 
 // shard returns zero unless the token is live.
-func (l *liveTokens) shard(token Token) ShardID {
-	if token/tokensInRun == l.openAt {
-		return l.open[token%tokensInRun]
-	}
-	return l.runs[token/tokensInRun][token%tokensInRun]
-}
+func (l *liveTokens) shard(token Token) ShardID { return l.runOf(token)[token%tokensInRun] }
 
 // shards is shard for each of some tokens, of which neighbours tend to share a run.
 func (l *liveTokens) shards(tokens []uint64) []ShardID {
-	ids, current, at := make([]ShardID, len(tokens)), l.open, l.openAt
+	ids := make([]ShardID, len(tokens))
 	for i, token := range tokens {
-		if next := Token(token) / tokensInRun; next != at {
-			if current, at = l.runs[next], next; at == l.openAt {
-				current = l.open
-			}
+		if i > 0 && token/tokensInRun == tokens[i-1]/tokensInRun {
+			ids[i] = ids[i-1]
+		} else {
+			ids[i] = l.places[Token(token)/tokensInRun]
 		}
-		ids[i] = current[token%tokensInRun]
+	}
+	for i, token := range tokens {
+		ids[i] = l.runs.Find(ids[i])[token%tokensInRun]
 	}
 	return ids
 }
 
 func (l *liveTokens) add(token Token, id ShardID) {
 	l.count++
-	l.set(token, id)
+	l.edit(token)[token%tokensInRun] = id
 }
 
 func (l *liveTokens) remove(token Token) {
 	l.count--
-	l.set(token, 0)
+	r := l.edit(token)
+	if r[token%tokensInRun] = 0; *r == (run{}) {
+		l.free = append(l.free, l.places[l.openAt])
+		delete(l.places, l.openAt)
+		l.open = nil
+	}
 }
 
-func (l *liveTokens) set(token Token, id ShardID) {
-	if at := token / tokensInRun; at != l.openAt {
-		if l.open == (run{}) {
-			delete(l.runs, l.openAt)
-		} else {
-			l.runs[l.openAt] = l.open
+// edit opens the token's run, and makes one if there is none.
+func (l *liveTokens) edit(token Token) *run {
+	if at := token / tokensInRun; at != l.openAt || l.open == nil {
+		place := l.places[at]
+		if place == 0 {
+			place = l.freeRun()
+			l.places[at] = place
 		}
-		l.open, l.openAt = l.runs[at], at
+		l.open, l.openAt = l.runs.At(place), at
 	}
-	l.open[token%tokensInRun] = id
+	return l.open
+}
+
+func (l *liveTokens) freeRun() runID {
+	if last := len(l.free) - 1; last >= 0 {
+		place := l.free[last]
+		l.free = l.free[:last]
+		return place
+	}
+	l.made++
+	return l.made
 }

@@ -1,0 +1,95 @@
+package lease
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The collector does not look into a Shard, so it would free whatever another pointer led to.
+func TestAShardHasNoPointerButItsNameAndItsCandidates(t *testing.T) {
+	var pointers []string
+	var walk func(path string, of reflect.Type)
+	walk = func(path string, of reflect.Type) {
+		switch kind := of.Kind(); {
+		case kind == reflect.Struct:
+			for field := range of.Fields() {
+				walk(field.Name, field.Type)
+			}
+		case kind == reflect.Array:
+			walk(path, of.Elem())
+		case kind > reflect.Complex128:
+			pointers = append(pointers, path)
+		}
+	}
+	walk("", reflect.TypeFor[Shard]())
+	if !slices.Equal(pointers, []string{"Name", "Candidates"}) {
+		t.Errorf("the pointers are %v; keep any other in a Column, or in a map", pointers)
+	}
+}
+
+func TestNamesAndCandidatesOutliveCollections(t *testing.T) {
+	table := New(0, nil)
+	rng := rand.New(rand.NewPCG(1, 1))
+	nameOf := func(i int) string { return fmt.Sprint(strings.Repeat("x", i%90), i) }
+	ids := make([]ShardID, 1500)
+	for range 12 {
+		for range len(ids) {
+			i := rng.IntN(len(ids))
+			if ids[i] != 0 {
+				table.RemoveShard(ids[i])
+				ids[i] = 0
+				continue
+			}
+			ids[i] = table.AddShard(nameOf(i))
+			for s := table.Shard(ids[i]); len(s.Candidates) < i%9; {
+				table.RoomForCandidate(ids[i])
+				s.Candidates = append(s.Candidates, Candidate{Node: NodeID(i)})
+			}
+		}
+		runtime.GC()
+	}
+	for i, id := range ids {
+		if s := table.Shard(id); id != 0 && (s.Name != nameOf(i) || !slices.Equal(s.Candidates, slices.Repeat([]Candidate{{Node: NodeID(i)}}, i%9))) {
+			t.Fatalf("shard %s has become %q, with candidates %v", nameOf(i), s.Name, s.Candidates)
+		}
+	}
+	for block, text := range table.texts {
+		if longest := len(nameOf(1439)); text.Cap() > 2*longest*len(table.shards[block]) {
+			t.Errorf("the names of block %d take %d bytes", block, text.Cap())
+		}
+	}
+}
+
+func TestTokensAreFoundAsTheyComeAndGo(t *testing.T) {
+	live, want := newLiveTokens(), map[Token]ShardID{}
+	rng := rand.New(rand.NewPCG(1, 1))
+	all := make([]uint64, 400)
+	for i := range all {
+		all[i] = uint64(i * i / 40)
+	}
+	for step := range ShardID(20_000) {
+		if token := Token(all[rng.IntN(len(all))]); want[token] != 0 {
+			live.remove(token)
+			delete(want, token)
+		} else {
+			live.add(token, step+1)
+			want[token] = step + 1
+		}
+		if step%50 != 0 {
+			continue
+		}
+		for i, id := range live.shards(all) {
+			if token := Token(all[i]); id != want[token] || live.shard(token) != id || live.count != len(want) {
+				t.Fatalf("token %d is of shard %d, but is found as %d and as %d", token, want[token], id, live.shard(token))
+			}
+		}
+	}
+	if len(live.places) > len(want) || int(live.made) > len(all) {
+		t.Errorf("%d tokens have %d runs, and %d were made", len(want), len(live.places), live.made)
+	}
+}

@@ -368,6 +368,9 @@ func (r *receipts) add(incarnation lease.Incarnation, settledBelow uint64, done 
 		i, _ = r.find(r.floor)
 		r.kept = slices.Delete(r.kept, 0, i)
 	}
+	if cap(r.kept) > 4*(len(r.kept)+4) { // One burst from each of the largest fleet's nodes would otherwise keep 400 MB.
+		r.kept = slices.Clone(r.kept)
+	}
 }
 
 func (r *receipts) encode(b []byte) []byte {

@@ -2,6 +2,7 @@ package punctual
 
 import (
 	"context"
+	"iter"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,7 +16,7 @@ const remembered = 5 * time.Second
 type Meter struct {
 	worst atomic.Int64
 
-	// These are Run's own.
+	// Only Ticks touches these.
 	last            reading
 	since           time.Time // When recent began.
 	earlier, recent time.Duration
@@ -30,11 +31,15 @@ type reading struct {
 // Lateness is the worst of the last few seconds.
 func (m *Meter) Lateness() time.Duration { return time.Duration(m.worst.Load()) }
 
-// Run measures until ctx ends.
-func (m *Meter) Run(ctx context.Context, period time.Duration) {
-	m.last = reading{time.Now(), cpuTime()}
-	for range Ticks(ctx, period) {
-		m.hear(reading{time.Now(), cpuTime()}, period)
+// Ticks is the package's, and measures them.
+func (m *Meter) Ticks(ctx context.Context, period time.Duration) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		m.last = reading{time.Now(), cpuTime()}
+		for n := range Ticks(ctx, period) {
+			if m.hear(reading{time.Now(), cpuTime()}, period); !yield(n) {
+				return
+			}
+		}
 	}
 }
 

@@ -75,7 +75,10 @@ func TestAMeterTellsOfTimersThatWaitBehindOtherGoroutines(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	var m Meter
-	running.Go(func() { m.Run(ctx, 20*time.Millisecond) })
+	running.Go(func() {
+		for range m.Ticks(ctx, 20*time.Millisecond) {
+		}
+	})
 	for range 20 {
 		running.Go(func() {
 			for ctx.Err() == nil {

@@ -11,7 +11,6 @@ import (
 	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/state"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/storage/raftlog"
@@ -289,7 +288,7 @@ func (h *host) fetch(from uint64) {
 // sooner if the log is growing fast: a second of large values would fill a small disk.
 func (h *host) tidy() {
 	tidiedAt, left := time.Now(), h.log.Size()
-	h.every(timing.Gossip, "tidy the directory", func() error {
+	h.while(func() bool { return h.await(h.tidyDue) }, "tidy the directory", func() error {
 		if time.Since(tidiedAt) < tidyEvery && h.log.Size()-left < h.disk.Shares().KeptLog/4 {
 			return nil
 		}

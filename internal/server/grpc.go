@@ -17,6 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/punctual"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
@@ -82,7 +83,7 @@ func (s *server) newGRPC(handshake credentials.TransportCredentials, more ...grp
 }
 
 func (s *server) reportHealth(ctx context.Context, checks *health.Server) {
-	for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
+	for range punctual.Ticks(ctx, 100*time.Millisecond) {
 		status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
 		if s.ready() {
 			status = grpc_health_v1.HealthCheckResponse_SERVING

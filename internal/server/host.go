@@ -67,10 +67,16 @@ type host struct {
 	digesting   atomic.Bool
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
-	tickDue    atomic.Bool
-	logWritten atomic.Bool // Since it was last due to be probed.
+	// The disk is looked after every so many ticks, and so less often while the replica dozes.
+	roomDue, tidyDue mailbox.Bell
+	dozing           atomic.Bool
+	woken            mailbox.Bell
+	tickDue          atomic.Bool
+	logWritten       atomic.Bool // Since it was last due to be probed.
 
 	workload      workload
+	ticks         int
+	workedAt      mono.Instant
 	stoppingSince mono.Instant
 	publishedAt   mono.Instant
 	shardsChanged int // Since the last intake.
@@ -96,6 +102,7 @@ func (s *server) nextHost() (*host, error) {
 		}
 	}
 	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents)}
+	h.roomDue, h.tidyDue, h.woken = mailbox.NewBell(), mailbox.NewBell(), mailbox.NewBell()
 	image, err := h.load()
 	if corrupt(err) {
 		s.condemn(err)

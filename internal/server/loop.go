@@ -56,7 +56,7 @@ func (h *host) run(stop context.Context) *ending {
 			<-h.batonPassed
 		}
 	}
-	for h.inbox.close(); h.takeIn(); {
+	for h.inbox.close(); !h.inbox.empty() && h.takeIn(); {
 	}
 	h.carryOut(h.replica.Close(h.now()))
 	h.publish()
@@ -72,20 +72,45 @@ func (h *host) turn() (rests bool) {
 	if h.ending == nil && h.tickDue.Swap(false) {
 		h.tick()
 	}
-	more := h.takeIn()
+	called := !h.inbox.empty()
+	more := called && h.takeIn()
 	h.hearAll()
 	out := h.replica.Flush(h.now())
 	h.carryOut(out)
+	h.pace(began, called || len(out.Appends)+len(out.Notes) > 0)
 	took := h.now().Sub(began)
 	h.workload.add(took)
 	h.metrics.Turned(took)
 	return h.ending == nil && !more && !out.More && h.baton.PutDown()
 }
 
+// keepTime ticks the replica. One that dozes is ticked with the links' pulses, which wake the process in any case.
 func (h *host) keepTime() {
-	for range punctual.Ticks(h.ctx, timing.Tick) {
+	tick := func() {
 		h.tickDue.Store(true)
 		h.rouse(true)
+	}
+	h.workers.Go(func() {
+		for range punctual.Ticks(h.ctx, timing.Pulse) {
+			if h.dozing.Load() {
+				tick()
+			}
+		}
+	})
+	for range punctual.Ticks(h.ctx, timing.Tick) {
+		for tick(); h.dozing.Load() && h.await(h.woken); {
+		}
+	}
+}
+
+// pace lets a replica doze once it has had no call and no entry for a while, and has a leader. That may cost it time, and never an answer.
+func (h *host) pace(now mono.Instant, worked bool) {
+	if worked || h.stoppingSince != mono.Never || !h.replica.AtRest() {
+		h.workedAt = now
+	}
+	dozes := now.Sub(h.workedAt) > timing.ElectionTimeout
+	if h.dozing.Swap(dozes) && !dozes {
+		h.woken.Ring()
 	}
 }
 
@@ -136,9 +161,6 @@ func (h *host) hearAll() {
 }
 
 func (h *host) takeIn() (more bool) {
-	if h.inbox.empty() {
-		return false
-	}
 	now := h.now()
 	reading, writing := h.poller.Lag()
 	h.metrics.Lagging(reading, writing)
@@ -182,6 +204,10 @@ func (h *host) tick() {
 	h.sessions.lagging.Store(h.replica.Lags())
 	if now.Sub(h.publishedAt) >= publishEvery {
 		h.publish()
+	}
+	if h.ticks++; h.ticks%int(timing.Gossip/timing.Tick) == 0 {
+		h.roomDue.Ring()
+		h.tidyDue.Ring()
 	}
 	if h.status.Load().Ready {
 		h.dropDownload()

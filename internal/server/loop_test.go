@@ -44,3 +44,26 @@ func TestOnlyAnIdleGoroutineTakesATurnAndNotOfABusyLoop(t *testing.T) {
 		}
 	}
 }
+
+func TestALoopDozesOnlyWhileItHasNoWork(t *testing.T) {
+	r := newRig(t)
+	for began := time.Now(); !r.dozing.Load(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("an idle loop does not doze")
+		}
+	}
+	ticks := func() (n int) {
+		r.hold(func() { n = r.ticks })()
+		return n
+	}
+	for first, began := ticks(), time.Now(); ticks() < first+3; time.Sleep(time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("a loop that dozes has no ticks")
+		}
+	}
+	r.hold(func() {
+		if r.pace(r.now(), true); r.dozing.Load() {
+			t.Error("it dozes on after work")
+		}
+	})()
+}

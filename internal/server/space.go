@@ -8,7 +8,7 @@ import (
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
-	"tenure/internal/core/timing"
+	"tenure/internal/mailbox"
 )
 
 // This file keeps the disk from filling. The leader paces puts by the room that servers report (leader/room.go), and a
@@ -22,7 +22,11 @@ const (
 
 // every calls f until the replica ends or f fails, with a rest before each call.
 func (h *host) every(rest time.Duration, doing string, f func() error) {
-	for h.rest(rest) {
+	h.while(func() bool { return h.rest(rest) }, doing, f)
+}
+
+func (h *host) while(due func() bool, doing string, f func() error) {
+	for due() {
 		if err := f(); err != nil && h.ctx.Err() == nil {
 			h.fail(doing, err)
 			return
@@ -34,6 +38,16 @@ func (h *host) every(rest time.Duration, doing string, f func() error) {
 func (h *host) rest(d time.Duration) bool {
 	select {
 	case <-time.After(d):
+		return true
+	case <-h.ctx.Done():
+		return false
+	}
+}
+
+// await reports false if the replica has ended.
+func (h *host) await(bell mailbox.Bell) bool {
+	select {
+	case <-bell:
 		return true
 	case <-h.ctx.Done():
 		return false
@@ -62,9 +76,9 @@ func (h *host) room() *int64 {
 }
 
 func (h *host) watchRoom() {
-	for h.rest(timing.Gossip) {
+	for h.await(h.roomDue) {
 		if room := h.room(); room != nil {
-			h.post(func(r *replica.Replica, _ mono.Instant) { r.Measured(room) })
+			h.report(true, func(r *replica.Replica, _ mono.Instant) { r.Measured(room) })
 		}
 	}
 }

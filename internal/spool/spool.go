@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"tenure/internal/nonblock"
 )
 
 // A write that comes this soon after the last is taken for one of many. It is about ten times what a write costs, so
@@ -73,9 +75,8 @@ func (c *conn) Write(b []byte) (int, error) {
 }
 
 func (c *conn) offerTo(fd uintptr) (done bool) {
-	if n, err := syscall.Write(int(fd), c.offered); err == nil {
-		c.offered = c.offered[n:]
-	}
+	n, _ := nonblock.Write(int(fd), c.offered)
+	c.offered = c.offered[n:]
 	return true
 }
 

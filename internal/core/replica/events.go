@@ -312,6 +312,11 @@ func (r *Replica) Stop() {
 // Idle reports whether stopping now would cost nobody anything.
 func (r *Replica) Idle() bool { return r.lead == nil && r.requests.Empty() && !r.life.SeatWanted() }
 
+// AtRest reports whether nothing is waiting for a tick, so that the host may drop all but one in each timing.Pulse.
+func (r *Replica) AtRest() bool {
+	return r.requests.Empty() && (r.peers.Known() == nil || r.life.Applying() && r.life.Leader() != raft.None && r.peers.InTouch(r.life.Leader()))
+}
+
 // Close refuses every open call, and returns the last effects.
 func (r *Replica) Close(now mono.Instant) Effects {
 	r.env.Now = now

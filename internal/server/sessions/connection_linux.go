@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/frame"
+	"tenure/internal/nonblock"
 	"tenure/internal/server/callers"
 )
 
@@ -110,9 +110,9 @@ func (c *connection) close() {
 
 // receive reads from the kernel once, and hands the session every frame that this completes.
 func (c *connection) receive(now time.Time, arrived, plain []byte) error {
-	n, err := transfer(unix.SYS_RECVFROM, c.fd, arrived, 0)
+	n, err := nonblock.Read(c.fd, arrived)
 	switch {
-	case tryLater(err):
+	case nonblock.TryLater(err):
 		return nil
 	case n == 0, c.ended.Load():
 		return net.ErrClosed
@@ -267,23 +267,11 @@ func (c *connection) resume() {
 }
 
 func (c *connection) send(b []byte) (rest []byte, err error) {
-	n, err := transfer(unix.SYS_SENDTO, c.fd, b, unix.MSG_NOSIGNAL)
-	if tryLater(err) {
+	n, err := nonblock.Write(c.fd, b)
+	if nonblock.TryLater(err) {
 		return b, nil
 	}
 	return b[n:], err
-}
-
-func tryLater(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
-
-// transfer sends or receives without telling the scheduler. The socket never blocks, but a send can take
-// long enough for the runtime to think that it has, and to hand the core to another thread.
-func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, error) {
-	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
 }
 
 // hungUp reports whether the caller has closed its end, even if what it sent has yet to be read.

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"tenure/internal/nonblock"
 )
 
 // An epollSet is a reader's connections, as the kernel knows them.
@@ -46,8 +48,7 @@ func (s *epollSet) watch(op, fd int, events uint32) error {
 
 // poll returns the connections that are ready.
 func (s *epollSet) poll(events []unix.EpollEvent) []unix.EpollEvent {
-	n, _ := unix.EpollWait(s.fd, events, 0) // It fails only when a signal interrupts it.
-	return events[:max(n, 0)]
+	return nonblock.Poll(s.fd, events)
 }
 
 // await returns when one may be, or the bell's deadline has passed.
@@ -62,7 +63,7 @@ func (s *epollSet) await() {
 	})
 	_ = s.raw.Control(func(bell uintptr) { // It goes on ringing until it is heard.
 		var heard [1]unix.EpollEvent
-		_, _ = unix.EpollWait(int(bell), heard[:], 0)
+		nonblock.Poll(int(bell), heard[:])
 	})
 }
 

@@ -17,8 +17,9 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
-	"tenure/internal/punctual"
+	"tenure/internal/nonblock"
 	"tenure/internal/server/callers"
+	"tenure/internal/spool"
 )
 
 // abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's
@@ -48,7 +49,8 @@ func (l *Links) serve(socket *callers.Conn) {
 	context.AfterFunc(ctx, func() { socket.Close() })
 
 	socket.SetDeadline(time.Now().Add(l.allow(greetingTimeout)))
-	conn, g, err := l.welcome(socket)
+	in := &inlet{Conn: socket, from: socket}
+	conn, g, err := l.welcome(in)
 	socket.SetDeadline(time.Time{})
 	if err == nil {
 		socket.Trust()
@@ -61,15 +63,20 @@ func (l *Links) serve(socket *callers.Conn) {
 	case g.Snapshot:
 		l.opts.Snapshot(g.From, conn)
 	default:
-		l.running.Go(func() {
-			changed := l.pulse(ctx, conn, g)
-			if changed {
-				hangUp()
-			}
-		})
+		in.Conn, in.from = spool.Over(socket.Conn), nonblock.Reader(socket.Conn)
+		defer l.beginPulses(&lane{conn: conn, greeting: g, hangUp: hangUp})()
 		l.receive(conn, g)
 	}
 }
+
+// An inlet lies under the TLS, if any, of a connection that was accepted. Once that has become a lane it goes around the ledger, and a
+// write never waits. Only pulses are written, and a sender that does not read those hangs up.
+type inlet struct {
+	net.Conn
+	from io.Reader
+}
+
+func (in *inlet) Read(b []byte) (int, error) { return in.from.Read(b) }
 
 // welcome returns the connection, within TLS if there is any, if its greeting is meant for us.
 func (l *Links) welcome(socket net.Conn) (net.Conn, *wire.Greeting, error) {
@@ -111,24 +118,6 @@ func (l *Links) authenticate(socket net.Conn) (net.Conn, error) {
 	return conn, err
 }
 
-// pulse tells the sender that we are here, however long Deliver takes. It returns true if we have
-// ceased to be the server that was greeted. Any other ending is left for receive to find.
-func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (changed bool) {
-	every := pulseEvery
-	if g.Lane == uint32(wire.Control) {
-		every = timing.Pulse
-	}
-	for n := range punctual.Ticks(ctx, every) {
-		if n%int(pulseEvery/every) == 0 && !identityOf(l.opts.Describe()).answersTo(g) {
-			return true
-		}
-		if _, err := conn.Write(encodedPulse); err != nil {
-			break
-		}
-	}
-	return false
-}
-
 // receive delivers a lane's envelopes until the connection ends, and reports an end that suggests
 // the sender's death.
 func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
@@ -142,7 +131,7 @@ func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
 		l.controls[g.From] = conn
 		l.mu.Unlock()
 	}
-	err = l.deliver(frames, conn)
+	err = l.deliver(frames)
 
 	l.mu.Lock()
 	newest := l.controls[g.From] == conn
@@ -160,16 +149,14 @@ func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
 }
 
 // deliver returns nil after a goodbye.
-func (l *Links) deliver(frames *decoder, back io.Writer) error {
+func (l *Links) deliver(frames *decoder) error {
 	for {
 		k, message, err := frames.next()
 		if err != nil {
 			return err
 		}
 		switch k {
-		case pulseFrame:
-		case echoFrame:
-			echo(back, message)
+		case pulseFrame, echoFrame:
 		case goodbyeFrame:
 			return nil
 		case envelopeFrame:

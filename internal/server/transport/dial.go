@@ -12,6 +12,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
 	"tenure/internal/lookup"
+	"tenure/internal/nonblock"
 )
 
 // greetingTimeout covers TCP, TLS and the greeting: three round trips of more than a second each.
@@ -97,7 +98,7 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 	if err != nil {
 		return nil, err
 	}
-	out := &outlet{Conn: socket}
+	out := &outlet{Conn: socket, in: nonblock.Reader(socket)}
 	c := &connection{Conn: out, socket: socket, outlet: out, as: identityOf(l.opts.Describe())}
 	if l.opts.Certs != nil {
 		c.Conn = tls.Client(out, l.opts.Certs.ClientConfig())

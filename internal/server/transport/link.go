@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 )
@@ -40,8 +39,9 @@ type link struct {
 	// Says that a write has left something in the outlet.
 	congested mailbox.Bell
 	// A pulse has come since TakePulses last looked.
-	pulsed atomic.Bool
-	echoes echoes // Only on the Control lane.
+	pulsed    atomic.Bool
+	connected atomic.Bool
+	echoes    echoes // Only on the Control lane.
 
 	// The goroutine holds this from before it takes from the queue until it has written that.
 	writing sync.Mutex
@@ -130,6 +130,8 @@ func (k *link) carry(c *connection) error {
 	context.AfterFunc(ctx, func() { c.socket.Close() }) // Also frees a write that is stuck.
 	k.writing.Lock()
 	defer k.writing.Unlock()
+	k.connected.Store(true)
+	defer k.connected.Store(false)
 	if c.outlet.ease() {
 		k.eased = c
 		defer func() { k.eased = nil }()
@@ -143,9 +145,7 @@ func (k *link) carry(c *connection) error {
 	buffer := bufio.NewWriterSize(c, bufferBytes)
 	tick := time.NewTicker(maxSilence)
 	defer tick.Stop()
-	var echoes <-chan time.Time
 	if k.lane == wire.Control {
-		echoes = time.Tick(timing.Pulse)
 		k.links.keepLanesOpen(k.route)
 	}
 	err := writeOne(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
@@ -154,7 +154,7 @@ func (k *link) carry(c *connection) error {
 			return err
 		}
 		flushedAt := time.Now()
-		var echoDue, pulseDue bool
+		pulseDue := false
 		k.writing.Unlock()
 		select {
 		case <-ctx.Done():
@@ -162,16 +162,11 @@ func (k *link) carry(c *connection) error {
 		case <-k.queue.Ready():
 			time.Sleep(k.gather() - time.Since(flushedAt))
 		case <-k.congested:
-		case <-echoes:
-			echoDue = true
 		case <-tick.C:
 			pulseDue = true
 		}
 		k.writing.Lock()
-		switch {
-		case echoDue:
-			err = askForEcho(buffer)
-		case pulseDue:
+		if pulseDue {
 			if k.links.isIdle(k) || identityOf(k.links.opts.Describe()) != c.as {
 				return writeOne(c, goodbyeFrame, nil)
 			}
@@ -206,13 +201,13 @@ func (k *link) writeAtOnce(e *wire.Envelope) bool {
 func (k *link) awaitSilence(c *connection) error {
 	pulses := decoder{from: &idleReader{links: k.links, conn: c, silence: maxSilence}, limit: 1 + echoBytes}
 	for {
-		switch kind, message, err := pulses.next(); {
-		case err != nil:
+		_, echo, err := pulses.next()
+		if err != nil {
 			return err
-		case kind == echoFrame:
-			k.echoes.take(message)
-		case k.lane == wire.Control:
+		}
+		if k.lane == wire.Control {
 			k.pulsed.Store(true)
+			k.echoes.take(echo, time.Since(epoch))
 		}
 	}
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -20,10 +19,10 @@ const (
 	greetingFrame     kind = iota + 1 // A wire.Greeting.
 	welcomeFrame                      // A wire.Welcome.
 	envelopeFrame                     // A wire.Envelope.
-	pulseFrame                        // No message: the sender is still there.
+	pulseFrame                        // The sender is still there. It may have an echo, or else no message.
 	goodbyeFrame                      // No message: the dialer is alive, and has no more use for the connection.
 	introductionFrame                 // A pb.Description, of a dialer that has been turned away by a server of its own cluster.
-	echoFrame                         // Eight bytes of the dialer's, which the receiver sends back.
+	echoFrame                         // Version 9 asked for an echo so. It is ignored.
 )
 
 const (
@@ -60,13 +59,6 @@ func (e *encoder) write(k kind, m proto.Message) error {
 }
 
 func writeOne(w io.Writer, k kind, m proto.Message) error { return (&encoder{to: w}).write(k, m) }
-
-// encodedPulse is made once. A goroutine that allocates during a garbage collection may be made to help with it.
-var encodedPulse = func() []byte {
-	var whole bytes.Buffer
-	_ = writeOne(&whole, pulseFrame, nil) // A buffer takes anything.
-	return whole.Bytes()
-}()
 
 // A decoder reads no further than the frame that it returns.
 type decoder struct {

@@ -1,14 +1,18 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"sync"
 	"syscall"
+
+	"tenure/internal/nonblock"
 )
 
 // An outlet lies under a link's TLS, if any. Once it is eased, a write never waits: what the kernel has no room for is kept until drain.
 type outlet struct {
 	net.Conn
+	in  io.Reader
 	raw syscall.RawConn // Nil until it is eased.
 
 	mu     sync.Mutex
@@ -23,6 +27,8 @@ func (o *outlet) ease() bool {
 	return o.raw != nil
 }
 
+func (o *outlet) Read(b []byte) (int, error) { return o.in.Read(b) }
+
 // Write leaves any failure for drain to meet again.
 func (o *outlet) Write(b []byte) (int, error) {
 	if o.raw == nil {
@@ -32,9 +38,9 @@ func (o *outlet) Write(b []byte) (int, error) {
 	defer o.mu.Unlock()
 	sent := 0
 	if len(o.unsent) == 0 {
-		_ = o.raw.Control(func(fd uintptr) { sent, _ = syscall.Write(int(fd), b) })
+		_ = o.raw.Control(func(fd uintptr) { sent, _ = nonblock.Write(int(fd), b) })
 	}
-	o.unsent = append(o.unsent, b[max(sent, 0):]...)
+	o.unsent = append(o.unsent, b[sent:]...)
 	return len(b), nil
 }
 

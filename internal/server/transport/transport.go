@@ -22,7 +22,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/lookup"
 	"tenure/internal/mailbox"
@@ -33,7 +32,7 @@ import (
 // Options connect the links to their server. All but Dial and Certs are required.
 //
 // The functions are called from many goroutines at once, never from within Send, and not after Close
-// has returned. Each may block, which holds up one connection, but must return once Close is called.
+// has returned. Each but Describe may block, which holds up one connection, but must return once Close is called.
 type Options struct {
 	// Listener is the Raft port. Close closes it.
 	Listener net.Listener
@@ -45,8 +44,8 @@ type Options struct {
 	Certs *certs.Store
 	Log   *slog.Logger
 
-	// Describe says who this server is now. It is asked a few times a second for each connection, and
-	// those that were made for or by another id or cluster are closed.
+	// Describe says who this server is now. It is asked a few times a second, and
+	// the connections that were made for or by another id or cluster are closed.
 	Describe func() *pb.Description
 	// Deliver hands over an envelope for good, and says whether it is the last that has been read from its connection.
 	Deliver func(e *wire.Envelope, last bool)
@@ -75,6 +74,7 @@ type Links struct {
 
 	mu       sync.Mutex
 	outgoing map[route]*link
+	lanes    []*lane
 	controls map[uint64]net.Conn  // The newest Control connection from each server.
 	warnedAt map[string]time.Time // By message.
 }
@@ -99,7 +99,7 @@ func Start(opts Options) *Links {
 		l.opts.Dial = lookup.System.DialFrom(opts.Listener.Addr())
 	}
 	l.running.Go(l.accept)
-	l.running.Go(func() { l.meter.Run(l.ctx, timing.Pulse) })
+	l.running.Go(l.pulse)
 	return l
 }
 

@@ -404,7 +404,7 @@ func TestALinkOutlastsThePausesThatItExpects(t *testing.T) {
 		links.Send(2, "far", wire.Control, &wire.Envelope{})
 		time.Sleep(5 * turn)
 		for range 10 {
-			burst := cap(delivered) + 4 // The far end is then stuck, and sends no echo.
+			burst := cap(delivered) + 4 // The far end is then stuck.
 			for range burst {
 				links.Send(2, "far", wire.Control, &wire.Envelope{})
 			}

@@ -52,18 +52,22 @@ func TestALoopDozesOnlyWhileItHasNoWork(t *testing.T) {
 			t.Fatal("an idle loop does not doze")
 		}
 	}
-	ticks := func() (n int) {
-		r.hold(func() { n = r.ticks })()
-		return n
+	ticks := func() int {
+		count := make(chan int, 1)
+		r.post(func(*replica.Replica, mono.Instant) { count <- r.ticks })
+		return receive(t, "the count of ticks", count)
 	}
 	for first, began := ticks(), time.Now(); ticks() < first+3; time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
 			t.Fatal("a loop that dozes has no ticks")
 		}
 	}
-	r.hold(func() {
-		if r.pace(r.now(), true); r.dozing.Load() {
-			t.Error("it dozes on after work")
-		}
-	})()
+	dozesOn := make(chan bool, 1)
+	r.post(func(_ *replica.Replica, now mono.Instant) {
+		r.pace(now, true)
+		dozesOn <- r.dozing.Load()
+	})
+	if receive(t, "the loop", dozesOn) {
+		t.Error("it dozes on after work")
+	}
 }

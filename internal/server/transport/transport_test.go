@@ -539,7 +539,7 @@ func FuzzDecoders(f *testing.F) {
 			for _, stream := range [][]byte{input, sound} {
 				readOpening(bytes.NewReader(stream), greetingFrame, new(wire.Greeting))
 				readOpening(bytes.NewReader(stream), welcomeFrame, new(wire.Welcome))
-				l.deliver(&decoder{from: bytes.NewReader(stream), limit: maxGreetingBytes}, io.Discard)
+				l.deliver(&decoder{from: bytes.NewReader(stream), limit: maxGreetingBytes})
 			}
 		}
 	})

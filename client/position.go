@@ -14,6 +14,9 @@ type Position struct {
 	// replicated data before any other write.
 	Epoch  uint64
 	Offset uint64
+	// Unsure is how far beyond the Offset the replica may be, if it cannot tell, as after a crash. A quorum then counts it only
+	// for a winner that is sure to have all of that.
+	Unsure uint64
 	// Bare means that the Offset is a bare number, with no Epoch. See [Config.Ordered] and [Node.Follows].
 	Bare bool
 }
@@ -29,7 +32,8 @@ func (n *Node) read(ctx context.Context, shard string) holder.Reading {
 	position, err := n.cfg.progress(ctx, shard)
 	none := errors.Is(err, ErrNoPosition)
 	return holder.Reading{
-		Position: position.Offset, Epoch: position.Epoch, HasEpoch: !position.Bare, Ordered: position.Bare && n.cfg.Ordered, OwnsQuorum: n.cfg.OwnsQuorums,
+		Position: position.Offset, Unsure: position.Unsure, Epoch: position.Epoch,
+		HasEpoch: !position.Bare, Ordered: position.Bare && n.cfg.Ordered, OwnsQuorum: n.cfg.OwnsQuorums,
 		None: none, Failed: err != nil && !none, Down: errors.Is(err, ErrReplicaDown), Following: n.cfg.Leading != nil && !n.cfg.Leading(shard),
 	}
 }

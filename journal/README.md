@@ -760,7 +760,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
 | [restart-in-a-promotion](bug-restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | fixed |
 | [crashed-standby-understates](bug-crashed-standby-understates.md) | a Redis or MariaDB standby that has crashed offers less than it has | open |
-| [redis-counts-a-stranger](bug-redis-counts-a-stranger.md) | `WAIT` counts a replica that is no member of the quorum | open |
+| [redis-counts-a-stranger](bug-redis-counts-a-stranger.md) | `WAIT` counts a replica that is no member of the quorum | fixed |
+| [redis-image-of-the-last-mark](bug-redis-image-of-the-last-mark.md) | a Redis primary on an image of its last half second offers more than it has | open |
 | [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | fixed |
 | [election-forgets-failed-tokens](bug-election-forgets-failed-tokens.md) | after an election, a failed promotion's token passes for a reign | open |
 | [doubt-stops-a-failover](bug-doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | fixed with epochs |

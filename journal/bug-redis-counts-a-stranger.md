@@ -1,15 +1,20 @@
-# redis-counts-a-stranger: WAIT counts a replica that is no member of the quorum
+# redis-counts-a-stranger: WAIT counted a replica that was no member of the quorum
 
-**Open.** Found when [the drivers were tried](hold-tried.md).
+**Fixed.** Found when [the drivers were tried](hold-tried.md).
 
-**How it shows.** A server follows the primary, and is not in the holder's `members`: it is being added, or it was taken out while another member was down. It alone confirms a write, and then the primary dies.
-The remaining members are a quorum, and none has the write.
+**How it showed.** A server followed the primary, and was not in the holder's `members`. It alone confirmed a write, and then the primary died. The remaining members were a quorum, and none had the write.
 
-**Cause.** All standbys log in as one user, and `WAIT` returns only a number. The driver counts replicas when the quorum changes, which misses a stranger that takes an absent member's place, or comes later.
+**Cause.** All standbys logged in as one user, and `WAIT` returns only a number.
 
-**What was considered.** To count at each check would leave half a second open. The cure is a user for each member, which the primary creates and deletes with the quorum.
-A newcomer could then take its first copy only once it was a member, and a shard with no quorum would still need the common user.
+**Fix.** Each standby has a login of its own, which the primary turns on and off with the quorum. The primary's other users lose `REPLCONF`, by which a replica says what it has. That covers a replica that was attached by hand.
 
-**Until then.** Keep to the order in [the manual](../docs/use/redis.md#what-applications-must-do).
+| option | outcome |
+|---|---|
+| Count the replicas when the quorum changes, or at each check | The first misses a stranger in an absent member's place, and the second leaves half a second open. |
+| One user, with a password for each member | Taking a password away closes no connection. |
+| A login for each member, and a common one while there is no quorum | Every shard starts with no quorum. Its standbys would be cut off when that is set, and nothing tells them to log in afresh. |
+| **While there is no quorum, a common user with which a node creates its own login** | A standby's login never changes within a reign. The common user is deleted before the others are listed, so there is no race. |
+| Delete a stranger's login | It could not follow again when the quorum is removed. Its login is turned off instead, and it goes on trying. |
+| Take `PSYNC` and `SYNC` from other users | That would also stop `redis-cli --rdb`. |
 
-**Test.** `TestOnlyAMemberConfirmsAWrite` in `internal/database/redis`.
+**Tests.** `TestOnlyAMemberConfirmsAWrite` and `TestAnyNodeFollowsWhileThereIsNoQuorum` in `internal/database/redis`.

@@ -21,7 +21,7 @@ append-only file. A standby that was pointed at the winner too soon waited a sec
 | A restarted primary claims to be ahead of its whole epoch | It does so from last night's backup too. |
 | **Marks twice a second, and a restarted primary claims the end of its last interval** | That is true under `appendfsync always`, which a quorum therefore requires. A demotion writes a last mark, so an orderly stop needs no setting. |
 
-A leader that is read writes a mark and gives that, since a standby that restarts could reach no place between two. What is left is [a standby that understates](bug-crashed-standby-understates.md).
+A leader that is read writes a mark and gives that, since a standby that restarts could reach no place between two. A standby that has restarted [says that it is unsure](bug-crashed-standby-understates.md) of the rest. What is left is [an image from the last interval](bug-redis-image-of-the-last-mark.md).
 
 The first design kept the stream's id in the mark, to tell whether an offset is true. A master changes its id when its first replica connects, so the mark was wrong just after each cold start. The driver asks whether there is a backlog instead.
 

@@ -1633,7 +1633,10 @@ type BidRequest_Bid struct {
 	CatchingUp bool `protobuf:"varint,10,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// Optional: the holder sets its database's quorum itself, and tells the cluster. One from an operator, which the database
 	// would not keep, is then refused.
-	OwnsQuorum    bool `protobuf:"varint,11,opt,name=owns_quorum,json=ownsQuorum,proto3" json:"owns_quorum,omitempty"`
+	OwnsQuorum bool `protobuf:"varint,11,opt,name=owns_quorum,json=ownsQuorum,proto3" json:"owns_quorum,omitempty"`
+	// Optional: the replica may be up to so much beyond its position, in the same epoch, and cannot tell, as after a crash.
+	// It can win by its position, but it counts towards a quorum only for a winner that is sure to have all that it may have.
+	Unsure        uint64 `protobuf:"varint,12,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1743,6 +1746,13 @@ func (x *BidRequest_Bid) GetOwnsQuorum() bool {
 		return x.OwnsQuorum
 	}
 	return false
+}
+
+func (x *BidRequest_Bid) GetUnsure() uint64 {
+	if x != nil {
+		return x.Unsure
+	}
+	return 0
 }
 
 type ListNodesResponse_Node struct {
@@ -1938,12 +1948,12 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\aretract\x18\x15 \x01(\v2\x11.tenure.v1.RoundsR\aretract\"8\n" +
 	"\x04Goal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb3\x03\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xcb\x03\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xbf\x02\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1a\xd7\x02\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -1958,7 +1968,8 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"catchingUp\x12\x1f\n" +
 	"\vowns_quorum\x18\v \x01(\bR\n" +
-	"ownsQuorumB\b\n" +
+	"ownsQuorum\x12\x16\n" +
+	"\x06unsure\x18\f \x01(\x04R\x06unsureB\b\n" +
 	"\x06_epoch\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +

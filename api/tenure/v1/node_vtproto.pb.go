@@ -1045,6 +1045,11 @@ func (m *BidRequest_Bid) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unsure))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.OwnsQuorum {
 		i--
 		if m.OwnsQuorum {
@@ -2065,6 +2070,9 @@ func (m *BidRequest_Bid) SizeVT() (n int) {
 	}
 	if m.OwnsQuorum {
 		n += 2
+	}
+	if m.Unsure != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unsure))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4930,6 +4938,25 @@ func (m *BidRequest_Bid) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OwnsQuorum = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			m.Unsure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unsure |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,7 +109,7 @@ func (s *story) callNode() {
 	case "kept": // As if the answer to its registration had said so.
 		s.node.calls.Kept(int(s.number("count")))
 	case "bid":
-		s.node.Answer(s.word(0), Reading{Position: s.number("position"), Failed: !s.d.HasArg("position"), Epoch: s.number("epoch"), HasEpoch: s.d.HasArg("epoch")})
+		s.node.Answer(s.word(0), Reading{Position: s.number("position"), Unsure: s.number("unsure"), Failed: !s.d.HasArg("position"), Epoch: s.number("epoch"), HasEpoch: s.d.HasArg("epoch")})
 	case "hung":
 		s.node.Hung(s.word(0))
 	case "restarted":

@@ -293,6 +293,9 @@ func describe(call *pb.Call) string {
 		} else {
 			text += fmt.Sprint("=", bid.Position)
 		}
+		if bid.Unsure != 0 {
+			text += fmt.Sprint("+", bid.Unsure)
+		}
 		if bid.CanvassedAt != 0 {
 			text += fmt.Sprint("@", bid.CanvassedAt)
 		}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -20,6 +21,7 @@ import (
 type market struct {
 	*fleet
 	positions map[string]int // By node. One that has none does not answer.
+	unsure    map[string]uint64
 	kind      pb.Offer_Kind
 	request   uint64
 	inbox     []addressed // What nodes have been told, and have yet to answer.
@@ -92,7 +94,7 @@ func (m *market) respond(n *lease.Node, notice *pb.Notice) (answered bool) {
 	}
 	canvass, offer := notice.Canvass, &pb.Offer{Roster: notice.Roster.GetId(), Kind: m.kind}
 	for place, shard := range notice.Roster.Names() {
-		if position == declines {
+		if position == declines || m.unsure[n.Name] != 0 {
 			canvass = append(canvass, shard)
 		} else {
 			offer.Add(pb.OfferedReading{Place: uint64(place), Epoch: m.epochs[n.Name], Position: uint64(position)})
@@ -103,7 +105,7 @@ func (m *market) respond(n *lease.Node, notice *pb.Notice) (answered bool) {
 		m.offers[m.chooser.TakeOffer(m.now, n, r)] = r
 	}
 	for _, shard := range canvass {
-		b := &pb.BidRequest_Bid{Shard: shard, Decline: position == declines, CanvassedAt: notice.Revision, Ordered: m.kind == pb.Offer_ORDERED}
+		b := &pb.BidRequest_Bid{Shard: shard, Decline: position == declines, Unsure: m.unsure[n.Name], CanvassedAt: notice.Revision, Ordered: m.kind == pb.Offer_ORDERED}
 		if b.Position = uint64(max(position, 0)); m.kind == pb.Offer_PAIRED {
 			b.Epoch = new(m.epochs[n.Name])
 		} else if m.kind == pb.Offer_KIND_NONE && !b.Decline {
@@ -236,6 +238,26 @@ func TestAnOfferWinsNothingThatTheRuleWouldRefuse(t *testing.T) {
 			m.expireAll("n1")
 			m.ends("", 10*time.Second)
 		})
+	}
+}
+
+func TestAMemberThatIsUnsureWinsByItsLeastAndAnswersWithItsMost(t *testing.T) {
+	for other, holder := range map[int]string{19: "n2", 20: "n2", 21: "", 24: "", 25: "n3"} {
+		m := doomed(t)
+		m.positions, m.unsure = map[string]int{"n2": 20, "n3": other}, map[string]uint64{"n2": 5}
+		m.expireAll("n1")
+		m.ends(holder, 10*time.Second)
+	}
+}
+
+func TestAShardThatWaitsBesideAnUnsureMemberSaysSo(t *testing.T) {
+	m := doomed(t)
+	m.expireAll("n1")
+	m.silent = nil
+	m.restart("n1")
+	m.positions, m.unsure = map[string]int{"n1": 0, "n2": 20, "n3": 21}, map[string]uint64{"n2": math.MaxUint64}
+	if m.ends("", 10*time.Second); !strings.Contains(m.explain().WhyUnled, "n2 cannot tell how far") {
+		t.Error(m.explain().WhyUnled)
 	}
 }
 

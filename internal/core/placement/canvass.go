@@ -50,6 +50,7 @@ type vacancy struct {
 // A bid is one candidate's part in one canvass.
 type bid struct {
 	reading    succession.Reading
+	unsure     uint64
 	node       lease.NodeID
 	stage      stage
 	bidden     bool // It has made an offer.
@@ -233,7 +234,7 @@ func (c *Chooser) takeAnswer(now mono.Instant, v *vacancy, b *bid, answer *pb.Bi
 		c.node(b.node).leadsAtOnce = !answer.Following
 		c.node(b.node).tells = answer.Following
 		b.bidden = true
-		b.reading = c.readingOf(v.shard, answer)
+		b.reading, b.unsure = c.readingOf(v.shard, answer), answer.Unsure
 		c.enter(now, v, b, offered)
 	}
 	if answer.Decline || !v.has(asked) || c.office.Record(v.shard).Final || b.node == c.office.Shard(v.shard).Heir() {

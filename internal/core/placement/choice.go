@@ -131,7 +131,7 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 	case o.heldLast && s.Ending == lease.Ousted:
 		o.standing = ousted
 	}
-	ruled := succession.Offer{Reading: b.reading, Had: failed.had(b.reading)}
+	ruled := succession.Offer{Reading: b.reading, Unsure: b.unsure, Had: failed.had(b.reading)}
 	ruled.Node, ruled.Restarted = n.Name, all.Quorum.Set() && c.office.RestartedSinceRead(all.Record, b.node)
 	ruled.Suspect = n.Drained && all.Fresh && c.office.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.
 	switch {

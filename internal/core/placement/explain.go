@@ -258,9 +258,13 @@ func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
 // whyNoQuorum names the members that have not answered, and those whose answers count only if all have.
 func (c *Chooser) whyNoQuorum(v *vacancy, record *succession.Record) string {
 	var missing, restarted []string
+	var bids []bid
+	if v.lastBids != nil {
+		bids = *v.lastBids
+	}
 	for _, member := range record.Quorum.Members {
 		n := c.office.NodeNamed(member)
-		answered := n != nil && v.lastBids != nil && slices.ContainsFunc(*v.lastBids, func(b bid) bool { return b.node == n.ID && b.stage == offered })
+		answered := n != nil && slices.ContainsFunc(bids, func(b bid) bool { return b.node == n.ID && b.stage == offered })
 		if !answered {
 			missing = append(missing, member)
 		} else if c.office.RestartedSinceRead(record, n.ID) {
@@ -270,6 +274,10 @@ func (c *Chooser) whyNoQuorum(v *vacancy, record *succession.Record) string {
 	why := fmt.Sprintf("its quorum needs %d of %d members to show that the winner has every confirmed write", record.Quorum.Needs(), len(record.Quorum.Members))
 	if len(restarted) > 0 {
 		why += fmt.Sprintf(", or all of them since %s restarted", strings.Join(restarted, " and "))
+	}
+	if unsure := slices.IndexFunc(bids, func(b bid) bool { return b.stage == offered && b.unsure != 0 }); len(missing) == 0 && unsure >= 0 {
+		return fmt.Sprintf("%s, and %s cannot tell how far it had got, so it may have writes that the furthest lacks; bring back the last holder's data",
+			why, c.office.Node(bids[unsure].node).Name)
 	}
 	if len(missing) == 0 {
 		return why + ", and one that cannot lead is further or gives no epoch; mend that"

@@ -6,7 +6,7 @@
 //  3. The record has one known position, which only a holder's report raises (record.go).
 //  4. The winner must reach that, or with a max_lag and no quorum be that near to it in the same epoch.
 //  5. A quorum says that every write which is confirmed beyond the known position is on k of n members.
-//  6. The winner then needs n-k+1 members, or all n, to answer with no more than it has. A final position replaces this.
+//  6. The winner then needs n-k+1 members, or all n, to answer that they can have no more than it has. A final position replaces this.
 //  7. A member that has restarted since the known position was read does not count towards n-k+1.
 //  8. An accepted loss makes the heir's position the known one (grant.go).
 //  9. A paused holder that has restarted, and left no final position, needs another replica to answer.

@@ -1,12 +1,17 @@
 package succession
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // An Offer is a live replica's answer. It was read after the last lease had ended.
 type Offer struct {
 	Node string
 	Reading
-	Role Role
+	// Unsure is how far beyond its offset the replica may be.
+	Unsure uint64
+	Role   Role
 	// Had is where the replica stood before it stored the tokens of promotions that then failed, if it has.
 	Had *Position
 	// Restarted says that the replica may have lost data since the known position was read.
@@ -158,7 +163,7 @@ func (v *Vacancy) within(lag uint64, o *Offer) bool {
 func (v *Vacancy) elects(o *Offer) bool {
 	votes, unrestarted := 0, 0
 	for i := range v.Offers {
-		if voter := &v.Offers[i]; v.Quorum.Has(voter.Node) && v.fits(voter) && !v.Sure(o).Below(v.claim(voter.Position)) {
+		if voter := &v.Offers[i]; v.Quorum.Has(voter.Node) && v.fits(voter) && (voter == o || !v.Sure(o).Below(v.claim(voter.utmost()))) {
 			votes++
 			if !voter.Restarted {
 				unrestarted++
@@ -166,6 +171,11 @@ func (v *Vacancy) elects(o *Offer) bool {
 		}
 	}
 	return Elects(len(v.Quorum.Members), v.Quorum.Copies, votes, unrestarted)
+}
+
+// utmost is the furthest that the replica may be.
+func (o *Offer) utmost() Position {
+	return Position{o.Epoch, o.Offset + min(o.Unsure, math.MaxUint64-o.Offset)}
 }
 
 // Elects reports whether so many members of a quorum, of which so many have not restarted, have every confirmed write among them.

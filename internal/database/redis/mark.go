@@ -17,10 +17,9 @@ import (
 //	stream ─────┼────────────┬─────────────────┼──▶
 //	            │            │                 └ less one: the primary that wrote mark 7, restarted, if it is durable
 //	            │            └ a replica that has not restarted
-//	            └ a standby that has restarted
+//	            └ a standby that has restarted, which is unsure of all that lies before the next mark
 //
-// A durable primary has all that it ever sent, so it is not behind any standby that has the same mark. A standby that has restarted
-// may have more than it says. A quorum counts it only if every member answers, and then the primary is among them.
+// A durable primary has all that it ever sent, so it is not behind any standby that has the same mark.
 type mark struct {
 	Epoch uint64
 	// Tick counts the marks of an epoch from one. It is zero if there is no mark.
@@ -89,7 +88,9 @@ func (v *visit) position(node string) client.Position {
 	case wroteIt && m.Durable:
 		p.Offset += tickSpan - 1
 	case wroteIt: // It may have lost writes that a running standby has, but is the best guess among those that have restarted.
-		p.Offset++
+		p.Offset, p.Unsure = p.Offset+1, tickSpan-2
+	default:
+		p.Unsure = tickSpan - 1
 	}
 	return p
 }

@@ -3,8 +3,8 @@
 // Three rules keep every write that WAIT has confirmed:
 //
 //   - The primary keeps a mark in the replicated data, which has its token and orders the replicas even after a restart. See mark.go.
-//   - A standby logs in to its primary as a user that is named after the token, and that only the promotion creates. A primary that
-//     restarts has no such user, so it cannot hand an empty or stale data set to its standbys, even if it starts as a master.
+//   - A standby logs in to its primary as a user that is named after the token and its node. Only a promotion lets it in, and under
+//     a quorum only if it is a member. See logins.go.
 //   - Commands that no application's write may come between are sent in one packet, which Redis runs without a break.
 //     MULTI will not do: a replica refuses to queue a write, and a primary that becomes a replica in it does not pass its writes on.
 package redis
@@ -12,13 +12,12 @@ package redis
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
@@ -30,9 +29,6 @@ import (
 
 // nowhere has a replica receive from nobody, and keep what it needs to go on later without a full copy. Nothing can listen on that port.
 var nowhere = command{"REPLICAOF", "127.0.0.1", 0}
-
-// userPrefix begins the name of the user that standbys log in as.
-const userPrefix = "tenure-standby-"
 
 type driver struct {
 	*server
@@ -53,7 +49,7 @@ func Open(c database.Config) (database.Database, error) {
 
 func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
 	if quorum.Copies > 0 && !slices.Contains(quorum.Members, d.node) {
-		return fmt.Errorf("%w: %s must be among the quorum's members, since WAIT counts every replica", database.ErrUnsuitable, d.node)
+		return fmt.Errorf("%w: %s must be among the quorum's members, or the primary will not let it follow", database.ErrUnsuitable, d.node)
 	}
 	return d.visit(ctx, func(v *visit) error { return v.verify(quorum) })
 }
@@ -119,7 +115,7 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 		if err := cmp.Or(v.verify(p.Quorum), p.Admit(v.position(d.node))); err != nil {
 			return err
 		}
-		if err := v.forgetStandbys(); err != nil {
+		if err := v.forgetStandbys(p.Token); err != nil {
 			return err
 		}
 		if p.Quorum.Copies > 0 {
@@ -129,24 +125,8 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 			return err
 		}
 		// No write can be confirmed until a standby can log in, and so not before the token is stored.
-		_, err := v.do(command{"ACL", "SETUSER", fmt.Sprint(userPrefix, p.Token), "reset", "on",
-			fmt.Sprintf("#%x", sha256.Sum256([]byte(d.standbyPassword()))), "+psync", "+replconf", "+ping"})
-		return err
+		return d.admit(v, p.Token, p.Quorum)
 	})
-}
-
-// standbyPassword is our own. If there is none, the server lets anybody in, but a standby names its user only together with a password.
-func (d *driver) standbyPassword() string { return cmp.Or(d.password, "none") }
-
-// forgetStandbys disconnects those of earlier reigns.
-func (v *visit) forgetStandbys() error {
-	users, err := redis.Strings(v.do(command{"ACL", "USERS"}))
-	for _, user := range users {
-		if err == nil && strings.HasPrefix(user, userPrefix) {
-			_, err = v.do(command{"ACL", "DELUSER", user})
-		}
-	}
-	return err
 }
 
 // isIdle reports whether the server still leads, and has taken no write since its last mark. That costs far less than a visit.
@@ -213,8 +193,11 @@ func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
 		if err := v.verify(quorum); err != nil {
 			return err
 		}
-		if standbys, _ := strconv.Atoi(v.info["connected_slaves"]); quorum.Copies > 1 && standbys >= len(quorum.Members) {
-			return errors.New("a replica that is not a member follows, and WAIT would count it; stop its hold and its server")
+		if !v.leads() {
+			return errors.New("it does not lead")
+		}
+		if err := d.admit(v, v.mark.Epoch, quorum); err != nil {
+			return err
 		}
 		_, err := v.do(command{"CONFIG", "SET", "min-replicas-to-write", max(quorum.Copies-1, 0)})
 		return err
@@ -251,14 +234,15 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 	for began, first := time.Now(), true; ; first = false {
 		var link string
 		err := d.visitLoaded(ctx, func(v *visit) (err error) {
-			link, err = d.follow(v, holder, first)
+			link, err = d.follow(ctx, v, holder, first)
 			return err
 		})
 		switch {
 		case err != nil || link == "connected":
 			return err
 		case time.Since(began) > followTime && (link == "connect" || link == "connecting"):
-			return fmt.Errorf("it cannot connect to %s; its log says why, and all replicas must have the same password", holder.Address)
+			return fmt.Errorf("it cannot connect to %s; its log says why: all replicas must have the same password, "+
+				"and under a quorum this node must be among the holder's members", holder.Address)
 		}
 		if err := local.Pause(ctx, began); err != nil {
 			return err
@@ -267,7 +251,7 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 }
 
 // follow returns the state of the link to the holder, in ROLE's words, as it was before any new try.
-func (d *driver) follow(v *visit, holder database.Holder, impatient bool) (link string, err error) {
+func (d *driver) follow(ctx context.Context, v *visit, holder database.Holder, impatient bool) (link string, err error) {
 	switch {
 	case v.mark.Epoch > holder.Token:
 		return "", fmt.Errorf("its epoch is %d, which is above the holder's token", v.mark.Epoch)
@@ -276,7 +260,7 @@ func (d *driver) follow(v *visit, holder database.Holder, impatient bool) (link 
 			"stop it and delete its files if they are not needed", database.ErrNeedsRebuild)
 	}
 	host, port := holder.HostPort(v.info["tcp_port"])
-	user := fmt.Sprint(userPrefix, holder.Token)
+	user := login(holder.Token, d.node)
 	if link = "connect"; v.info["master_host"] == host && v.info["master_port"] == port && v.config["masteruser"] == user {
 		role, err := redis.Values(v.do(command{"ROLE"}))
 		if err == nil {
@@ -287,7 +271,10 @@ func (d *driver) follow(v *visit, holder database.Holder, impatient bool) (link 
 		}
 	}
 	if link == "connect" || link == "connecting" && impatient {
-		if err = v.forgetStandbys(); err == nil {
+		if !impatient || holder.Quorum.Copies < 2 { // A member's first try needs no help.
+			d.enrol(ctx, net.JoinHostPort(host, port), holder.Token)
+		}
+		if err = v.forgetStandbys(0); err == nil {
 			_, err = v.do(nowhere, command{"CONFIG", "SET", "masteruser", user, "masterauth", d.standbyPassword()}, command{"REPLICAOF", host, port})
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"tenure/client"
+	"tenure/internal/core/succession"
 	"tenure/internal/database"
 	"tenure/verify/known"
 	"tenure/verify/lab/process"
@@ -204,32 +205,87 @@ func TestAPrimaryThatCrashedWithItsConfirmingStandbyIsAheadOfTheThird(t *testing
 	ahead(t, a, c)
 }
 
-// With the primary's disk lost, these two are all that a quorum has to go by.
-func TestAStandbyThatCrashedIsStillAheadOfOneThatLacksItsWrite(t *testing.T) {
+// winner returns the replica that the servers' rule would choose, if all had answered after a restart.
+func winner(replicas ...*replica) string {
+	v := succession.Vacancy{Record: &succession.Record{Kind: succession.Paired, Quorum: succession.Quorum(twoOfThree)}, Ceiling: 5}
+	for _, r := range replicas {
+		p := r.position(true)
+		reading := succession.Reading{Kind: succession.Paired, Position: succession.Position{Epoch: p.Epoch, Offset: p.Offset}}
+		v.Offers = append(v.Offers, succession.Offer{Node: r.name, Reading: reading, Unsure: p.Unsure, Restarted: true})
+	}
+	for i, r := range replicas {
+		if v.Choose().Wins(i) {
+			return r.name
+		}
+	}
+	return ""
+}
+
+func TestAStandbyThatCrashedKeepsOutOneThatLacksItsWrite(t *testing.T) {
 	a, b, c := trio(t)
-	bug := known.Bug(t, "crashed-standby-understates")
 	c.position(true)
 	a.write("second", 1)
-	a.kill()
-	if b.restart(); !b.has("second") {
-		t.Fatal("it has lost the write")
+	b.restart()
+	if a.restart(); winner(c, b, a) != "a" {
+		t.Fatal("the primary has its disk, and is not chosen")
 	}
-	if p, behind := b.position(true), c.position(true); p.Offset <= behind.Offset {
-		bug.Errorf("it is at %v, and the one that lacks the write at %v", p, behind)
+	a.kill()
+	a.dir = t.TempDir()
+	if a.start(); !b.has("second") || winner(c, b, a) != "" {
+		t.Fatalf("the write is only on b, and %q is chosen", winner(c, b, a))
+	}
+}
+
+func TestAStandbyThatCrashedWinsByItsMark(t *testing.T) {
+	a, b, c := trio(t)
+	c.position(true)
+	a.position(false)
+	a.write("second", 1)
+	b.restart()
+	a.kill()
+	a.dir = t.TempDir()
+	if a.start(); winner(c, b, a) != "b" {
+		t.Fatalf("%q is chosen", winner(c, b, a))
+	}
+}
+
+// confirmsNothing gives replicas longer than the second after which they try again.
+func (r *replica) confirmsNothing() {
+	r.t.Helper()
+	r.run("CONFIG", "SET", "min-replicas-to-write", 0)
+	if copies, err := redis.Int(r.do(command{"SET", "unconfirmed", "x"}, command{"WAIT", 1, 1500})); copies != 0 || err != nil {
+		r.t.Fatalf("WAIT counted %d replicas: %v", copies, err)
 	}
 }
 
 func TestOnlyAMemberConfirmsAWrite(t *testing.T) {
 	a, b, c := trio(t)
-	bug := known.Bug(t, "redis-counts-a-stranger")
 	b.position(true) // Both members stop receiving.
 	c.position(true)
-	if stranger := newReplica(t, "d"); stranger.Follow(stranger.ctx(), a.holder(5)) != nil {
-		return
+	byHand, d := newReplica(t, "e"), newReplica(t, "d")
+	byHand.run("CONFIG", "SET", "masterauth", password)
+	byHand.run("REPLICAOF", a.host, 16379)
+	if err := d.Follow(d.ctx(), a.holder(5)); err == nil || !strings.Contains(err.Error(), "members") {
+		t.Fatalf("a stranger that was told to follow gave %v", err)
 	}
-	if a.write("second", 1); !b.has("second") && !c.has("second") {
-		bug.Errorf("WAIT has confirmed a write that only the primary and a stranger have")
+	a.confirmsNothing()
+	a.must(a.SetQuorum(a.ctx(), client.Quorum{Members: []string{"a", "b", "d"}, Copies: 2}))
+	if a.write("second", 1); !d.has("second") {
+		t.Fatal("the new member lacks the write")
 	}
+}
+
+func TestAnyNodeFollowsWhileThereIsNoQuorum(t *testing.T) {
+	t.Parallel()
+	a, d := newReplica(t, "a"), newReplica(t, "d")
+	a.lead(5)
+	a.must(a.SetQuorum(a.ctx(), client.Quorum{}))
+	d.must(d.Follow(d.ctx(), a.holder(5)))
+	a.write("first", 1)
+	a.must(a.SetQuorum(a.ctx(), twoOfThree))
+	a.confirmsNothing()
+	a.must(a.SetQuorum(a.ctx(), client.Quorum{}))
+	a.write("second", 1) // Nothing has told d to follow again.
 }
 
 func TestAPrimaryThatIsNotDurableIsBehindARunningStandbyAfterARestart(t *testing.T) {
@@ -254,6 +310,19 @@ func TestAPrimaryOnAnOldDiskIsBehindItsStandbys(t *testing.T) {
 	ahead(t, b, a)
 	if err := a.promote(6, offered); !errors.Is(err, database.ErrBehind) || !a.shows("role:slave") {
 		t.Fatalf("its promotion at the position that it had before gave %v", err)
+	}
+}
+
+func TestAPrimaryOnAnImageOfItsLastMarkIsBehindItsStandbys(t *testing.T) {
+	a, b, c := trio(t)
+	bug := known.Bug(t, "redis-image-of-the-last-mark")
+	old := t.TempDir()
+	a.must(os.CopyFS(old, os.DirFS(a.dir)))
+	a.write("second", 2)
+	a.kill()
+	a.dir = old
+	if a.start(); winner(a, b, c) == "a" && !a.has("second") {
+		bug.Errorf("it is chosen without a write that both standbys have")
 	}
 }
 

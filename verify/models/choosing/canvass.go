@@ -83,7 +83,8 @@ func (s *Setting) canvasses(w *World, to visit) {
 func replicaOf(o *succession.Offer) int { return slices.Index(names[:], o.Node) }
 
 func (s *Setting) offer(w *World, r int, role succession.Role) succession.Offer {
-	o := succession.Offer{Node: names[r], Reading: w.read(r, w.logs[r]), Role: role, Restarted: w.restarted.has(r)}
+	least, most := w.bounds(r)
+	o := succession.Offer{Node: names[r], Reading: w.read(r, least), Unsure: uint64((most &^ least).length()), Role: role, Restarted: w.restarted.has(r)}
 	if s.Paused && w.lastHolder >= 0 && r != int(w.lastHolder) && role != succession.Unfit {
 		o.Role = succession.Excluded
 	}
@@ -141,6 +142,7 @@ func (s *Setting) accept(w *World, r int) {
 }
 
 // judge has the properties of safety. A replica that has had its tries may lose what a quorum has not confirmed, or what a max_lag allows.
+// So may one that is unsure of its offset.
 func (s *Setting) judge(w *World, v *succession.Vacancy, winner int) string {
 	log := w.logs[winner]
 	switch {
@@ -156,7 +158,7 @@ func (s *Setting) judge(w *World, v *succession.Vacancy, winner int) string {
 	for i := range v.Offers {
 		o := &v.Offers[i]
 		lost := (w.logs[replicaOf(o)] & w.kept &^ log).length()
-		allowed := o.Role == succession.Spent && (w.claim.Copies > 0 || s.MaxLag != nil && lost <= int(*s.MaxLag))
+		allowed := o.Role == succession.Spent && (w.claim.Copies > 0 || s.MaxLag != nil && lost <= int(*s.MaxLag)) || o.Unsure > 0
 		fits := w.record.Fits(o.Reading, uint64(w.token)) || s.Flaw == BareNumbersMayReturn
 		if lost > 0 && o.Role != succession.Unfit && fits && !allowed {
 			return lostLive
@@ -167,9 +169,10 @@ func (s *Setting) judge(w *World, v *succession.Vacancy, winner int) string {
 
 // mustBeLed is the property of liveness. A willing replica has the log that the known position describes, or is near enough in that
 // reign, and has all the writes of those that are spent. Under a quorum, enough members that are willing have not restarted, or all
-// are willing. With bare numbers, none is marked.
+// are willing. With bare numbers, none is marked. That replica is sure of its offset, and has all that any which is unsure may have.
 func (s *Setting) mustBeLed(w *World, v *succession.Vacancy) bool {
 	var willing Set
+	var doubted Log
 	for i := range v.Offers {
 		o := &v.Offers[i]
 		if s.Flaw == LedWheneverOneIsSafe && o.Role == succession.Willing && s.judge(w, v, replicaOf(o)) == "" {
@@ -178,6 +181,9 @@ func (s *Setting) mustBeLed(w *World, v *succession.Vacancy) bool {
 		marked := w.record.HasMark(o.Node) && !(w.tells == everybody && o.Epoch >= w.record.MarkedAt && o.Role != succession.Unfit)
 		if marked || !w.record.Fits(o.Reading, uint64(w.token)) || o.Role == succession.Excluded || v.NeedsSecond {
 			return false
+		}
+		if _, most := w.bounds(replicaOf(o)); o.Unsure > 0 {
+			doubted |= most
 		}
 		if o.Role == succession.Willing {
 			willing |= only(replicaOf(o))
@@ -188,6 +194,6 @@ func (s *Setting) mustBeLed(w *World, v *succession.Vacancy) bool {
 	return (enough || w.record.Final) && slices.ContainsFunc(v.Offers, func(o succession.Offer) bool {
 		log := w.logs[replicaOf(&o)]
 		near := s.MaxLag != nil && log.within(w.known) && w.epoch(log) == w.epoch(w.known) && (w.known&^log).length() <= int(*s.MaxLag)
-		return o.Role == succession.Willing && uint64(w.epoch(log)) >= w.record.Known.Epoch && (w.known.within(log) || near)
+		return o.Role == succession.Willing && o.Unsure == 0 && doubted.within(log) && uint64(w.epoch(log)) >= w.record.Known.Epoch && (w.known.within(log) || near)
 	})
 }

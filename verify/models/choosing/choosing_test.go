@@ -21,6 +21,7 @@ var (
 	paused       = Setting{Name: "paused", Paused: true, Budget: Budget{Grants: 3, Writes: 3, Losses: 2, Restarts: 1, Stops: 1}}
 	quorum       = Setting{Name: "2 of 3", Quorum: twoOfAll, Budget: Budget{Grants: 3, Writes: 2, Losses: 1, Restarts: 1, Readings: 1, Stops: 1}}
 	quorumHeir   = Setting{Name: "2 of 3, accept-loss", Quorum: twoOfAll, Budget: Budget{Grants: 3, Writes: 2, Losses: 2, Accepts: 1}}
+	forgetful    = Setting{Name: "2 of 3, unsure offsets", Quorum: twoOfAll, Forgets: true, Budget: Budget{Grants: 3, Writes: 2, Losses: 1, Restarts: 1}}
 	allAck       = Setting{Name: "3 of 3", Quorum: Quorum{everybody, 3}, Budget: Budget{Grants: 3, Writes: 2, Losses: 2, Readings: 1}}
 	changing     = Setting{Name: "changing quorum", Quorum: twoOfAll, Changes: true, Budget: Budget{Grants: 2, Writes: 2, Losses: 1, Readings: 2}}
 	syncRestore  = Setting{Name: "quorum, restored", Quorum: twoOfAll, Changes: true, Budget: Budget{Grants: 2, Writes: 2, Readings: 2, Restores: 1}}
@@ -30,7 +31,7 @@ var (
 	mixed        = Setting{Name: "bare to epochs", Bare: everybody, Upgrade: true, Budget: Budget{Grants: 3, Writes: 3, Stops: 1, Accepts: 1, Words: 1}}
 	relapsing    = Setting{Name: "epochs to bare", Bare: 1, Upgrade: true, Relapse: true, Budget: Budget{Grants: 3, Writes: 2, Stops: 1, Words: 1}}
 
-	settings = []Setting{async, bounded, asyncRestore, foreign, paused, quorum, quorumHeir, allAck, changing, syncRestore, strays, bare, bareBounded, mixed, relapsing}
+	settings = []Setting{async, bounded, asyncRestore, foreign, paused, quorum, quorumHeir, forgetful, allAck, changing, syncRestore, strays, bare, bareBounded, mixed, relapsing}
 )
 
 func expectSound(t *testing.T, result Result) {
@@ -91,6 +92,9 @@ func TestEachFlawBreaksAProperty(t *testing.T) {
 		{PauseNeedsNoSecond, paused, lostInAPause},
 		{OneVoteFewer, quorum, lostConfirmed},
 		{RestartedMembersCount, quorum, lostConfirmed},
+		{UnsureVotesByItsLeast, forgetful, lostConfirmed},
+		{UnsureWinsByItsMost, forgetful, lostConfirmed},
+		{UnsureDeclines, forgetful, needlessWait},
 		{NoVoteOfAll, quorumHeir, needlessWait},
 		{QuorumWithoutPosition, changing, lostConfirmed},
 		{DatedWhenLogged, quorum, lostConfirmed},

@@ -24,6 +24,9 @@ const (
 
 	OneVoteFewer          Flaw = "one vote fewer is enough"
 	RestartedMembersCount Flaw = "a member that has restarted counts"
+	UnsureVotesByItsLeast Flaw = "a member that is unsure of its offset answers with the least that it may have"
+	UnsureWinsByItsMost   Flaw = "a member that is unsure of its offset offers the most that it may have"
+	UnsureDeclines        Flaw = "a member that is unsure of its offset does not count"
 	NoVoteOfAll           Flaw = "the votes of all members are not enough"
 	QuorumWithoutPosition Flaw = "a quorum is logged without a position"
 	DatedWhenLogged       Flaw = "a reading is dated when it is logged"
@@ -94,6 +97,12 @@ func (s *Setting) lieOf(o *succession.Offer, record *succession.Record) {
 		record.Known.Epoch = min(record.Known.Epoch, o.Epoch)
 	case s.Flaw == RestartedMembersCount:
 		o.Restarted = false
+	case s.Flaw == UnsureVotesByItsLeast:
+		o.Unsure = 0
+	case s.Flaw == UnsureWinsByItsMost:
+		o.Offset, o.Unsure = o.Offset+o.Unsure, 0
+	case s.Flaw == UnsureDeclines && o.Unsure > 0:
+		o.Node = "nobody"
 	case s.Flaw == MarkedComesLast:
 		o.Offset = record.Proven(o.Node, o.Reading)
 	case s.Flaw == BareNumbersMayReturn && o.Kind == succession.Bare && record.Kind == succession.Paired:

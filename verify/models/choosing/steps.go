@@ -16,6 +16,11 @@ func (s *Setting) steps(w *World, to visit) {
 		if change(&next); next.holder >= 0 && !next.confirmed.within(next.logs[next.holder]) {
 			broken = lostConfirmed
 		}
+		for r, d := range next.doubts {
+			if d.of != next.logs[r] || d.least == d.most {
+				next.doubts[r] = doubt{}
+			}
+		}
 		to(step, &next, broken)
 	}
 	if w.holder < 0 {
@@ -191,6 +196,18 @@ func (s *Setting) mishaps(w *World, r int, do doer) {
 	do(Step{what: "restarts", who: r}, w.left.Restarts > 0, func(w *World) {
 		w.left.Restarts--
 		w.restart(only(r))
+	})
+	// It is sure of its token, and of what the holder last reported. The rest is all that the holder has written, as with Redis's marks.
+	most := w.reign
+	if w.holder >= 0 {
+		most = w.logs[w.holder]
+	}
+	standby := w.logs[r] != 0 && w.logs[r].within(most) && w.epoch(w.logs[r]) == w.epoch(most) && (w.holder >= 0 || r != int(w.lastHolder))
+	do(Step{what: "crashes, and forgets its offset", who: r}, s.Forgets && standby && w.left.Restarts > 0, func(w *World) {
+		w.left.Restarts--
+		w.restart(only(r))
+		sure := Log(2)<<(w.logs[r]&(w.marks|w.known)).last() - 1
+		w.doubts[r] = doubt{of: w.logs[r], least: w.logs[r] & sure, most: most}
 	})
 	do(Step{what: "begins to give epochs", who: r}, s.Upgrade && !w.tells.has(r), func(w *World) { w.tells |= only(r) })
 	do(Step{what: "ceases to give epochs", who: r}, s.Relapse && w.tells.has(r), func(w *World) { w.tells &^= only(r) })

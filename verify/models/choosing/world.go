@@ -74,6 +74,7 @@ type Setting struct {
 	Upgrade bool // ...but may begin to.
 	Relapse bool // Any replica may cease to.
 	Strays  bool // A replica may copy from one that does not hold the shard.
+	Forgets bool // A standby that crashes may be unsure of its offset.
 	Foreign bool // A replica may return with another shard's data.
 	Paused  bool // Only the last holder may have the shard.
 	Flaw    Flaw
@@ -93,6 +94,7 @@ type truth struct {
 	idle           [replicas]Log // The marks of each replica's own promotions that took no write.
 	entries        uint8
 	tells, foreign Set
+	doubts         [replicas]doubt
 	image          struct {
 		of  uint8 // It counts from one.
 		log Log
@@ -115,6 +117,17 @@ type truth struct {
 	lost      Set   // Those that have lost their disks since the known position was read.
 	bareUntil uint8 // The last grant before epochs took over.
 	left      Budget
+}
+
+// A doubt is that of a replica which knows only that it has all of one log, and no more than another. It lasts while its log stays as it was.
+type doubt struct{ of, least, most Log }
+
+// bounds returns the least and the most that a replica may have, as far as it can tell.
+func (w *World) bounds(r int) (least, most Log) {
+	if d := w.doubts[r]; d != (doubt{}) {
+		return d.least, d.most
+	}
+	return w.logs[r], w.logs[r]
 }
 
 // A reading is a holder's answer, on its way to Tenure's log.

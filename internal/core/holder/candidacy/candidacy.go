@@ -88,6 +88,7 @@ type canvass struct {
 // A Reading is what the application has found out about a replica.
 type Reading struct {
 	Position  uint64
+	Unsure    uint64 // It may be so much further.
 	Epoch     uint64
 	HasEpoch  bool // Otherwise the Position is a bare number.
 	Ordered   bool // That number never forks.
@@ -423,6 +424,7 @@ func (c *Candidate) send(now mono.Instant, l *lane) {
 		next.Shard, next.CanvassedAt, next.Decline, next.Last = shard, b.canvassedAt, b.decline, b.last
 		next.Unread, next.OwnsQuorum, next.CatchingUp = b.last && b.decline, b.reading.OwnsQuorum, b.catchingUp
 		next.Position, next.Ordered, next.Following = b.reading.Position, b.reading.Ordered, b.reading.Following
+		next.Unsure = b.reading.Unsure
 		if b.reading.HasEpoch {
 			next.Epoch = new(b.reading.Epoch)
 		}

@@ -107,7 +107,7 @@ func (c *Candidate) offer(now mono.Instant, r *roster) {
 			offer.Kind, offer.Following = each.kind(), each.Following
 			offer.Readings, shards = make([]byte, 0, 12*len(r.read)), make([]string, 0, len(r.read))
 		}
-		if each.Failed || !c.Fit(each.shard) || each.kind() != offer.Kind || each.Following != offer.Following {
+		if each.Failed || each.Unsure != 0 || !c.Fit(each.shard) || each.kind() != offer.Kind || each.Following != offer.Following {
 			c.bid(each.shard, canvass{revision: r.revision}, each.Reading)
 			return true
 		}

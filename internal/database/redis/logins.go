@@ -1,0 +1,97 @@
+package redis
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gomodule/redigo/redis"
+
+	"tenure/client"
+)
+
+// WAIT counts every replica that answers, so the primary's users say which may. Each standby has one of its own:
+//
+//	tenure-standby-5-db-2    db-2's login in the reign of token 5. Under a quorum it is on only if db-2 is a member.
+//	tenure-standby-5         It is there only while no quorum counts on a standby, and any node may use it to create its own login.
+//
+// A primary that restarts has none of them, so it cannot hand an empty or stale data set to its standbys, even if it starts as a master.
+const userPrefix = "tenure-standby-"
+
+func enroller(token uint64) string           { return fmt.Sprint(userPrefix, token) }
+func login(token uint64, node string) string { return enroller(token) + "-" + node }
+
+// standbyPassword is our own. If there is none, the server lets anybody in, but a standby names its user only together with a password.
+func (d *driver) standbyPassword() string { return cmp.Or(d.password, "none") }
+
+// allow leaves the connections of a user that already has these rights.
+func (d *driver) allow(user string, rights ...any) command {
+	return append(command{"ACL", "SETUSER", user, "on", fmt.Sprintf("#%x", sha256.Sum256([]byte(d.standbyPassword())))}, rights...)
+}
+
+func (d *driver) allowStandby(user string) command {
+	return d.allow(user, "+psync", "+replconf", "+ping")
+}
+
+// admit returns once WAIT counts no replica that the quorum leaves out.
+func (d *driver) admit(v *visit, token uint64, quorum client.Quorum) error {
+	open := quorum.Copies < 2
+	door := command{"ACL", "DELUSER", enroller(token)} // This comes first, so that no login is created behind our back.
+	if open {
+		door = d.allow(enroller(token), "+acl|setuser")
+	}
+	users, err := redis.Strings(v.do(door, command{"ACL", "USERS"}))
+	if err != nil {
+		return err
+	}
+	var commands []command
+	for _, member := range quorum.Members {
+		commands = append(commands, d.allowStandby(login(token, member)))
+	}
+	for _, user := range users {
+		switch node, ours := strings.CutPrefix(user, login(token, "")); {
+		case ours && open:
+			commands = append(commands, d.allowStandby(user))
+		case ours && !slices.Contains(quorum.Members, node): // It goes on trying, and so follows again once it is let in.
+			commands = append(commands, command{"ACL", "SETUSER", user, "off"}, command{"CLIENT", "KILL", "USER", user})
+		case !ours && !open: // A replica that was set up by hand, or a backup, can still take a copy, but cannot say that it has a write.
+			commands = append(commands, command{"ACL", "SETUSER", user, "-replconf"})
+		}
+	}
+	_, err = v.do(append(commands, command{"PING"})...)
+	return err
+}
+
+// enrol asks a holder for a login. That is refused until it has been promoted, and under a quorum. The standby's own try shows the outcome.
+func (d *driver) enrol(ctx context.Context, address string, token uint64) {
+	ctx, cancel := context.WithTimeout(ctx, followTime)
+	defer cancel()
+	conn, err := redis.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	v := &visit{conn: conn}
+	_ = v.until(ctx, func() error {
+		// The two go apart, since a server with no password would take the second from its default user.
+		if _, err := v.do(command{"AUTH", enroller(token), d.standbyPassword()}); err != nil {
+			return err
+		}
+		_, err := v.do(d.allowStandby(login(token, d.node)))
+		return err
+	})
+}
+
+// forgetStandbys disconnects those of any other reign.
+func (v *visit) forgetStandbys(token uint64) error {
+	users, err := redis.Strings(v.do(command{"ACL", "USERS"}))
+	for _, user := range users {
+		if err == nil && strings.HasPrefix(user, userPrefix) && !strings.HasPrefix(user, login(token, "")) {
+			_, err = v.do(command{"ACL", "DELUSER", user})
+		}
+	}
+	return err
+}

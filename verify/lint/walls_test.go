@@ -13,6 +13,7 @@ func TestTheHoldersPartsKnowOnlyThoseBelowThem(t *testing.T) {
 	knows := map[string][]string{
 		"heartbeats": {"calls", "leases"},
 		"grants":     {"calls", "leases"},
+		"failsafe":   {"calls", "leases"},
 		"candidacy":  {"calls"},
 		"routing":    {"calls"},
 	}

@@ -5,6 +5,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/calls"
+	"tenure/internal/core/holder/failsafe"
 	"tenure/internal/core/holder/grants"
 	"tenure/internal/core/holder/leases"
 	"tenure/internal/core/holder/routing"
@@ -18,6 +19,7 @@ import (
 type Effects struct {
 	calls.Traffic
 	routing.Orders
+	failsafe.Asking
 	Leases []LeaseEvent
 	// Canvass lists shards whose position is wanted. End each reading with Answer or Hung.
 	Canvass []string

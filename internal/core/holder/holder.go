@@ -8,12 +8,13 @@
 //
 //	heartbeats  when to renew                    ─▶ calls, leases
 //	grants      acquire, accept and release      ─▶ calls, leases
+//	failsafe    lead on through an outage        ─▶ calls, leases
 //	candidacy   stand and bid                    ─▶ calls
 //	routing     which server to use              ─▶ calls
 //	calls       retry until there is an answer
 //	leases      when may the node act?
 //
-// To see whether two nodes can hold one shard, read package leases. The rest is about being quick.
+// To see whether two nodes can hold one shard, read packages leases and failsafe. The rest is about being quick.
 package holder
 
 import (
@@ -29,6 +30,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/holder/candidacy"
+	"tenure/internal/core/holder/failsafe"
 	"tenure/internal/core/holder/grants"
 	"tenure/internal/core/holder/heartbeats"
 	"tenure/internal/core/holder/leases"
@@ -52,6 +54,8 @@ type Node struct {
 	heartbeats *heartbeats.Sender
 	grants     *grants.Broker
 	candidacy  *candidacy.Candidate
+	sponsor    *failsafe.Sponsor // Both are nil without a berth.
+	sponsored  *failsafe.Holder
 
 	rng          *rand.Rand
 	longestWait  time.Duration
@@ -83,7 +87,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	}
 	lot := rng.Uint64()
 	register := &pb.RegisterRequest{
-		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone, Generation: cfg.Generation,
+		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone, Generation: cfg.Generation, Berth: cfg.Berth, PeerAddress: cfg.PeerAddress,
 		RequestId:         lot | 1,
 		HeartbeatInterval: durationpb.New(cfg.HeartbeatInterval),
 	}
@@ -98,6 +102,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	n.grants = grants.New(cfg.terms(), n.calls, n.leases, n.candidacy.Fit)
 	n.candidacy.AcceptBy(n.grants)
 	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
+	n.startFailsafe(now, cfg)
 	n.register(now, register, 0)
 	return n, nil
 }
@@ -143,6 +148,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 	if n.state != ended {
 		n.alarm.Set(n.leases.Lapse(now))
 		n.heartbeats.Tick(now)
+		n.tickFailsafe(now)
 		for op := n.calls.Expire(now); op != nil; op = n.calls.Expire(now) {
 			n.finished(now, op)
 		}
@@ -333,6 +339,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 		n.candidacy.Canvassed(notice, holds)
 		n.candidacy.Listed(notice, holds)
 		n.candidacy.Invited(notice.Invite, notice.Revision)
+		n.noticeFailsafe(now, notice)
 		for _, token := range notice.Yield {
 			n.leases.Yield(now, Token(token))
 		}
@@ -351,6 +358,7 @@ func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
 	}
 	if r := answer.GetRefusal(); r.GetHistoryLost() {
 		n.out.Troubles = append(n.out.Troubles, r)
+		n.stopPromising()
 	}
 	for op := range c.Ops {
 		switch n.calls.Answer(now, c, op, answer) {
@@ -394,6 +402,8 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 		n.grants.Released(now, op)
 	case calls.ToDeregister:
 		n.grants.Deregistered(op)
+	case calls.ToSponsor:
+		n.sponsored.Listed(now, op)
 	case calls.ToStand:
 		n.candidacy.Stood(op)
 	case calls.ToBid, calls.ToTellLast:
@@ -420,6 +430,7 @@ func (n *Node) renewed(now mono.Instant, op *Op) {
 		n.out.Troubles = append(n.out.Troubles, fmt.Errorf("a heartbeat was refused: %w", op.Err))
 	}
 	resumed, orphans := n.heartbeats.Finished(now, op)
+	n.renewedFailsafe(now, op)
 	for _, l := range resumed {
 		n.grants.GiveToWaiters(now, l)
 	}
@@ -471,6 +482,7 @@ func (n *Node) end(now mono.Instant, err error) {
 	}
 	n.state = ended
 	n.err = err
+	n.stopPromising()
 	n.dropped = n.leases.DropAll(now)
 	n.routing.HangUpAll()
 	for op := range n.calls.FailAll(now, err) {

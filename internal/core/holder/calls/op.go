@@ -94,7 +94,9 @@ const (
 	ToStand
 	ToBid
 	ToTellLast // A bid that has a last position.
-	ToProbe    // It is about one stream, so it is never started, sent again or finished.
+	ToSponsor
+	ToRetract
+	ToProbe // It is about one stream, so it is never started, sent again or finished.
 )
 
 func PurposeOf(op *Op) Purpose { return op.purpose }
@@ -106,7 +108,9 @@ func (p Purpose) persistent() bool {
 }
 
 // routine calls never run out, so a node is idle whatever becomes of them.
-func (p Purpose) routine() bool { return p == ToRenew || p == ToList }
+func (p Purpose) routine() bool {
+	return p == ToRenew || p == ToList || p == ToSponsor || p == ToRetract
+}
 
 // A Class is a queue of calls. Classes are sent in this order, and a retry hint holds back only its own.
 type Class int

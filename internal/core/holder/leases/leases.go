@@ -12,6 +12,8 @@
 //  4. No answer counts for a token that it withholds: not if the request named it ([Book.Renewed]), not by way of
 //     the shared deadline ([Book.keep]), and not if its grant is still on its way ([Book.deadlineOfGrant]).
 //
+// Package failsafe may extend a lease too ([Book.Promised]), and answers for that.
+//
 // The Book relies on the rest of the holder for two facts: that it is given each answer with its own call,
 // and times no later than that call's copies left; and that the node's leases are released only by the
 // requests that Surrender returns. Anything else that the rest gets wrong costs time, and nothing more.

@@ -300,3 +300,6 @@ func (r *Router) Carriers() (ofLeases, ofOthers Dial) {
 func (r *Router) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(r.rng.Int64N(int64(most-least)+1))
 }
+
+// ClusterID is empty until the node has found its cluster.
+func (r *Router) ClusterID() string { return r.clusterID }

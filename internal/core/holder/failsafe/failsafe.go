@@ -1,0 +1,41 @@
+// Package failsafe lets a holder lead on through an outage of the cluster, on the promises of its standbys. Every node that has a berth
+// plays two parts, and the numbered lines are those of journal/failsafe.md:
+//
+//   - a Holder keeps each lease's list of sponsors (lists.go), asks them for promises, and counts those (promises.go);
+//   - a Sponsor promises, until the leader has it retract (sponsor.go).
+//
+// The cluster ends a sponsored lease only when one sponsor has retracted, and its last promise has run out (package sponsors).
+// The Holder needs the promise of every sponsor, so by then it has stopped.
+//
+// Asks and promises may be lost, repeated or late. Whoever carries them must see that each is from the node that it names.
+package failsafe
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+const longAgo = -mono.Never / 2
+
+// Config is what both parts need to know.
+type Config struct {
+	Berth             uint64
+	TTL, Margin       time.Duration
+	HeartbeatInterval time.Duration
+	// ClusterID is empty until the node has found its cluster.
+	ClusterID func() string
+}
+
+// A Peer is a sponsor of some of the node's leases.
+type Peer struct{ Node, Address string }
+
+// Asking is what the caller must carry to other nodes.
+type Asking struct {
+	// Ask, if there is one, goes to each of AskOf. It is never changed. Send it once, or not at all: a newer one follows if need be.
+	Ask   *pb.Ask
+	AskOf []Peer
+	// PeersChanged means that Peers may have another answer.
+	PeersChanged bool
+}

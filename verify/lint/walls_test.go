@@ -28,7 +28,7 @@ func TestTheReplicasPartsKnowOnlyThoseBeforeThem(t *testing.T) {
 // That two nodes never hold a shard is to be seen from package lease alone. So that stays small, and imports none of the parts that are built on it.
 func TestTheTablesPartsKnowOnlyThoseBeforeThem(t *testing.T) {
 	const mostLines = 3000
-	order := []string{"index", "claims", "lease", "former", "embargo", "records", "candidacy", "orders", "registry"}
+	order := []string{"index", "claims", "lease", "former", "embargo", "records", "candidacy", "orders", "sponsors", "registry"}
 	for place, part := range order {
 		positions, lines := token.NewFileSet(), 0
 		for _, file := range parse(t, positions, core+"/"+part) {

@@ -82,6 +82,7 @@ func (t *Table) AcceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 	} else {
 		t.Advance(m.Revision)
 	}
+	t.restored.hadSponsors = t.restored.hadSponsors || m.HadSponsors
 	if m.Embargo {
 		t.beginEmbargo(now)
 	}
@@ -131,6 +132,6 @@ func (t *Table) AcceptanceOfLoss(r *pb.AcceptLossRequest, wall time.Time) (*wire
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_RESERVED, "the leader's wall clock reads %v, which is too early for revision %d; set it right, and restart that server", wall.UTC().Truncate(time.Second), t.Revision())
 	}
-	accept := &wire.AcceptLoss{Revision: revision, IfNoneSince: r.IfNoneSince, Embargo: !r.LeasesEnded}
+	accept := &wire.AcceptLoss{Revision: revision, IfNoneSince: r.IfNoneSince, Embargo: !r.LeasesEnded, HadSponsors: r.HadSponsors}
 	return &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: accept}}, nil
 }

@@ -43,7 +43,7 @@ func (g *Guard) SetParted(parted bool) { g.parted = parted }
 func (g *Guard) Halted(shard string) string {
 	switch {
 	case g.table.Embargoed():
-		return Reason
+		return g.table.WhyEmbargoed()
 	case g.LostHistoryOf(shard):
 		return "the cluster has lost history in which the shard may have been granted, and waits for an operator; see `tenure cluster status`"
 	}
@@ -103,7 +103,7 @@ func (g *Guard) RaiseRevision(wall time.Time) error {
 // LiftEmbargo proposes to end the embargo, once the revision has been raised and this server's Clock has run for the longest ttl
 // since it knew of the embargo. It does not do so behind an acceptance, whose new embargo would then end at once.
 func (g *Guard) LiftEmbargo(now mono.Instant) {
-	if g.table.restored.embargo && !g.table.restored.reissuing() && g.embargoing == 0 && now.Sub(g.table.embargoAt) > mono.AtLeast(pb.MaxTTL) {
+	if g.table.restored.embargo && !g.table.restored.awaitsOldNodes && !g.table.restored.reissuing() && g.embargoing == 0 && now.Sub(g.table.embargoAt) > mono.AtLeast(pb.MaxTTL) {
 		g.propose(&wire.Command{Kind: &wire.Command_LiftEmbargo{LiftEmbargo: &wire.LiftEmbargo{}}})
 	}
 }

@@ -40,6 +40,7 @@ func New(below former.Table, head *wire.Head) Table {
 func (t *Table) StoreEmbargo(head *wire.Head) {
 	r := t.restored
 	head.Embargo, head.BackupTakenAtUnix, head.FirstRevision, head.RestoredAt, head.Shut = r.embargo, r.takenAtUnix, r.firstRevision, r.restoredAt, r.shut
+	head.HadSponsors, head.AwaitsOldNodes = r.hadSponsors, r.awaitsOldNodes
 	head.LossAcceptedAt = t.bars.acceptedAt
 }
 
@@ -58,13 +59,21 @@ type restoration struct {
 	firstRevision uint64 // Zero until the revision is raised.
 	restoredAt    uint64 // What that was when the last embargo began. It is zero until a loss is accepted.
 	shut          bool   // See keyspace/shut.go.
+
+	hadSponsors, awaitsOldNodes bool // See oldnodes.go.
 }
 
-// embargoed is why a grant is refused.
-const Reason = "the cluster was restored, or has given up lost history, and grants nothing until every earlier lease has run out"
+// WhyEmbargoed is why a grant is refused.
+func (t *Table) WhyEmbargoed() string {
+	const why = "the cluster was restored, or has given up lost history, and grants nothing until "
+	if t.restored.awaitsOldNodes {
+		return why + "an operator says that the old nodes are stopped, since the failsafe may keep them leading; see `tenure cluster status`"
+	}
+	return why + "every earlier lease has run out"
+}
 
 func restorationOf(head *wire.Head) restoration {
-	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision(), head.GetRestoredAt(), head.GetShut()}
+	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision(), head.GetRestoredAt(), head.GetShut(), head.GetHadSponsors(), head.GetAwaitsOldNodes()}
 }
 
 // reissuing reports whether the next revision may be one that an earlier cluster has issued.
@@ -128,7 +137,7 @@ func (t *Table) Shut() bool { return t.restored.shut }
 
 // beginEmbargo is for a history that has just begun with an accepted loss.
 func (t *Table) beginEmbargo(now mono.Instant) {
-	t.restored.embargo = true
+	t.restored.embargo, t.restored.awaitsOldNodes = true, t.restored.hadSponsors
 	t.restored.restoredAt = t.restored.firstRevision
 	t.embargoAt = now
 }

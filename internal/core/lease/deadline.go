@@ -35,6 +35,9 @@ func (t *Table) unrenewable(s *Shard) bool {
 	return n.Suspected() || !s.HeldBy(n)
 }
 
+// HasUnrenewable reports whether that is so of any of the node's leases.
+func (n *Node) HasUnrenewable() bool { return len(n.Held) > n.usable || n.Suspected() && n.usable > 0 }
+
 // startCountdown sets this server's deadlines for the node's leases, which are about to become unrenewable.
 // The leader keeps the deadlines that it has: they are exact.
 func (t *Table) startCountdown(now mono.Instant, n *Node, remaining time.Duration) {
@@ -50,6 +53,7 @@ func (t *Table) countDown(now mono.Instant, s *Shard, remaining time.Duration) {
 	t.outdateReminder(t.nodes[s.Holder])
 	if t.office != nil {
 		s.ownDeadline = t.Deadline(s)
+		t.office.promises.Unrenewable(t.nodes[s.Holder])
 	} else {
 		s.ownDeadline = now.Add(s.timeLeft(remaining))
 	}

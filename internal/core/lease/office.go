@@ -25,6 +25,7 @@ const usualHeartbeat = 500 * time.Millisecond // Of a node that has not said.
 type Office struct {
 	*Table
 	proposals []*wire.Command
+	promises  Promises
 
 	// How many proposals that are not yet applied may release or revoke each lease, or change each node's standing.
 	// A renewal waits for those, or withholds that lease. It waits for no others, so it does not wait for a disk.
@@ -53,11 +54,11 @@ type process struct {
 }
 
 // BeginOffice costs a step for each node, and none for a shard. It calls counted with +1 for each proposal, and with -1 when that is applied or withdrawn.
-func (t *Table) BeginOffice(now mono.Instant, counted func(cmd *wire.Command, by int)) *Office {
+func (t *Table) BeginOffice(now mono.Instant, promises Promises, counted func(cmd *wire.Command, by int)) *Office {
 	if t.office != nil {
 		panic("a leader takes office before the last has left")
 	}
-	t.office = &Office{Table: t, counted: counted, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string][]*wire.Expire{}}
+	t.office = &Office{Table: t, promises: promises, counted: counted, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string][]*wire.Expire{}}
 	t.office.revoking = map[string]tokenSet{}
 	t.office.warning = map[string]int{}
 	t.office.lateness.nodes = map[NodeID]lateNode{}

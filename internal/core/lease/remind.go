@@ -23,7 +23,7 @@ func worthStoring(remaining, stored time.Duration) bool {
 // Remind has the sweep look at each node that has such leases. If a server has returned, each gets a reminder.
 func (o *Office) Remind(returned bool) {
 	for _, n := range o.Nodes() {
-		if len(n.Held) > n.usable || n.Suspected() && n.usable > 0 {
+		if n.HasUnrenewable() {
 			n.visit.remind = true
 			n.visit.awaited = n.visit.awaited || returned
 			o.reschedule(n)

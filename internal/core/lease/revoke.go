@@ -99,17 +99,18 @@ func (o *Office) Revoke(r *pb.RevokeRequest) *pb.Answer {
 	switch holder := o.Node(s.Holder); {
 	case r.Token == 0 || s.Token != Token(r.Token):
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "shard %s has no lease with token %d", r.Shard, r.Token).Answer()
-	case s.revoked:
+	case s.revoked && !(r.HolderStopped && o.promises.Sponsored(holder, s)):
 		return &pb.Answer{}
 	case !o.revoking[holder.Name][s.Token]: // Otherwise a copy of this call has proposed it already.
-		o.proposeRevoke(holder, []uint64{r.Token}, false)
+		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: holder.Name, Tokens: []uint64{r.Token}, HolderStopped: r.HolderStopped}}})
 	}
 	return nil
 }
 
-func (o *Office) proposeRevoke(n *Node, tokens []uint64, late bool) {
+// revokeLate is for leases that their node does not renew in time.
+func (o *Office) revokeLate(n *Node, tokens []uint64) {
 	for some := range slices.Chunk(tokens, pb.MaxShards) {
-		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: n.Name, Tokens: some, Late: late}}})
+		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: n.Name, Tokens: some, Late: true}}})
 	}
 }
 
@@ -178,7 +179,7 @@ func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) {
 		}
 	}
 	slices.Sort(tokens)
-	o.proposeRevoke(n, tokens, true)
+	o.revokeLate(n, tokens)
 	o.lateness.nextRevoke = now.Add(revokeEvery)
 }
 

@@ -125,8 +125,9 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 		switch {
 		case !n.Expected(), o.inFlux(n.Name, n.Incarnation):
 		case !n.silent(heard):
+			n.visit.outlasted = false
 			o.proposeClear(n)
-		case (!slowLog || n.longGone(heard)) && o.forewarn(n):
+		case (!slowLog || n.longGone(heard) || n.visit.outlasted) && o.forewarn(n):
 			o.proposeSuspect(now, n)
 			swept += len(n.Held)
 		}
@@ -146,7 +147,7 @@ func (n *Node) longGone(heard mono.Instant) bool {
 func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 	d := n.visit.doomed
 	n.visit.doomed, n.visit.lookedAt = doomed{}, now
-	allRunOut := len(d.tokens) > 0 && len(d.tokens) == len(n.Held) && now > d.by
+	allRunOut := len(d.tokens) > 0 && len(d.tokens) == len(n.Held) && now > d.by && now > o.promises.AllRunOutBy(n)
 	released := func(token uint64) bool { return o.ending[Token(token)] > 0 }
 	if !allRunOut || slices.ContainsFunc(d.tokens, released) || !n.Warned || !o.forewarn(n) {
 		d.tokens = o.runOut(now, n)
@@ -160,12 +161,18 @@ func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 // runOut looks at each of the node's leases, and returns in order the tokens of those that may be expired.
 func (o *Office) runOut(now mono.Instant, n *Node) (tokens []uint64) {
 	o.prefetchGrants(n.Held)
+	promised := false
 	for i, id := range n.Held {
 		switch s := o.Shard(id); {
 		case now <= o.Deadline(s), o.ending[s.Token] > 0:
+		case now <= o.PromisedUntil(n, s):
+			promised = true
 		case !s.HeldBy(n), o.forewarn(n): // No Interim renews a lease that the log has taken from its node.
 			tokens = append(slices.Grow(tokens, len(n.Held)-i), uint64(s.Token))
 		}
+	}
+	if promised {
+		o.awaitPromises(now, n)
 	}
 	slices.Sort(tokens)
 	return tokens
@@ -220,6 +227,7 @@ type visit struct {
 	index           int
 	booked          bool
 	remind, awaited bool // See Office.Remind.
+	outlasted       bool // It is silent, and has a lease that cannot expire until it is suspected. See promises.go.
 }
 
 // An agenda is a heap of all the nodes, the next to be visited first. It has their times, so that to compare two misses no cache.

@@ -21,7 +21,8 @@
 //     (Table.BeginOffice), unless the log shows that renewals had stopped (Table.unrenewable), and then it goes by what it has
 //     counted down since, or by an earlier leader's count (remind.go);
 //   - a leader that has yet to commit an entry renews too, and an earlier one cannot know of that. So it renews only for
-//     nodes of which its log has no warning, and no leader suspects a node or expires its leases before it has committed one (interim.go).
+//     nodes of which its log has no warning, and no leader suspects a node or expires its leases before it has committed one (interim.go);
+//   - a holder that has sponsors counts their promises too, and the leader then also waits for one of those to run out (promises.go).
 //
 // Nothing outside this package can end or extend a lease, except by the commands and calls above. The parts that say who should
 // be granted a shard are built on it, and package registry lists them. Their tests, which play whole stories, are there too.

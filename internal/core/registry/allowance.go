@@ -9,7 +9,7 @@ import (
 )
 
 // A call is weighed by its size, but a few small ones cost a step for each of their node's leases or candidacies: a
-// registration, a deregistration, a drain, a heartbeat with a complete list, and a stand that changes many pages. One of
+// registration, a deregistration, a drain, a call for sponsors, a heartbeat with a complete list, and a stand that changes many pages. One of
 // them is bounded by the node's share of the table (claims/limits.go). How many may come is bounded here, by the leader, before
 // they reach the log, where every server would pay for them, and again at each restart.
 
@@ -37,6 +37,8 @@ func (o *Office) costOf(c *pb.Call) (*lease.Node, time.Duration) {
 		return o.costOfWalk(r.Register.Node)
 	case *pb.Call_Deregister:
 		return o.costOfWalk(r.Deregister.Node)
+	case *pb.Call_Sponsor:
+		return o.costOfWalk(r.Sponsor.Node)
 	case *pb.Call_Drain:
 		return o.costOfWalk(r.Drain.Node)
 	case *pb.Call_Heartbeat:

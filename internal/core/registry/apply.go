@@ -29,6 +29,9 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.ApplySuspect(now, k.Suspect)
 	case *wire.Command_Revoke:
 		t.ApplyRevoke(now, k.Revoke)
+		if k.Revoke.HolderStopped {
+			t.HolderStopped(now, k.Revoke)
+		}
 	case *wire.Command_Remind:
 		t.ApplyRemind(now, k.Remind)
 	case *wire.Command_Warn:
@@ -111,6 +114,10 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call, chosen records.Choices) 
 		return t.Rebuilt(r.Rebuilt)
 	case *pb.Call_Follows:
 		refusal = t.Follows(r.Follows)
+	case *pb.Call_Sponsor:
+		return t.Sponsor(r.Sponsor)
+	case *pb.Call_OldNodesStopped:
+		refusal = t.OldNodesStopped(now, r.OldNodesStopped)
 	case *pb.Call_Policy:
 		refusal = t.SetPolicy(r.Policy)
 	case *pb.Call_Pause:

@@ -30,6 +30,8 @@ type Changes struct {
 	Policies *wire.Policies
 	// In order.
 	Records []records.RecordChange
+	// In order. One with no lists is deleted.
+	Sponsored []*wire.Sponsored
 	// The shards of which a replica has restarted under a running node.
 	Restarted []lease.ShardID
 	// Every change of holder, in order.
@@ -61,6 +63,7 @@ func (t *Table) TakeChanges() Changes {
 		}
 	})
 	c.Holders, c.Bars = t.TakeHolders(), t.TakeBars()
+	c.Sponsored = t.TakeSponsored()
 	c.Records, c.Restarted = t.TakeRecords()
 	c.Pages, c.Unconfirmed = append(c.Pages, t.TakePages()...), t.TakeUnconfirmed()
 	c.Retirements, c.Pauses, c.Policies = t.TakeOrders()

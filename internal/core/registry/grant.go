@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/embargo"
 	"tenure/internal/core/former"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
@@ -21,7 +20,7 @@ func (t *Table) refuseAcquire(n *lease.Node, s *lease.Shard, shard string, r lea
 	case refusal != nil, s.HeldBy(n):
 		return refusal
 	case t.Embargoed():
-		return pb.Refuse(pb.Reason_RESERVED, embargo.Reason).After(time.Second)
+		return pb.Refuse(pb.Reason_RESERVED, "%s", t.WhyEmbargoed()).After(time.Second)
 	case n.Drained && (!s.FallsBackOn(n.ID) || t.OfFormat5() && t.HasUndrained(s)): // Whether it is the last resort, only the leader can tell.
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 	}
@@ -135,6 +134,7 @@ func (t observer) LeaseEnded(id lease.ShardID, n *lease.Node) {
 	}
 	t.PinVacated(id, n, s.Ending)
 	t.OutdateMoves(s)
+	t.SweepOut(n)
 }
 
 func (t observer) LeaseRevoked(id lease.ShardID) {

@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/orders"
 	"tenure/internal/core/queue"
+	"tenure/internal/core/sponsors"
 	"tenure/internal/core/wire"
 )
 
@@ -20,6 +21,7 @@ type Office struct {
 	*lease.Office
 	*embargo.Guard
 	*orders.Pending
+	Failsafe *sponsors.Office
 
 	// How many proposals of each sort are not yet applied.
 	reporting map[lease.Token]int // The last words of holders, by their leases.
@@ -34,7 +36,9 @@ type Office struct {
 // TakeOffice costs a step for each node, and none for a shard.
 func (t *Table) TakeOffice(now mono.Instant) *Office {
 	o := &Office{Table: t, reporting: map[lease.Token]int{}, backlog: newBacklog()}
-	o.Office = t.BeginOffice(now, o.countProposal)
+	o.Failsafe = t.NewOffice()
+	o.Office = t.BeginOffice(now, o.Failsafe, o.countProposal)
+	o.Failsafe.Begin(o.Office)
 	o.Guard, o.Pending = t.NewGuard(o.Propose), t.NewPending()
 	return o
 }

@@ -91,10 +91,13 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		Unconfirmed:         unconfirmed,
 		CutShort:            n.CutShort,
 		Generation:          r.Generation,
+		Berth:               r.Berth,
+		PeerAddress:         r.PeerAddress,
 		GenerationSince:     records.GenerationSince(n, r),
 	})
 	t.NoteData(n)
 	t.NoteKept(n)
+	t.NoteBerth(n.Berth)
 	n.Reach = claims.Reach{Within: within}
 
 	_, kept := n.Candidacies()

@@ -7,6 +7,7 @@
 //	records    what the choice of a holder goes by
 //	candidacy  who stands for each shard
 //	orders     operators' moves, drains, pauses, retirements and policies
+//	sponsors   on whose promises each lease may last through an outage
 //
 // An Office is the leader's half, likewise built on that of package lease.
 package registry
@@ -21,12 +22,13 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/orders"
 	"tenure/internal/core/records"
+	"tenure/internal/core/sponsors"
 	"tenure/internal/core/wire"
 )
 
 // A Table is the replicated state of nodes and shards.
 type Table struct {
-	orders.Table
+	sponsors.Table
 	forgotten forgotten
 
 	local
@@ -45,7 +47,7 @@ func NewTable(head *wire.Head) *Table {
 	t.history.History = failovers.New()
 	leases := lease.New(head.GetRevision(), observer{t})
 	candidacies := candidacy.New(records.New(embargo.New(former.New(leases), head)), t.enlist)
-	t.Table = orders.New(candidacies, head, t.History())
+	t.Table = sponsors.New(orders.New(candidacies, head, t.History()))
 	return t
 }
 

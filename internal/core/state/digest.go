@@ -13,7 +13,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A digest covers what callers can be told: the revision, etcd's keys, the metadata, the nodes and the leases. It leaves out the rest
+// A digest covers what callers can be told: the revision, etcd's keys, the metadata, the nodes, the leases and their sponsors. It leaves out the rest
 // of each record, which two builds may have written differently while they served side by side. To change what it covers needs a new
 // wire.Version, since only builds of one version compare their digests.
 var digested = []struct {
@@ -21,8 +21,9 @@ var digested = []struct {
 	facts  facts
 }{
 	{keyspace.KeyPrefix, wholeRecord},
+	{sponsoredPrefix, wholeRecord},
 	{metaPrefix, wholeRecord},
-	{nodePrefix, fieldsOf(&wire.Node{}, "name", "incarnation", "address", "zone", "drained")},
+	{nodePrefix, fieldsOf(&wire.Node{}, "name", "incarnation", "address", "zone", "drained", "berth")},
 	{shardPrefix, fieldsOf(&wire.Shard{}, "token", "holder", "incarnation", "ttl_ns", "address")},
 }
 

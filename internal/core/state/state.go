@@ -12,6 +12,7 @@
 //	n NODE               wire.Node
 //	s SHARD              wire.Shard
 //	o SHARD              wire.History
+//	g NODE               wire.Sponsored
 //	y                    wire.Policies
 //	t NODE 0x00 PAGE     wire.CandidacyPage; the page is four bytes, big-endian
 //	r NODE               the outcomes of the node's recent writes; see receipts
@@ -52,6 +53,7 @@ const (
 	nodePrefix      = "n"
 	shardPrefix     = "s"
 	recordPrefix    = "o"
+	sponsoredPrefix = "g"
 	pagePrefix      = "t"
 	receiptsPrefix  = "r"
 	forgottenPrefix = "f"
@@ -147,7 +149,7 @@ func Load(r Reader) (*Memory, error) {
 	if err := loadShards(r, m.Leases); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(loadPages(r, m.Leases), loadRecords(r, m.Leases)); err != nil {
+	if err := errors.Join(loadPages(r, m.Leases), loadRecords(r, m.Leases), loadAll(r, sponsoredPrefix, m.Leases.LoadSponsored)); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -343,6 +345,16 @@ func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0
 // says how it ends.
 func Seed(w Writer, revision uint64, takenAtUnix int64) {
 	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true, BackupTakenAtUnix: takenAtUnix}))
+}
+
+// SeedSponsors has the embargo of a store that Seed has prepared wait for the word that the old nodes are stopped.
+func SeedSponsors(w Writer) error {
+	head, err := Head(w)
+	if err == nil {
+		head.HadSponsors, head.AwaitsOldNodes = true, true
+		w.Set(HeadKey, wire.Encode(head))
+	}
+	return err
 }
 
 // SeedBans carries a dead cluster's bans over to a store that Seed prepares.

@@ -133,6 +133,13 @@ func (s *Storer) storeChanges(w Writer, c registry.Changes) {
 			w.Set(s.key, s.value)
 		}
 	}
+	for _, record := range c.Sponsored {
+		if key := []byte(sponsoredPrefix + record.Node); record.Lists == nil {
+			w.Delete(key)
+		} else {
+			w.Set(key, wire.Encode(record))
+		}
+	}
 	for _, bar := range c.Bars {
 		if key := []byte(barPrefix + bar.Node); bar.Record == nil {
 			w.Delete(key)

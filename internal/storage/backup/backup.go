@@ -59,11 +59,14 @@ type Summary struct {
 	Keys      int       `json:"keys"`
 	Digest    string    `json:"digest"`
 
+	// Nodes had the failsafe, so a cluster that is restored from it grants nothing until an operator says that they are stopped.
+	HadSponsors bool `json:"had_sponsors,omitempty"`
+
 	version uint32
 }
 
 func summarize(h *wire.BackupHeader) Summary {
-	return Summary{ClusterID: h.ClusterId, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC(), version: h.Version}
+	return Summary{ClusterID: h.ClusterId, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC(), HadSponsors: h.HadSponsors, version: h.Version}
 }
 
 // Write writes a backup of a state, which must not change meanwhile. No write to w is much over 256 KB
@@ -82,7 +85,7 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	header := &wire.BackupHeader{ClusterId: config.ClusterId, Version: wire.Version, Revision: head.Revision, TakenAtUnix: takenAt}
+	header := &wire.BackupHeader{ClusterId: config.ClusterId, Version: wire.Version, Revision: head.Revision, TakenAtUnix: takenAt, HadSponsors: head.HadSponsors}
 	banned, err := state.Bans(from)
 	if err != nil {
 		return Summary{}, err

@@ -16,6 +16,11 @@ import (
 // file twice, so that a bad one is refused before anything is written. So is a wall clock that the new
 // cluster's leader would refuse.
 func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summary, error) {
+	return RestoreWith(d, file, dir, now, false)
+}
+
+// RestoreWith also takes an operator's word that nodes have had the failsafe since the backup was taken.
+func RestoreWith(d disk.Disk, file io.ReadSeeker, dir string, now time.Time, hadSponsors bool) (Summary, error) {
 	summary, err := Verify(file)
 	if err != nil {
 		return Summary{}, err
@@ -34,9 +39,15 @@ func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summar
 		if err != nil {
 			return "", err
 		}
-		return summary.Digest, s.Update(func(w state.Writer) error {
+		if digest = summary.Digest; hadSponsors && !summary.HadSponsors {
+			summary.HadSponsors, digest = true, digest+" (had sponsors)" // Founders must agree on this too.
+		}
+		return digest, s.Update(func(w state.Writer) error {
 			state.Seed(w, summary.Revision, summary.TakenAt.Unix())
 			state.SeedBans(w, summary.Revision, bans)
+			if summary.HadSponsors {
+				return state.SeedSponsors(w)
+			}
 			return nil
 		})
 	})

@@ -125,6 +125,7 @@ func (n *Node) flush() {
 	}
 	n.checkNoFalseAlarm(fx.Troubles)
 	n.transmit(fx)
+	n.ask(fx)
 	for _, shard := range fx.Canvass {
 		bid := func(h *holder.Node, _ mono.Instant) { n.bid(h, shard) }
 		if n.Application != nil {

@@ -17,6 +17,7 @@
 //	poller.go    such a server's threads for its sockets
 //	loop.go      and for its replica
 //	node.go      carrying out a holder's effects, as package client does in earnest
+//	peers.go     the failsafe's asks and promises, between nodes
 //	callers.go   callers that are not holders, and the spec that checks every answer
 //	ledger.go    the promises about the log and the configurations, checked at every step
 //	tenure.go    the promises about leases, likewise

@@ -103,7 +103,7 @@ type Reply struct {
 // Size is at least about the bytes that the reply takes on the wire, and much cheaper to find.
 func (r Reply) Size() int {
 	a, n := r.Answer, r.Notice
-	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetBans() != nil || a.GetRetire() != nil || a.GetFindLeases() != nil || a.GetFailovers() != nil || a.GetRenew() != nil || a.GetHeartbeat().GetOrphans() != nil || n != nil {
+	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetBans() != nil || a.GetRetire() != nil || a.GetFindLeases() != nil || a.GetFailovers() != nil || a.GetRenew() != nil || a.GetSponsor() != nil || a.GetHeartbeat().GetOrphans() != nil || n != nil {
 		return a.SizeVT() + n.SizeVT()
 	}
 	return 256 + len(a.GetRefusal().GetMessage()) + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetHeartbeat().GetWithheld())+len(a.GetAccept().GetTokens()))

@@ -16,6 +16,7 @@ import (
 	"tenure/internal/core/placement"
 	"tenure/internal/core/registry"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/sponsors"
 	"tenure/internal/core/wire"
 )
 
@@ -78,6 +79,7 @@ func (d *desk) tick(slowLog bool) {
 	d.remind()
 	d.settleContests()
 	d.office.Sweep(d.now(), slowLog)
+	d.office.Failsafe.Tick(d.now(), d.office.Backlog().Weight > sponsors.SurveyedInTick, d.hasSession, d.notifySession)
 	d.office.LiftEmbargo(d.now())
 	d.office.SetParted(d.Peers.PartedSince(d.office.LossAcceptedAt()))
 	d.office.EndOverdue(d.now())
@@ -397,6 +399,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.setQuorums(c, req.Quorum)
 	case *pb.Call_Rebalance:
 		d.rebalance(c, req.Rebalance)
+	case *pb.Call_Retract:
+		d.Requests.Answer(c, d.office.Failsafe.Retract(d.now(), req.Retract))
 	case *pb.Call_Leave:
 		d.Requests.Answer(c, d.leave(req.Leave))
 	case *pb.Call_Revoke:
@@ -449,6 +453,10 @@ func (d *desk) proposeUnless(c *requests.Call, refusal *pb.Refusal) {
 }
 
 func (d *desk) revoke(c *requests.Call, req *pb.RevokeRequest) {
+	if refusal := d.office.Failsafe.RefuseWord(d.now(), req); refusal != nil && !c.InDoubt {
+		d.Requests.Refuse(c, refusal)
+		return
+	}
 	answer := d.office.Revoke(req)
 	c.InDoubt = c.InDoubt || answer == nil // The proposal goes on, whatever becomes of the call.
 	d.answerOrBlock(c, answer)

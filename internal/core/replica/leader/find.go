@@ -85,6 +85,7 @@ func (d *desk) getLease(req *pb.GetLeaseRequest) *pb.Answer {
 	l := d.chooser.Explain(d.now(), req)
 	if req.Explain {
 		l.RestoredAgo = d.office.RestoredAgo(d.Wall())
+		d.office.Failsafe.Explain(d.now(), l)
 	}
 	return &pb.Answer{Response: &pb.Answer_Lease{Lease: l}}
 }

@@ -49,6 +49,18 @@ func (d *desk) reachable(n lease.NodeID) bool {
 	return known
 }
 
+func (d *desk) hasSession(n lease.NodeID) bool {
+	r, known := d.routes[n]
+	return known && r.mailbox == nil
+}
+
+// notifySession is for a notice that no mailbox takes.
+func (d *desk) notifySession(n lease.NodeID, notice *pb.Notice) {
+	if d.hasSession(n) {
+		d.Requests.Notify(d.routes[n].session, notice)
+	}
+}
+
 func (d *desk) sendNotices() {
 	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
 		switch r, known := d.routes[n]; {

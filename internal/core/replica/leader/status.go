@@ -62,6 +62,7 @@ func (d *desk) status() *pb.StatusResponse {
 	status.OtherHistories = d.Peers.PartedAddresses()
 	status.Unled += uint32(d.tally.lastStranded.count)
 	status.Risks, status.Policies = d.chooser.Risks(), d.office.Policies()
+	status.Failsafe = d.office.Failsafe.Status()
 	status.LeaderId = d.Env.ID
 	status.DisksFull = d.room.full
 	status.EtcdShut = d.State.KeyspaceShut() || d.office.Reissuing() // That is shut once it is raised.

@@ -1,0 +1,189 @@
+// Package sponsors is the servers' part in the failsafe, by which a holder leads on through their outage. The numbered lines are those
+// of journal/failsafe.md, and package holder/failsafe is the nodes' part.
+//
+// A Table has each lease's sponsors, which only its holder's call changes. An Office has them retract when the log has made a lease
+// unrenewable (rounds.go), and tells holders when to ask for others (survey.go). Package lease waits for what the Office says.
+//
+// The lists are kept by holder, and not by shard. So a shard without them pays nothing, and a lease that ends leaves its list
+// where it is: no token is given twice, and the holder's next call sweeps it out.
+package sponsors
+
+import (
+	"cmp"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/orders"
+	"tenure/internal/core/wire"
+)
+
+// A Table adds the sponsors to the parts below it.
+type Table struct {
+	orders.Table
+	lists     []*lists // By the holder's NodeID, as far as any has some.
+	directory directory
+
+	toStore []*wire.Sponsored
+}
+
+// New has no sponsors.
+func New(below orders.Table) Table { return Table{Table: below} }
+
+// listsOf may return nil.
+func (t *Table) listsOf(n *lease.Node) *lists {
+	if int(n.ID) >= len(t.lists) {
+		return nil
+	}
+	return t.lists[n.ID]
+}
+
+// setLists takes nil for none.
+func (t *Table) setLists(n *lease.Node, next *lists) {
+	for len(t.lists) <= int(n.ID) {
+		t.lists = append(t.lists, nil)
+	}
+	t.directory.use(next, +1)
+	t.directory.use(t.lists[n.ID], -1)
+	t.lists[n.ID] = next
+}
+
+// LoadSponsored reports false if the record is malformed, or the table lacks its node.
+func (t *Table) LoadSponsored(record *wire.Sponsored) bool {
+	n, stored := t.NodeNamed(record.Node), record.Lists
+	if n == nil || stored == nil || !stored.Whole() || !slices.IsSorted(stored.Tokens) {
+		return false
+	}
+	var b builder
+	for i, places := range stored.Each() {
+		e := entry{token: stored.Tokens[i], listedAt: stored.ListedAt[i]}
+		for _, place := range places {
+			e.sponsors = append(e.sponsors, t.directory.idOf(stored.Sponsors[place].Node, stored.Sponsors[place].Berth))
+		}
+		b.add(e)
+	}
+	t.setLists(n, b.done())
+	return true
+}
+
+// TakeSponsored returns the records that have changed since the last call, in order. One with no lists is to be deleted.
+func (t *Table) TakeSponsored() (changed []*wire.Sponsored) {
+	changed, t.toStore = t.toStore, nil
+	return changed
+}
+
+// replace changes the lists of some of a node's leases, and drops those of the leases that have ended.
+func (t *Table) replace(n *lease.Node, entries []entry) {
+	for old := range t.listsOf(n).all {
+		if t.ShardOf(lease.Token(old.token)).Token != 0 {
+			entries = append(entries, old)
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.token, b.token) })
+	var b builder
+	for _, e := range slices.CompactFunc(entries, func(a, b entry) bool { return a.token == b.token }) {
+		b.add(e)
+	}
+	next := b.done()
+	t.setLists(n, next)
+	t.toStore = append(t.toStore, &wire.Sponsored{Node: n.Name, Lists: next.encode(t.directory.sponsor)})
+}
+
+// SweepOut takes a node that has lost a lease. Its record goes with its last, so a node that can be forgotten has none.
+func (t *Table) SweepOut(n *lease.Node) {
+	if len(n.Held) == 0 && t.listsOf(n) != nil {
+		t.setLists(n, nil)
+		t.toStore = append(t.toStore, &wire.Sponsored{Node: n.Name})
+	}
+}
+
+// Sponsor applies the call, which is line 3.
+func (t *Table) Sponsor(r *pb.SponsorRequest) *pb.Answer {
+	n, refusal := t.Current(r.Node, r.Incarnation)
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	if n.Berth == 0 {
+		return pb.Refuse(pb.Reason_INVALID, "node %s has registered no berth, and so can have no sponsors", n.Name).Answer()
+	}
+	var changed []entry
+	var told builder
+	for i, token := range r.Tokens {
+		s := t.ShardOf(lease.Token(token))
+		if s.Token == 0 || !s.GrantedTo(n) {
+			continue
+		}
+		e := t.listsOf(n).find(token)
+		if e.listedAt == r.ListedAt[i] && t.Renewable(s) {
+			e = entry{token, t.Revision(), t.choose(n, s)}
+			changed = append(changed, e)
+		}
+		told.add(e)
+	}
+	response := &pb.SponsorResponse{Lists: told.done().encode(t.reachable)}
+	if changed != nil {
+		t.replace(n, changed)
+	}
+	return &pb.Answer{Response: &pb.Answer_Sponsor{Sponsor: response}}
+}
+
+// choose returns a new list. It is in order of name, since the candidates are in another order on a server that has restarted.
+func (t *Table) choose(holder *lease.Node, s *lease.Shard) (list []sponsorID) {
+	nodes := append(make([]*lease.Node, 0, 4), holder)
+	for _, c := range s.Candidates {
+		if n := t.Node(c.Node); n != holder && maySponsor(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	if len(nodes) == 1 {
+		return nil
+	}
+	slices.SortFunc(nodes, func(a, b *lease.Node) int { return cmp.Compare(a.Name, b.Name) })
+	for _, n := range nodes {
+		list = append(list, t.directory.idOf(n.Name, n.Berth))
+	}
+	return list
+}
+
+func maySponsor(n *lease.Node) bool { return n.Berth != 0 && n.Expected() }
+
+// onBerth returns the node whose present process is a sponsor, or nil.
+func (t *Table) onBerth(id sponsorID) *lease.Node {
+	known := &t.directory.entries[id]
+	if t.NameOf(known.lastSeen) != known.Node {
+		n := t.NodeNamed(known.Node)
+		if n == nil {
+			return nil
+		}
+		known.lastSeen = n.ID
+	}
+	if n := t.Node(known.lastSeen); n.Berth == known.Berth {
+		return n
+	}
+	return nil
+}
+
+// reachable describes a sponsor to a holder.
+func (t *Table) reachable(id sponsorID) *pb.Sponsor {
+	s := t.directory.sponsor(id)
+	if n := t.onBerth(id); n != nil {
+		return &pb.Sponsor{Node: s.Node, Berth: s.Berth, Address: n.PeerAddress}
+	}
+	return s
+}
+
+// HolderStopped is line 12, for leases that the command has just revoked.
+func (t *Table) HolderStopped(now mono.Instant, m *wire.Revoke) {
+	for _, token := range m.Tokens {
+		s := t.ShardOf(lease.Token(token))
+		if n := t.Node(s.Holder); s.Token != 0 && t.sponsored(n, s) {
+			t.RestartTTL(now, s)
+			t.replace(n, []entry{{token: token, listedAt: t.Revision()}})
+		}
+	}
+}
+
+func (t *Table) sponsored(n *lease.Node, s *lease.Shard) bool {
+	return len(t.listsOf(n).placesFor(s.Token)) > 0
+}

@@ -155,6 +155,17 @@ func TestWhatEachFormatStoredOpensWhole(t *testing.T) {
 	}
 }
 
+// The formats are opened side by side, with the same names. Were their databases taken for one, the later hold would decline its shard.
+func TestHoldsOfTwoTestsDoNotMeet(t *testing.T) {
+	t.Parallel()
+	lead := func(t *testing.T) {
+		s := anotherCluster(t).founded().startPositioned(thisBuild, "twin", "twin", 1)
+		eventually(t, "the twin to lead", s.leads)
+	}
+	lead(t)
+	t.Run("beside the first", lead)
+}
+
 // A positioned node is a `tenure hold` whose database is only a position in a file.
 type positioned struct {
 	*process

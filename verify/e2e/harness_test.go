@@ -87,8 +87,10 @@ func (o *output) String() string {
 
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
+// launch runs tenure in a directory that is the test's own. A `tenure hold` knows its database by that, with its names and its stop hook.
 func launch(t *testing.T, env []string, args ...string) *process {
 	cmd := exec.Command(must(os.Executable()), args...)
+	cmd.Dir = filepath.Dir(t.TempDir())
 	cmd.Env = append(slices.Clip(env), asTenure+"=1", "PATH="+os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0")
 	return start(t, cmd)
 }

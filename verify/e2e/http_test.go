@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -80,7 +81,7 @@ func (c curl) ask(of *cluster, call string, request any) (r reply) {
 				m = other
 			}
 		}
-		return r.status != http.StatusTemporaryRedirect && r.status != http.StatusServiceUnavailable
+		return !slices.Contains([]int{http.StatusTemporaryRedirect, http.StatusTooManyRequests, http.StatusServiceUnavailable}, r.status)
 	})
 	return r
 }

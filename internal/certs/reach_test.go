@@ -44,8 +44,9 @@ func fill(m protoreflect.Message, odd protoreflect.FullName) (texts []protorefle
 // Any text of any call is taken for a shard's name unless it is listed here, so a new call or field fails until it has been fenced.
 func TestNoCallReachesOutsideItsPrefixes(t *testing.T) {
 	namesNoShard := func(field protoreflect.FullName) bool {
-		return slices.Contains([]protoreflect.Name{"node", "nodes", "members", "address", "peer_address", "zone", "prefer_zone", "key", "after"}, field.Name()) ||
-			field == "tenure.v1.ListMetaRequest.prefix" || field == "tenure.v1.ListNodesRequest.prefix"
+		return slices.Contains([]protoreflect.Name{"node", "members", "address", "peer_address", "zone", "prefer_zone", "key", "after"}, field.Name()) ||
+			field == "tenure.v1.ListMetaRequest.prefix" || field == "tenure.v1.ListNodesRequest.prefix" ||
+			field == "tenure.v1.Stop.nodes" // The leader fences these: see TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam.
 	}
 	caller := member("kv/", "web/")
 	requests := new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()

@@ -79,7 +79,7 @@ func answersTo(m *member, conn *grpc.ClientConn, web curl, name string, request 
 
 func TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam(t *testing.T) {
 	c := newCluster(t).steady().secured().founded()
-	theirs := c.join(client.Config{Name: "a-secret", Address: "secret:1", TTL: time.Minute})
+	theirs := c.join(client.Config{Name: "a-secret", Address: "secret:1", Zone: "zone-b", TTL: time.Minute})
 	must(theirs.Acquire(within(t, patience), "billing/secret"))
 	lease := must(theirs.Acquire(within(t, patience), "billing/1"))
 	put(t, lease, "k", "secret")
@@ -109,6 +109,10 @@ func TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam(t *testing.T) {
 		}
 		m.prints(`a caller was refused" role=node name=n .*reason=FORBIDDEN`)
 	}
+	askToStop := func(stop object) reply { return web.ask(c, "lease/find", object{"stop": stop}) }
+	askToStop(object{"nodes": []string{"n"}}).ok()
+	askToStop(object{"nodes": []string{"n", "a-secret"}}).refused(http.StatusNotFound, "NOT_FOUND")
+	askToStop(object{"zone": "zone-b"}).refused(http.StatusNotFound, "NOT_FOUND")
 	status := web.ask(c, "cluster/status", "").ok()
 	equal(t, []any{status["totals_withheld"], status["nodes"], status["leases"]}, []any{true, nil, nil})
 	stillHeld(t, lease)

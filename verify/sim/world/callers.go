@@ -136,7 +136,8 @@ type Process struct {
 	number    int32 // For the judge. Those of holders are lower.
 	firstSent map[*pb.Call]Time
 	won       map[uint64]string // The shard of each token that it has been told of.
-	// When each release was first sent, by its bytes. A release has no request id, so an equal one is a retry, and may be told of the first one's success.
+	// When each release was first sent, by its bytes. A release has no request id, so an equal one is a retry, and may be told of the
+	// first one's success. Once the process has been told of that, an equal one is a new request with a stale token.
 	firstEqual map[string]Time
 }
 
@@ -167,11 +168,12 @@ func (p *Process) Send(s *Server, call *pb.Call, plain bool, then func(*pb.Answe
 	// Until it is answered it is in the record as a call that may yet take effect.
 	op, from, sent := history.Op{Node: p.number, Sent: p.firstSent[call]}, len(w.ops), w.now
 	w.recordCall(op, call, nil)
-	first := p.noteRelease(w, call)
+	first, succeeded := p.noteRelease(w, call)
 	s.call(call, plain, func(a *pb.Answer) {
 		end := len(w.ops)
 		if op.Ended = w.now; release != nil && history.OutcomeOf(a) == history.OK {
 			op.Sent = first
+			succeeded()
 		}
 		if token := a.GetAcquire().GetToken(); token != 0 && !plain && call.GetAcquire().RequestId != 0 {
 			// A relay resends such a call. Its first copy may have won an earlier lease, and the answer be to one that only renewed.
@@ -200,7 +202,8 @@ func (p *Process) sendReleases(s *Server, call *pb.Call, plain bool, then func(*
 			w.recordCall(history.Op{Node: p.number, Sent: p.firstSent[call]}, pb.CallOf(one), nil)
 		}
 	}
-	end, first := len(w.ops), p.noteRelease(w, call)
+	end := len(w.ops)
+	first, succeeded := p.noteRelease(w, call)
 	s.call(call, plain, func(a *pb.Answer) {
 		for i := from; i < end; i++ {
 			op := &w.ops[i]
@@ -210,19 +213,20 @@ func (p *Process) sendReleases(s *Server, call *pb.Call, plain bool, then func(*
 				op.Flags |= history.Doubt // A relay's earlier copy may have released it.
 			} else if op.Outcome == history.OK {
 				op.Sent = first
+				succeeded()
 			}
 		}
 		then(a)
 	})
 }
 
-// noteRelease returns when the process first sent a request that is equal to this one.
-func (p *Process) noteRelease(w *World, call *pb.Call) Time {
+// noteRelease returns when the process first sent a request that is equal to this one, and what to call if this one succeeds.
+func (p *Process) noteRelease(w *World, call *pb.Call) (first Time, succeeded func()) {
 	key := string(wire.Encode(&pb.Call{Request: call.Request}))
 	if _, sent := p.firstEqual[key]; !sent {
 		p.firstEqual[key] = w.now
 	}
-	return p.firstEqual[key]
+	return p.firstEqual[key], func() { delete(p.firstEqual, key) }
 }
 
 func isDeletable(call *pb.Call) bool {

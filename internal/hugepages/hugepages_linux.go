@@ -1,3 +1,5 @@
+//go:build !race
+
 // Package hugepages asks for huge pages under Go's heap, where Linux gives them only to programs that ask.
 package hugepages
 

@@ -23,7 +23,7 @@ type mariadbEngine struct{}
 
 const (
 	// mariadbSettings are those of docs/use/mariadb.md.
-	mariadbSettings = "--read-only --log-bin=bin --relay-log=relay --log-slave-updates --gtid-strict-mode --init-rpl-role=SLAVE " +
+	mariadbSettings = "--read-only --skip-slave-start --log-bin=bin --relay-log=relay --log-slave-updates --gtid-strict-mode --init-rpl-role=SLAVE " +
 		"--slave-parallel-threads=4 --sync-binlog=1 --sync-relay-log=1 --innodb-flush-log-at-trx-commit=3"
 	mariadbSmall = "--innodb-log-file-size=8M --innodb-buffer-pool-size=16M --skip-name-resolve"
 	mariadbUsers = `FLUSH PRIVILEGES;

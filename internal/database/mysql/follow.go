@@ -3,8 +3,6 @@ package mysql
 import (
 	"cmp"
 	"context"
-	"database/sql"
-	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -22,39 +20,27 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 		if pointed && v.receives(status) && !v.isAsAtStart("SERVER_ID") { // One that has restarted may share its id with another.
 			return nil
 		}
-		if err := cmp.Or(v.err, d.awaitPromotion(ctx, net.JoinHostPort(host, port), holder.Token)); err != nil {
+		primary, err := d.holderAt(net.JoinHostPort(host, port))
+		if err != nil {
 			return err
 		}
+		defer primary.Close()
+		if err := cmp.Or(v.err, primary.awaitPromotion(ctx, holder.Token)); err != nil {
+			return err
+		}
+		d.followed.Store(0)
 		if err := d.pointAt(v, host, port); err != nil {
 			return err
 		}
-		d.followed.Store(holder.Token)
-		return v.awaitReceiving()
-	})
-}
-
-// awaitPromotion asks the holder's database. A standby that connected sooner would never answer for its commits.
-func (d *driver) awaitPromotion(ctx context.Context, address string, token uint64) error {
-	config := d.config.Clone()
-	config.Net, config.Addr, config.DialFunc = "tcp", address, nil
-	holder, err := connect(config)
-	if err != nil {
-		return err
-	}
-	defer holder.Close()
-	for began := time.Now(); ; {
-		var promoted bool
-		err := holder.QueryRowContext(ctx, "SELECT token = ? AND NOT @@read_only FROM tenure.epoch", token).Scan(&promoted)
-		if err != nil && !isError(err, errNoSuchTable) && !errors.Is(err, sql.ErrNoRows) {
-			return fmt.Errorf("ask the holder, which must have the same user and password: %w", err)
-		}
-		if promoted {
-			return nil
-		}
-		if err := local.Pause(ctx, began); err != nil {
+		if err := v.awaitReceiving(); err != nil {
 			return err
 		}
-	}
+		if err := primary.releaseCommits(v, holder.Token); err != nil {
+			return fmt.Errorf("tell the holder what this standby has: %w", err)
+		}
+		d.followed.Store(holder.Token)
+		return nil
+	})
 }
 
 func (d *driver) pointAt(v *visit, host, port string) error {
@@ -64,8 +50,14 @@ func (d *driver) pointAt(v *visit, host, port string) error {
 	}
 	// What has been received may be the second copy of a confirmed write, and a change of master throws it away.
 	v.do("STOP SLAVE IO_THREAD")
-	_ = v.apply() // An applier that has stopped gets another try, with the holder's log.
-	v.do("STOP SLAVE")
+	_, _ = d.replay(v), v.apply() // An applier that has stopped gets another try, with the holder's log.
+	if err := d.channel.Acquire(v.ctx, 1); err != nil {
+		return err
+	}
+	defer d.channel.Release(1)
+	d.stopApplying(v)
+	// A replay must find its relay log after a loss of power, and reads a file from its start.
+	v.do("SET GLOBAL sync_master_info = 1, GLOBAL sync_relay_log_info = 1, GLOBAL max_relay_log_size = 4 << 20")
 	// The applier would otherwise wait for standbys of its own.
 	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0, GLOBAL rpl_semi_sync_slave_enabled = 1, GLOBAL rpl_semi_sync_slave_kill_conn_timeout = 1")
 	v.takeNewID()

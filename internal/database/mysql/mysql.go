@@ -6,7 +6,7 @@
 //   - A server starts read-only, and only a promotion changes that. It first stores the token in the table tenure.epoch.
 //   - Under a quorum, a primary waits for a standby before it commits, and never gives up. A demotion leaves that so: a commit that no
 //     standby answers makes the demotion late, the server is killed, and its recovery rolls the commit back.
-//   - A standby is read for a vacancy only once it has stopped receiving, and has applied all that it has.
+//   - A standby is read for a vacancy only once it has stopped receiving, and has applied all that it has, even from before a restart.
 //   - A server takes a new server_id whenever it is promoted or follows. No two transactions then have one GTID, even after a rollback,
 //     and a server on an old disk does not skip what it once wrote itself.
 package mysql
@@ -18,10 +18,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"tenure/client"
 	"tenure/internal/database"
@@ -33,6 +36,9 @@ type driver struct {
 	shard string
 	// followed is the token of the holder that the standby was last pointed at.
 	followed atomic.Uint64
+	// channel is held while the replication channel is replayed or pointed. parallelMode belongs with it, and is what a replay has turned off.
+	channel      *semaphore.Weighted
+	parallelMode string
 }
 
 // Open makes no connection.
@@ -41,18 +47,18 @@ func Open(c database.Config) (database.Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &driver{server: s, shard: c.Shard}, nil
+	return &driver{server: s, shard: c.Shard, channel: semaphore.NewWeighted(1)}, nil
 }
 
-// startedWritable is put in init_slave by a demotion that finds the server writable since its start. That does nothing, lasts until the
-// server restarts, and is seen by the next `tenure hold` too.
-const startedWritable = "DO 'it was started without read_only'"
+// A bad start is noted in init_slave. That does nothing, lasts until the server restarts, and is seen by the next `tenure hold` too.
+const startedWritable, startedReceiving = "DO 'it was started without read_only'", "DO 'it was started without skip_slave_start'"
 
 func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
 	return d.visit(ctx, func(v *visit) error { return v.verify(quorum) })
 }
 
 func (v *visit) verify(quorum client.Quorum) error {
+	v.awaitsReplay() // It notes a bad start.
 	set := v.row(`SELECT @@log_bin AND @@log_slave_updates AND @@gtid_strict_mode AS logs, @@init_slave AS init_slave,
 		@@sync_binlog = 1 AND @@sync_relay_log = 1 AS syncs, @@innodb_flush_log_at_trx_commit AS flush`)
 	rollsBack := v.status("Rpl_status") != "AUTH_MASTER"
@@ -67,6 +73,8 @@ func (v *visit) verify(quorum client.Quorum) error {
 	case quorum.Copies > 2:
 		change = "give the shard copies=2, since MariaDB waits for only one standby"
 	case quorum.Copies == 0:
+	case set["init_slave"] == startedReceiving:
+		change = "set `skip_slave_start` in its configuration, restart it and leave START SLAVE to tenure hold, or a crash loses what it has confirmed"
 	case set["syncs"] != "1":
 		change = "set `sync_binlog = 1` and `sync_relay_log = 1`, or a loss of power loses confirmed writes"
 	case set["flush"] != "3" && (rollsBack || set["flush"] != "1"):
@@ -108,7 +116,7 @@ func (d *driver) Position(ctx context.Context, vacant bool) (position client.Pos
 		if vacant {
 			v.do("STOP SLAVE IO_THREAD")
 		}
-		if err := v.apply(); err != nil {
+		if err := cmp.Or(d.replay(v), v.apply()); err != nil {
 			return err
 		}
 		position = v.position()
@@ -147,7 +155,7 @@ func (v *visit) stored(column string) string {
 	return row[column]
 }
 
-// apply returns once all that the standby has received is applied. A restart forgets the rest, and is reported as one.
+// apply returns once all that the standby has received since it started is applied.
 func (v *visit) apply() error {
 	received := v.row("SHOW SLAVE STATUS")["Gtid_IO_Pos"]
 	for began := time.Now(); v.err == nil; {
@@ -172,7 +180,7 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 			return err
 		}
 		v.do("STOP SLAVE IO_THREAD")
-		if err := v.apply(); err != nil {
+		if err := cmp.Or(d.replay(v), v.apply()); err != nil {
 			return err
 		}
 		present := v.position()
@@ -212,7 +220,7 @@ func (v *visit) useNewestID() { v.do("SET SESSION server_id = @@global.server_id
 
 // kill ends a CONNECTION or a QUERY of each other session that meets a condition.
 func (v *visit) kill(what, condition string) {
-	for _, session := range v.rows("SELECT id FROM information_schema.processlist WHERE id <> connection_id() AND " + condition) {
+	for _, session := range slices.Collect(v.rows("SELECT id FROM information_schema.processlist WHERE id <> connection_id() AND " + condition)) {
 		if v.do("KILL " + what + " " + session["id"]); isError(v.err, errNoSuchThread) {
 			v.err = nil
 		}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -51,6 +52,9 @@ func TestMariaDB(t *testing.T) {
 	}
 	for name, story := range map[string]func(a, b, c *replica){
 		"a standby counts what it has received":           standbyCountsWhatItHasReceived,
+		"a standby that crashes keeps what it confirmed":  crashedStandbyKeepsWhatItConfirmed,
+		"a standby that starts by itself is refused":      selfStarterIsRefused,
+		"a standby answers for what it already has":       standbyAnswersForWhatItHas,
 		"a commit that nobody answers is rolled back":     unansweredCommitIsRolledBack,
 		"a primary that crashes keeps what it confirmed":  crashKeepsWhatWasConfirmed,
 		"a crash in a promotion does not bar following":   crashInAPromotionBarsNoFollowing,
@@ -136,7 +140,7 @@ func (r *replica) awaitStatement(state string) {
 func (r *replica) start(more ...string) {
 	var err error
 	r.process, err = rig.Start(exec.Command("mariadbd", append(append(flags(r.dir), strings.Fields("--bind-address="+r.host+
-		" --port=13306 --socket=socket --log-error=log --read-only --log-bin=bin --relay-log=relay --log-slave-updates --gtid-strict-mode"+
+		" --port=13306 --socket=socket --log-error=log --read-only --skip-slave-start --slave-parallel-threads=4 --log-bin=bin --relay-log=relay --log-slave-updates --gtid-strict-mode"+
 		" --init-rpl-role=SLAVE --sync-binlog=1 --sync-relay-log=1 --innodb-flush-log-at-trx-commit=3")...), more...)...), nil, nil)
 	r.must(err)
 	r.await("1")
@@ -213,6 +217,63 @@ func standbyCountsWhatItHasReceived(a, b, c *replica) {
 	b.lead(6, c)
 	b.write(3)
 	c.awaitRows(3)
+}
+
+// crashBehind kills a standby that has confirmed three more writes, in two files, and has applied none.
+func (r *replica) crashBehind(primary *replica, first int) {
+	r.must(r.exec("STOP SLAVE SQL_THREAD"))
+	primary.write(first)
+	r.must(r.exec("FLUSH RELAY LOGS"))
+	primary.write(first + 1)
+	primary.write(first + 2)
+	r.kill()
+}
+
+func crashedStandbyKeepsWhatItConfirmed(a, b, c *replica) {
+	c.position(true)
+	b.crashBehind(a, 2)
+	b.start()
+	b.must(b.follow(a, 5))
+	b.crashBehind(a, 5)
+	a.kill()
+	logs, err := filepath.Glob(b.dir + "/relay.0*")
+	b.must(err)
+	last, err := os.ReadFile(logs[len(logs)-1])
+	b.must(err)
+	b.must(os.WriteFile(logs[len(logs)-1], append(last, last[4:40]...), 0)) // The crash has torn an event.
+	b.start()
+	b.kill()
+	b.start()
+	if p, behind := b.position(true), c.position(true); p.Offset != behind.Offset+6 {
+		b.t.Fatalf("it is at %v, and the one that lacks its six writes at %v", p, behind)
+	}
+	b.await("@@slave_parallel_mode = 'optimistic'")
+	b.must(b.Verify(b.ctx(), twoOfThree))
+	b.lead(6, c)
+	b.write(8)
+	c.awaitRows(8)
+}
+
+func selfStarterIsRefused(a, b, _ *replica) {
+	b.kill()
+	b.start("--skip-slave-start=0")
+	b.must(b.follow(a, 5))
+	if err := b.Verify(b.ctx(), twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), "skip_slave_start") {
+		b.t.Fatal(err)
+	}
+	b.must(b.Verify(b.ctx(), client.Quorum{}))
+}
+
+// With two commits waiting, the primary writes no third, whose answer would do for all.
+func standbyAnswersForWhatItHas(a, b, c *replica) {
+	c.position(true)
+	b.must(errors.Join(b.exec("STOP SLAVE"), b.exec("SET GLOBAL rpl_semi_sync_slave_enabled = 0"), b.exec("START SLAVE")))
+	for n := 2; n <= 3; n++ {
+		go a.exec("INSERT INTO app.written VALUES (?)", n)
+		b.awaitRows(n)
+	}
+	b.must(b.follow(a, 5))
+	a.write(4)
 }
 
 func unansweredCommitIsRolledBack(a, b, c *replica) {

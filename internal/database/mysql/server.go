@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"net/url"
 
@@ -16,7 +17,10 @@ import (
 )
 
 // These are the server's numbers for its errors.
-const errAccessDenied, errNoSuchThread, errNoSuchTable, errNoSuchVariable, errMasterInfo, errNeedsPrivilege, errNotInLog = 1045, 1094, 1146, 1193, 1201, 1227, 1236
+const (
+	errAccessDenied, errNoSuchThread, errNoSuchTable, errNoSuchVariable, errMasterInfo = 1045, 1094, 1146, 1193, 1201
+	errUnreadableLog, errNeedsPrivilege, errNotInLog, errTornRelayLog                  = 1220, 1227, 1236, 1594
+)
 
 var errNotLeading = errors.New("it has become read-only, or semi-synchronous replication has been turned off")
 
@@ -89,36 +93,39 @@ func (v *visit) do(statement string, args ...any) {
 	}
 }
 
-// rows gives each value as text, by its column's name. NULL is empty.
-func (v *visit) rows(query string, args ...any) (all []map[string]string) {
-	if v.err != nil {
-		return nil
-	}
-	var rows *sql.Rows
-	if rows, v.err = v.conn.QueryContext(v.ctx, query, args...); v.err != nil {
-		return nil
-	}
-	defer rows.Close()
-	names, _ := rows.Columns() // It fails only once they are closed, which Err reports.
-	for v.err == nil && rows.Next() {
-		values, row := make([]any, len(names)), map[string]string{}
-		for i := range values {
-			values[i] = new(sql.NullString)
+// rows gives each value as text, by its column's name. NULL is empty. No other statement can be sent until the last has been taken.
+func (v *visit) rows(query string, args ...any) iter.Seq[map[string]string] {
+	return func(yield func(map[string]string) bool) {
+		if v.err != nil {
+			return
 		}
-		v.err = rows.Scan(values...)
-		for i, name := range names {
-			row[name] = values[i].(*sql.NullString).String
+		var rows *sql.Rows
+		if rows, v.err = v.conn.QueryContext(v.ctx, query, args...); v.err != nil {
+			return
 		}
-		all = append(all, row)
+		defer rows.Close()
+		names, _ := rows.Columns() // It fails only once they are closed, which Err reports.
+		for rows.Next() {
+			values, row := make([]any, len(names)), map[string]string{}
+			for i := range values {
+				values[i] = new(sql.NullString)
+			}
+			v.err = rows.Scan(values...)
+			for i, name := range names {
+				row[name] = values[i].(*sql.NullString).String
+			}
+			if v.err != nil || !yield(row) {
+				return
+			}
+		}
+		v.err = rows.Err()
 	}
-	v.err = cmp.Or(v.err, rows.Err())
-	return all
 }
 
 // row returns the first, or nil.
 func (v *visit) row(query string, args ...any) map[string]string {
-	if all := v.rows(query, args...); len(all) > 0 {
-		return all[0]
+	for first := range v.rows(query, args...) {
+		return first
 	}
 	return nil
 }

@@ -1,0 +1,89 @@
+package mysql
+
+import (
+	"cmp"
+	"context"
+	sqldriver "database/sql/driver"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"tenure/internal/database/local"
+)
+
+// A primary is the holder's database, as a standby's driver reaches it.
+type primary struct {
+	server
+	// wire is the last connection that was made. There is one at a time.
+	wire net.Conn
+}
+
+func (d *driver) holderAt(address string) (p *primary, err error) {
+	p = &primary{server: server{config: d.config.Clone()}}
+	p.config.Net, p.config.Addr = "tcp", address
+	p.config.DialFunc = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		p.wire, err = new(net.Dialer).DialContext(ctx, network, address)
+		return p.wire, err
+	}
+	p.pool, err = connect(p.config)
+	return p, err
+}
+
+func (v *visit) leadsUnder(token uint64) bool { return v.epoch() == token && v.isWritable() }
+
+// awaitPromotion is needed because a standby that connected sooner would never answer for the holder's commits.
+func (p *primary) awaitPromotion(ctx context.Context, token uint64) error {
+	err := p.visit(ctx, func(v *visit) error {
+		for began := time.Now(); !v.leadsUnder(token) && v.err == nil; {
+			if err := local.Pause(ctx, began); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil { // It is not wrapped, since it says nothing of our own server's settings.
+		return fmt.Errorf("ask the holder, which must have the same user and password: %v", err)
+	}
+	return nil
+}
+
+// releaseCommits answers for what a standby had before it connected. MariaDB answers only for what it is sent afterwards, and a primary
+// with two commits waiting sends nothing more. So both would wait for good, as after a crash between the standby's write and its answer.
+func (p *primary) releaseCommits(standby *visit, token uint64) error {
+	had := standby.gtids()
+	for began, stuck := time.Now(), true; ; {
+		err := p.visit(standby.ctx, func(v *visit) error {
+			stuck = v.leadsUnder(token) && v.status("Rpl_semi_sync_master_wait_sessions") != "0" && had.with(v.gtids().String()).sum() == had.sum()
+			if !stuck {
+				return nil
+			}
+			status := standby.row("SHOW SLAVE STATUS")
+			if status["Master_Server_Id"] != v.row("SELECT @@global.server_id AS id")["id"] {
+				return cmp.Or(standby.err, v.err, errors.New("the standby receives from another server"))
+			}
+			return p.answer(v, status["Master_Log_File"], status["Read_Master_Log_Pos"])
+		})
+		if err != nil || !stuck {
+			return err
+		}
+		if err := local.Pause(standby.ctx, began); err != nil {
+			return err
+		}
+	}
+}
+
+// answer asks for the binary log from a place in a file, which a primary takes to mean that a standby has all before that. No statement
+// does so, and so the packet is written by hand. It is COM_BINLOG_DUMP, with the flag that ends it at the end of the log.
+func (p *primary) answer(v *visit, file, place string) error {
+	offset, err := strconv.ParseUint(place, 10, 32)
+	if v.do("SET @rpl_semi_sync_slave = 1"); err != nil || v.err != nil {
+		return cmp.Or(v.err, err)
+	}
+	body := append(binary.LittleEndian.AppendUint32([]byte{0x12}, uint32(offset)), "\x01\x00\x00\x00\x00\x00"+file...)
+	_, err = p.wire.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
+	_ = v.conn.Raw(func(any) error { return sqldriver.ErrBadConn }) // That closes the connection.
+	return err
+}

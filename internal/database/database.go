@@ -69,6 +69,13 @@ type Restarter interface {
 	DemotesByRestarting()
 }
 
+// A Copier is a Database that has no Position while its data is missing, or is a copy that needs more from a holder.
+type Copier interface {
+	// IsBlank reports whether the data is missing, or is another replica's with which this one has confirmed nothing. A quorum then
+	// counts the replica as one that has lost its disk. It disturbs no rebuild.
+	IsBlank() bool
+}
+
 var (
 	// ErrUnsuitable means that the database is set up in a way that could lose writes or make two leaders. The error says what to change.
 	ErrUnsuitable = errors.New("the database is not set up for tenure hold")

@@ -230,6 +230,8 @@ func (k *keeper) follow(era context.Context, holder client.Route, patience time.
 			if ctx.Err() != nil { // The era has ended while it queued.
 				return ctx.Err()
 			}
+			k.blank.mayConfirm()
+			defer k.blank.mayConfirm()
 			return d.Follow(ctx, database.Holder{Route: holder, Quorum: k.wish().Quorum})
 		})
 	})
@@ -244,7 +246,7 @@ func (k *keeper) rebuild(era context.Context, holder client.Route) error {
 	} else if lease.Promoting {
 		return errPromoting
 	}
-	if err := k.tellRestart(era); err != nil {
+	if err := k.tellBlank(era); err != nil {
 		return err
 	}
 	return k.steer(era, func() error {

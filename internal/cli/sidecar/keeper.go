@@ -31,6 +31,7 @@ type keeper struct {
 	// offered is the last position that it gave as a standby.
 	offered  atomic.Pointer[client.Position]
 	instance instances
+	blank    blankness
 	// slowestReading is the time.Duration of the slowest position that the cluster has been given.
 	slowestReading atomic.Int64
 	// shortfall is that of the last promotion which had one.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -53,7 +54,9 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 	case k.recall().leased:
 		return position, errors.New("the database is being promoted or demoted")
 	default:
-		if position, err = k.standbysPosition(ctx); err != nil {
+		if position, err = k.standbysPosition(ctx); err != nil && k.answersAsBlank(ctx) {
+			return client.Position{}, nil
+		} else if err != nil {
 			k.db.log().Warn("declining", "because", err)
 		}
 		if err != nil && last { // A database that could not lead again, such as one that is stopped, may still tell where its writes end.
@@ -110,10 +113,35 @@ func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) 
 		trying.Wait()
 		if err = errors.Join(k.obstacle(), err); err == nil {
 			k.instance.wasRead(known)
+			k.blank.mayConfirm()
 			k.offered.Store(&position)
 		}
 		return position, err
 	}
+}
+
+// blankness tracks whether the cluster has heard of a restart since the replica last had a chance to confirm a write.
+type blankness struct{ chances, toldBefore atomic.Uint64 }
+
+func (b *blankness) mayConfirm() { b.chances.Add(1) }
+
+// tellBlank is not repeated, since each word has the cluster ask again.
+func (k *keeper) tellBlank(ctx context.Context) error {
+	next := k.blank.chances.Load() + 1
+	if k.blank.toldBefore.Load() == next {
+		return nil
+	}
+	err := k.tellRestart(ctx)
+	if err == nil {
+		k.blank.toldBefore.Store(next)
+	}
+	return err
+}
+
+// answersAsBlank lets a replica that cannot be read count towards a quorum, as an empty one. It must be unfit, or it could be chosen.
+func (k *keeper) answersAsBlank(ctx context.Context) bool {
+	copier, ok := k.db.driver.(database.Copier)
+	return ok && client.ForVacancy(ctx) && k.recall().unfit && copier.IsBlank() && k.tellBlank(ctx) == nil
 }
 
 // A shortfall is a promotion in which the database restarted, and so may have stored the token in a history that lacks its last writes.

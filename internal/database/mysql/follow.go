@@ -17,7 +17,10 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 		host, port := holder.HostPort(v.row("SELECT @@port AS port")["port"])
 		status := v.row("SHOW SLAVE STATUS")
 		pointed := d.followed.Load() == holder.Token && status["Master_Host"] == host && status["Master_Port"] == port
-		if pointed && v.receives(status) && !v.isAsAtStart("SERVER_ID") { // One that has restarted may share its id with another.
+		follows := pointed && v.receives(status) && !v.isAsAtStart("SERVER_ID") // One that has restarted may share its id with another.
+		// A standby also connects again by itself. So the holder is asked once at each place where its log has come to rest.
+		last, place := d.place, status["Master_Log_File"]+" "+status["Read_Master_Log_Pos"]
+		if d.place = place; follows && (place != last || place == d.released) {
 			return nil
 		}
 		primary, err := d.holderAt(net.JoinHostPort(host, port))
@@ -25,20 +28,22 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 			return err
 		}
 		defer primary.Close()
-		if err := cmp.Or(v.err, primary.awaitPromotion(ctx, holder.Token)); err != nil {
-			return err
-		}
-		d.followed.Store(0)
-		if err := d.pointAt(v, host, port); err != nil {
-			return err
-		}
-		if err := v.awaitReceiving(); err != nil {
-			return err
+		if !follows {
+			if err := cmp.Or(v.err, primary.awaitPromotion(ctx, holder.Token)); err != nil {
+				return err
+			}
+			if err := d.pointAt(v, host, port); err != nil {
+				return err
+			}
+			d.followed.Store(holder.Token)
+			if err := v.awaitReceiving(); err != nil {
+				return err
+			}
 		}
 		if err := primary.releaseCommits(v, holder.Token); err != nil {
-			return fmt.Errorf("tell the holder what this standby has: %w", err)
+			return fmt.Errorf("tell the holder what this standby has: %v", err)
 		}
-		d.followed.Store(holder.Token)
+		d.released = place
 		return nil
 	})
 }

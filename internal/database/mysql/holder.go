@@ -53,7 +53,7 @@ func (p *primary) awaitPromotion(ctx context.Context, token uint64) error {
 // releaseCommits answers for what a standby had before it connected. MariaDB answers only for what it is sent afterwards, and a primary
 // with two commits waiting sends nothing more. So both would wait for good, as after a crash between the standby's write and its answer.
 func (p *primary) releaseCommits(standby *visit, token uint64) error {
-	had := standby.gtids()
+	had := standby.gtids().with(standby.row("SHOW SLAVE STATUS")["Gtid_IO_Pos"])
 	for began, stuck := time.Now(), true; ; {
 		err := p.visit(standby.ctx, func(v *visit) error {
 			stuck = v.leadsUnder(token) && v.status("Rpl_semi_sync_master_wait_sessions") != "0" && had.with(v.gtids().String()).sum() == had.sum()

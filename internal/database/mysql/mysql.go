@@ -36,6 +36,8 @@ type driver struct {
 	shard string
 	// followed is the token of the holder that the standby was last pointed at.
 	followed atomic.Uint64
+	// place is how far Follow last saw the standby to have read, and released is where it last looked for commits that wait in vain.
+	place, released string
 	// channel is held while the replication channel is replayed or pointed. parallelMode belongs with it, and is what a replay has turned off.
 	channel      *semaphore.Weighted
 	parallelMode string

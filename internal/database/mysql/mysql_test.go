@@ -17,6 +17,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/database"
+	"tenure/verify/known"
 	"tenure/verify/lab/process"
 	"tenure/verify/rig"
 )
@@ -55,6 +56,7 @@ func TestMariaDB(t *testing.T) {
 		"a standby that crashes keeps what it confirmed":  crashedStandbyKeepsWhatItConfirmed,
 		"a standby that starts by itself is refused":      selfStarterIsRefused,
 		"a standby answers for what it already has":       standbyAnswersForWhatItHas,
+		"a promotion that is killed needs no rebuild":     killedPromotionNeedsNoRebuild,
 		"a commit that nobody answers is rolled back":     unansweredCommitIsRolledBack,
 		"a primary that crashes keeps what it confirmed":  crashKeepsWhatWasConfirmed,
 		"a crash in a promotion does not bar following":   crashInAPromotionBarsNoFollowing,
@@ -267,13 +269,43 @@ func selfStarterIsRefused(a, b, _ *replica) {
 // With two commits waiting, the primary writes no third, whose answer would do for all.
 func standbyAnswersForWhatItHas(a, b, c *replica) {
 	c.position(true)
-	b.must(errors.Join(b.exec("STOP SLAVE"), b.exec("SET GLOBAL rpl_semi_sync_slave_enabled = 0"), b.exec("START SLAVE")))
-	for n := 2; n <= 3; n++ {
-		go a.exec("INSERT INTO app.written VALUES (?)", n)
-		b.awaitRows(n)
+	reconnect := func(answers bool) {
+		b.must(errors.Join(b.exec("STOP SLAVE"), b.exec("SET GLOBAL rpl_semi_sync_slave_enabled = ?", answers), b.exec("START SLAVE")))
 	}
+	stall := func(first int) {
+		reconnect(false)
+		for n := first; n < first+2; n++ {
+			go a.exec("INSERT INTO app.written VALUES (?)", n)
+			b.awaitRows(n)
+		}
+	}
+	stall(2)
 	b.must(b.follow(a, 5))
 	a.write(4)
+
+	stall(5)
+	reconnect(true) // It does so by itself, and is only looked at.
+	b.must(b.visit(b.ctx(), (*visit).awaitReceiving))
+	for ctx, waits := b.ctx(), true; waits; {
+		b.must(b.follow(a, 5))
+		a.must(a.pool.QueryRowContext(ctx, "SELECT count(*) < 6 FROM app.written").Scan(&waits))
+	}
+}
+
+// The token's transaction waits for no standby, and so recovery does not roll it back.
+func killedPromotionNeedsNoRebuild(a, b, c *replica) {
+	bug := known.Bug(a.t, "mariadb-needs-a-rebuild")
+	c.position(true)
+	a.kill()
+	b.lead(6)
+	b.kill()
+	c.lead(7)
+	b.start()
+	if err := b.follow(c, 7); errors.Is(err, database.ErrNeedsRebuild) {
+		bug.Errorf("it has taken no write but its token: %v", err)
+	} else {
+		b.must(err)
+	}
 }
 
 func unansweredCommitIsRolledBack(a, b, c *replica) {

@@ -215,7 +215,10 @@ func (r *replica) rebuild(holder *replica) (copied bool) {
 	printed, err := cmd.CombinedOutput()
 	r.t.Logf("the rebuild of %s:\n%s", r.node, printed)
 	r.check(err)
-	r.check(r.follow(holder))
+	blank := r.IsBlank()
+	if r.check(r.follow(holder)); !blank || r.IsBlank() {
+		r.t.Errorf("%s was blank before it followed: %v, and is now: %v", r.node, blank, r.IsBlank())
+	}
 	return strings.Contains(string(printed), "copying")
 }
 

@@ -43,7 +43,7 @@ type driver struct {
 // Open takes a URL such as postgres:///postgres?host=/run/postgresql&data-dir=DIR&start=COMMAND.
 func Open(c database.Config) (database.Database, error) {
 	query := c.URL.Query()
-	s, err := newServer(query.Get("data-dir"), query.Get("start"), c.Log)
+	s, err := newServer(c.Node, query.Get("data-dir"), query.Get("start"), c.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +61,8 @@ func Open(c database.Config) (database.Database, error) {
 }
 
 func (d *driver) DemotesByRestarting() {}
+
+func (d *driver) IsBlank() bool { return d.server.isBlank() }
 
 func (d *driver) Close() { d.pool.Close() }
 

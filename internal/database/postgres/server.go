@@ -25,8 +25,8 @@ import (
 
 // A server is PostgreSQL as its files and processes show it. None of this needs SQL, which a standby may refuse until it has more WAL.
 type server struct {
-	dir, startCommand string
-	log               *slog.Logger
+	node, dir, startCommand string
+	log                     *slog.Logger
 
 	mu       sync.Mutex // It guards the files that we write, and the fields below.
 	starting bool
@@ -35,7 +35,7 @@ type server struct {
 
 var errNoData = errors.New("the data directory is missing or empty")
 
-func newServer(dir, startCommand string, log *slog.Logger) (*server, error) {
+func newServer(node, dir, startCommand string, log *slog.Logger) (*server, error) {
 	if runtime.GOOS != "linux" {
 		return nil, errors.New("the driver for PostgreSQL needs Linux")
 	}
@@ -45,7 +45,7 @@ func newServer(dir, startCommand string, log *slog.Logger) (*server, error) {
 	if info, err := os.Stat(dir); err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
 		return nil, fmt.Errorf("run tenure hold as the user who owns %s, since it writes files there that PostgreSQL must read", dir)
 	}
-	return &server{dir: filepath.Clean(dir), startCommand: startCommand, log: log}, nil
+	return &server{node: node, dir: filepath.Clean(dir), startCommand: startCommand, log: log}, nil
 }
 
 func (s *server) path(name string) string { return filepath.Join(s.dir, name) }
@@ -266,5 +266,15 @@ func (s *server) configure(wanted settings) error {
 // receiveFrom gives a standby its settings. With no conninfo it receives from nobody.
 func (s *server) receiveFrom(conninfo string) error {
 	// PostgreSQL would wait 5 s before it tried again, and commits may be waiting for it.
-	return s.configure(settings{"primary_conninfo": conninfo, "synchronous_standby_names": nobody, "wal_retrieve_retry_interval": "200ms"})
+	return s.configure(settings{"primary_conninfo": conninfo, "synchronous_standby_names": nobody, "wal_retrieve_retry_interval": "200ms", "tenure.node": s.node})
+}
+
+// isBlank goes by the name that receiveFrom stores. A copy or a rewind brings the holder's, and no primary_conninfo.
+func (s *server) isBlank() bool {
+	if _, err := s.control(); err != nil {
+		return errors.Is(err, errNoData)
+	}
+	text, _ := os.ReadFile(s.path("postgresql.auto.conf")) // It then shows nothing.
+	has := func(line string) bool { return strings.Contains("\n"+string(text), "\n"+line) }
+	return has("primary_conninfo=''") && has("tenure.node='") && !has(settings{"tenure.node": s.node}.assignments()[0])
 }

@@ -222,9 +222,14 @@ func TestAcceptanceAStandbyWhoseWALIsGoneOrThatIsEmptyIsCopied(t *testing.T) {
 	}
 	b.rebuild(a)
 	b.awaitRows("1 1 1")
-	c.crash()
+	c.position(true)
+	if c.crash(); c.IsBlank() {
+		t.Error("a standby that is only down passes for blank")
+	}
 	c.run("rm", "-r", "data")
-	c.demote()
+	if c.demote(); !c.IsBlank() {
+		t.Error("one with no data does not pass for blank")
+	}
 	c.rebuild(a)
 	c.awaitRows("1 1 1")
 }

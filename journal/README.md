@@ -246,8 +246,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [too-many-heartbeats](bug-too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
 | [first-start-stalls](bug-first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
 | [starved-hold](bug-starved-hold.md) | hundreds of databases on too few cores starve their own `hold` | open |
-| [rebuild-meets-a-restart](bug-rebuild-meets-a-restart.md) | a PostgreSQL shard waits if its primary crashes during a standby's rebuild | open |
-| [mariadb-commits-stall](bug-mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | open |
+| [rebuild-meets-a-restart](bug-rebuild-meets-a-restart.md) | a PostgreSQL shard waits if its primary crashes during a standby's rebuild | fixed |
+| [mariadb-commits-stall](bug-mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | fixed |
+| [mariadb-needs-a-rebuild](bug-mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |
 | [stay-costs-an-election](bug-stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 | [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
 
@@ -759,7 +760,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-reading-promotes-a-laggard](bug-stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | fixed |
 | [drained-standby-stays-doubted](bug-drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
 | [restart-in-a-promotion](bug-restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | fixed |
-| [crashed-standby-understates](bug-crashed-standby-understates.md) | a Redis or MariaDB standby that has crashed offers less than it has | open |
+| [crashed-standby-understates](bug-crashed-standby-understates.md) | a Redis or MariaDB standby that has crashed offers less than it has | fixed |
 | [redis-counts-a-stranger](bug-redis-counts-a-stranger.md) | `WAIT` counts a replica that is no member of the quorum | fixed |
 | [redis-image-of-the-last-mark](bug-redis-image-of-the-last-mark.md) | a Redis primary on an image of its last half second offers more than it has | open |
 | [stopped-database-loses-its-tail](bug-stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | fixed |

@@ -1,6 +1,6 @@
-# rebuild-meets-a-restart: a PostgreSQL shard waits if its primary crashes while a standby is being rebuilt
+# rebuild-meets-a-restart: a PostgreSQL shard waited if its primary crashes while a standby is being rebuilt
 
-**Open.** No write is lost, but the shard waits for an operator though two sound replicas are up.
+**Fixed.** No write was lost, but the shard waited for an operator though two sound replicas were up.
 
 Two runs of `make database-faults DATABASE=postgres` ended so, at faults 46 and 55, when the disk that all their machines shared stalled for a minute. The logs of both tell one story:
 
@@ -10,16 +10,17 @@ Two runs of `make database-faults DATABASE=postgres` ended so, at faults 46 and 
 
 By [line 7 of the rule](../docs/operate/choosing.md), b1 does not count towards two of three, so all three must answer. But c1 cannot answer until the shard has a primary.
 
-The same wait comes at once if a standby's directory is deleted and the primary is killed. `tenure lease get` then says:
+The same wait came at once if a standby's directory was deleted and the primary was killed.
 
-```
-CANDIDATE  STATE           POSITION  FAILURES  EPOCH  PROVEN TO
-a1         live            24671576  0         22     -
-b1         live,restarted  24671576  1         22     -
-c1         down,restarted  -         0         -      -
+**Fix.** Such a replica is *blank*, and answers as an empty one, as a Redis or MariaDB on a new disk does. It stands as unfit, so it cannot be chosen. `hold` first reports a restart, unless it has done so since the replica last had a chance to confirm a write.
 
-Unled: its quorum needs 2 of 3 members to show that the winner has every confirmed write, or all of them since b1 restarted; it waits for c1, so bring that back, or accept the loss with `tenure lease move --accept-loss`.
-```
+| what could count as blank | outcome |
+|---|---|
+| Any server that takes no session | One with an overflowed snapshot takes none, and may have confirmed writes. |
+| Any replica while its rebuild hook runs | Somebody else's hook may start the server and let it confirm. |
+| What `hold` remembers of its rebuild | A restart of `hold` forgets it. |
+| **No data, or another node's name in `postgresql.auto.conf`** | The driver writes its own name there together with `primary_conninfo`, and a copy or a rewind brings the holder's. |
 
-In that case the rule is right to wait, since b1 may be on an old disk and c1 may have confirmed its last writes. In the two runs c1 had never followed b1, and so had confirmed nothing, but the servers do not know that.
-A cure would have to tell them, or let a rewound replica receive WAL from a standby. Neither has been tried.
+The price is that a volume which is not mounted counts as a lost disk, and a quorum of two copies outlasts only one of those.
+
+**Tests.** The end of `TestAcceptancePostgresPage` in `verify/e2e`, and each rebuild in `internal/database/postgres`.

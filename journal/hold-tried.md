@@ -16,7 +16,7 @@ No confirmed write was lost in 124 rounds of Redis, 145 of PostgreSQL and 102 of
 | a primary in use had a bad setting | `hold` demoted it, and then refused to start | Data that Tenure has never led is verified first. Any other is still demoted first: a server whose configuration was lost both starts as a primary and has bad settings |
 
 Two things were left, besides [the stranger](bug-redis-counts-a-stranger.md). A MariaDB that is killed in its promotion can need a rebuild, for the one transaction that has its token.
-A PostgreSQL with no data gives no position, so a shard whose other members have both restarted waits for an operator.
+A PostgreSQL with no data gives no position, so a shard whose other members had both restarted waited for an operator, [until that was mended](bug-rebuild-meets-a-restart.md).
 
 A second reader asked whether the restart that goes unreported can lose a write. A kill in the shutdown cannot, since PostgreSQL flushes WAL before it sends or confirms it, and a reboot is reported as a new generation.
 What is left is a data directory that is replaced by an older one between the stop and the start, within those few seconds. The manual warns of it.

@@ -4,7 +4,7 @@
 
 ## What a crash keeps
 
-A standby confirms what is in its relay log, and throws that away when it restarts. So the primary's copy must outlast a crash.
+A standby confirms what is in its relay log, and throws that away when it restarts, unless [the driver replays it](bug-crashed-standby-understates.md). The primary's copy must outlast a crash.
 
 | option | outcome |
 |---|---|

@@ -27,11 +27,11 @@ const retrying = `expect() {
 
 // followPage types a page's commands into one shell, in a checkout that has only what they need, and namespaces of its own.
 // Each command that shows its output must come to print that, but for the numbers that stand alone.
-// The reader is the user nobody, since PostgreSQL refuses root.
-func followPage(t *testing.T, page string) {
+// The reader is the user nobody, since PostgreSQL refuses root. A sequel is in the page's form, and goes on where that ends.
+func followPage(t *testing.T, page string, sequel ...string) {
 	script := "set -e\n" + retrying
 	quote := func(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
-	text := string(must(os.ReadFile(filepath.Join(root, page))))
+	text := string(must(os.ReadFile(filepath.Join(root, page)))) + strings.Join(sequel, "\n")
 	for _, block := range regexp.MustCompile("(?s)```(sh|console)\n(.*?)```").FindAllStringSubmatch(text, -1) {
 		switch {
 		case strings.Contains(block[2], "apt-get"): // `make acceptance` has done that.
@@ -67,7 +67,12 @@ func TestAcceptanceRedisPage(t *testing.T) {
 
 func TestAcceptancePostgresPage(t *testing.T) {
 	t.Parallel()
-	followPage(t, "docs/use/postgresql.md")
+	// Then a standby loses its data and cannot be rebuilt, and the other two servers crash. All three must answer.
+	followPage(t, "docs/use/postgresql.md", "```console",
+		`$ tenure lease move orders db-1 >/dev/null && sql "select count(*) = 2 from pg_stat_replication where state = 'streaming'"`, "t", "```",
+		"```sh", `lost=$(head -1 db-2/data/postmaster.pid); mv db-2/data db-2/lost; chmod a-w db-2; kill -9 $lost`,
+		`kill -9 $(head -qn 1 db-[13]/data/postmaster.pid)`, "```",
+		"```console", `$ sql "select pg_is_in_recovery()"`, "f", `$ sql "update greetings set greeting = greeting returning greeting"`, "hello", "UPDATE 1", "```")
 }
 
 func TestAcceptanceMariaDBPage(t *testing.T) {

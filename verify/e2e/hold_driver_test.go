@@ -132,10 +132,12 @@ func TestAcceptanceADriversQuorumIsKeptInStep(t *testing.T) {
 	}
 	terminated(p, b.process)
 	b.succeeds()
-	p.driven(3, "").prints("msg=following")
-	change("copies=2 members=db-1,db-3", "a replica that is not a member follows") // The server of db-2 still does.
-	b.server.signal(syscall.SIGKILL)
-	a.prints(`the quorum is set.*\[db-1 db-3\]`)
+	c := p.driven(3, "")
+	c.prints("must be among the holder's members")
+	change("copies=2 members=db-1,db-3", `the quorum is set.*\[db-1 db-3\]`)
+	c.prints("msg=following")
+	p.redisSays(b.host(), "16379", "master_link_status:down", "INFO", "replication") // Its server still runs, and is no longer let in.
+	p.redisSays(a.host(), "16379", "connected_slaves:1", "INFO", "replication")
 	change("", "the quorum is set.* copies=0")
 	p.redisSays(a.host(), "16379", "\n0", "CONFIG", "GET", "min-replicas-to-write")
 	neverPrinted(t, a.process, "stepping down")

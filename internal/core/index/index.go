@@ -59,7 +59,7 @@ func Count[K comparable](counts map[K]int, key K, by int) {
 func AppendInBlocks[T any](list *[]T, shards ShardID) *T {
 	all := *list
 	if len(all) == cap(all) {
-		all = slices.Grow(all, len(all)+min(int(shards), 16*Batch))
+		all = slices.Grow(all, len(all)+min(int(shards)+1, 16*Batch))
 	}
 	*list = all[:len(all)+1]
 	return &(*list)[len(all)]

@@ -83,13 +83,13 @@ func TestTokensAreFoundAsTheyComeAndGo(t *testing.T) {
 		if step%50 != 0 {
 			continue
 		}
-		for i, id := range live.shards(all) {
+		for i, id := range live.shards(all, nil) {
 			if token := Token(all[i]); id != want[token] || live.shard(token) != id || live.count != len(want) {
 				t.Fatalf("token %d is of shard %d, but is found as %d and as %d", token, want[token], id, live.shard(token))
 			}
 		}
 	}
-	if len(live.places) > len(want) || int(live.made) > len(all) {
-		t.Errorf("%d tokens have %d runs, and %d were made", len(want), len(live.places), live.made)
+	if live.places.Len() > len(want) || int(live.made) > len(all) {
+		t.Errorf("%d tokens have %d runs, and %d were made", len(want), live.places.Len(), live.made)
 	}
 }

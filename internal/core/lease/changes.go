@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,6 +20,7 @@ type ShardRecord struct {
 
 // The restOfRecord is shared by the shards of one accept, and is nil for a plain vacancy.
 type restOfRecord struct {
+	node            NodeID
 	holder, address string
 	incarnation     Incarnation
 	Terms
@@ -50,9 +50,9 @@ func (r *ShardRecord) Expand(room *wire.Shard) *wire.Shard {
 
 // A Touch is a shard that has changed. If it has lost a holder, Ended is the last token that it lost.
 type Touch struct {
-	Shard ShardID
 	Ended Token
-	// Its record has changed.
+	Shard ShardID
+	// Its record of package records has changed.
 	Recorded bool
 }
 
@@ -69,34 +69,27 @@ func (c HolderChange) Lease() *pb.Lease {
 	return Describe(&wire.Shard{Name: c.Shard, Holder: c.Holder, Token: c.Token, TtlNs: int64(c.TTL), Address: c.Address})
 }
 
-// PlainRecord returns the record of a shard that has no claim to store. It shares the rest of an earlier one, if that is the same.
-func (t *Table) PlainRecord(id ShardID, earlier ShardRecord) ShardRecord {
-	s := t.Shard(id)
-	r := ShardRecord{Name: s.Name, token: uint64(s.LastToken()), movedAt: s.MovedAt}
-	if s.Token != 0 {
-		n := t.nodes[s.Holder]
-		rest := restOfRecord{holder: n.Name, address: t.address(id, n), incarnation: s.incarnation, Terms: Terms{s.ttl, s.request}}
-		if r.rest = earlier.rest; r.rest == nil || *r.rest != rest {
-			r.rest = new(rest)
-		}
+// PlainRecord fills in the record of a shard that has no claim to store. That shares its rest with the last one, if it can.
+func (t *Table) PlainRecord(id ShardID, s *Shard, r *ShardRecord) {
+	r.Name, r.token, r.movedAt = s.Name, uint64(s.LastToken()), s.MovedAt
+	if s.Token == 0 {
+		return
 	}
-	return r
+	// An incarnation has one address.
+	if last := t.lastRest; last == nil || last.node != s.Holder || last.incarnation != s.incarnation || last.Terms != s.Terms() {
+		n := t.nodes[s.Holder]
+		t.lastRest = &restOfRecord{node: n.ID, holder: n.Name, address: t.address(id, n), incarnation: s.incarnation, Terms: s.Terms()}
+	}
+	r.rest = t.lastRest
 }
 
-// TakeTouched visits the shards that have changed since the last call, with whether their own records have, and returns them.
-func (t *Table) TakeTouched(visit func(id ShardID, s *Shard, edited bool)) []Touch {
-	for batch := range slices.Chunk(t.touched, Batch) {
-		t.prefetchTouched(batch)
-		for _, touch := range batch {
-			s := t.Shard(touch.Shard)
-			visit(touch.Shard, s, s.dirty)
-			s.dirty, s.touched = false, 0
-		}
-	}
-	taken := slices.Clone(t.touched)
-	t.touched = t.touched[:0]
-	return taken
-}
+// TakeTouched returns the shards that have changed since the last call. Each must be given to Untouch before any is changed again.
+func (t *Table) TakeTouched() []Touch { return index.TakeFromBlock(&t.touched) }
+
+// Edited reports whether the shard's own record has changed since Untouch.
+func (s *Shard) Edited() bool { return s.dirty }
+
+func (s *Shard) Untouch() { s.dirty, s.touched = false, 0 }
 
 // TakeHolders returns every change of holder since the last call, in order.
 func (t *Table) TakeHolders() []HolderChange { return index.TakeFromBlock(&t.holders) }

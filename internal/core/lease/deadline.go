@@ -119,15 +119,17 @@ func (t *Table) ApplySuspect(now mono.Instant, m *wire.Suspect) {
 
 // ApplyExpire ends the leases that a leader has found to have run out.
 func (t *Table) ApplyExpire(now mono.Instant, m *wire.Expire) {
-	ids := t.tokens.shards(m.Tokens)
+	var room [Batch]ShardID
+	var ids []ShardID
 	for i, token := range m.Tokens {
 		if i%Batch == 0 {
-			t.Prefetch(ids[i:min(i+Batch, len(ids))])
+			ids = t.tokens.shards(m.Tokens[i:min(i+Batch, len(m.Tokens))], room[:])
+			t.Prefetch(ids)
 		}
 		if i > 0 {
 			t.revision++ // A watcher may resume between any two changes.
 		}
-		if id := ids[i]; id != 0 && t.Shard(id).Token == Token(token) {
+		if id := ids[i%Batch]; id != 0 && t.Shard(id).Token == Token(token) {
 			t.vacate(now, id, Lost)
 		}
 	}

@@ -71,8 +71,10 @@ func (t *Table) BeginLease(now mono.Instant, id ShardID, n *Node, r Terms) Token
 	s.request = r.Request
 	s.extend(now)
 	n.GrantedAt = now
-	t.enrol(n, s)
-	t.reschedule(n)
+	before := n.horizon
+	if t.enrol(n, s); n.horizon != before {
+		t.reschedule(n)
+	}
 	t.announce(s, n)
 	return s.Token
 }
@@ -112,21 +114,20 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 // hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
 func (t *Table) hold(id ShardID, n *Node, token Token) {
 	s := t.Shard(id)
-	if s.Token != 0 || t.tokens.shard(token) != 0 {
-		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(t.tokens.shard(token)).Name))
+	if was := t.tokens.add(token, id); was != 0 || s.Token != 0 {
+		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(was).Name))
 	}
 	s.Token = token
 	s.Holder = n.ID
 	s.slot = int32(len(n.Held))
 	n.Held = append(n.Held, id)
 	t.glances[n.ID].Held++
-	t.tokens.add(token, id)
 }
 
 func (t *Table) drop(id ShardID) {
 	s := t.Shard(id)
 	n := t.nodes[s.Holder]
-	if s.Token == 0 || t.tokens.shard(s.Token) != id || n.Held[s.slot] != id {
+	if s.Token == 0 || t.tokens.remove(s.Token) != id || n.Held[s.slot] != id {
 		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
 	}
 	n.disown(s)
@@ -139,7 +140,6 @@ func (t *Table) drop(id ShardID) {
 	n.Held[s.slot] = last
 	n.Held = n.Held[:len(n.Held)-1]
 	t.glances[n.ID].Held--
-	t.tokens.remove(s.Token)
 	s.grant = grant{incarnation: Incarnation(s.Token)}
 	if len(t.addresses) > 0 {
 		delete(t.addresses, id)

@@ -17,7 +17,7 @@ import (
 type nodeIndex struct {
 	nodes      []*Node
 	byName     []*Node
-	nodeIDs    map[string]NodeID
+	nodeIDs    index.Names
 	dirtyNodes []NodeID
 	glances    []Glance // By id. Only an Office reads them.
 
@@ -39,7 +39,7 @@ func (x *nodeIndex) AddNode(record *wire.Node) *Node {
 		x.nodes = append(x.nodes, n)
 		x.glances = append(x.glances, Glance{})
 	}
-	x.nodeIDs[n.Name] = n.ID
+	x.nodeIDs.Add(x.nodeIDs.Hash(n.Name), ShardID(n.ID))
 	x.byName = slices.Insert(x.byName, x.placeOf(n.Name), n)
 	return n
 }
@@ -51,7 +51,7 @@ func (x *nodeIndex) RemoveNode(n *Node) {
 	}
 	place := x.placeOf(n.Name)
 	x.byName = slices.Delete(x.byName, place, place+1)
-	delete(x.nodeIDs, n.Name)
+	x.nodeIDs.Remove(x.nodeIDs.Hash(n.Name), ShardID(n.ID))
 	x.freeNodes = append(x.freeNodes, n.ID)
 	x.glances[n.ID] = Glance{}
 	*n = Node{Node: &wire.Node{Deregistered: true}, ID: n.ID, observed: observed{horizon: noHorizon, visit: n.visit}}
@@ -73,7 +73,10 @@ func (x *nodeIndex) Nodes() []*Node { return x.nodes[1:] }
 
 func (x *nodeIndex) Node(id NodeID) *Node { return x.nodes[id] }
 
-func (x *nodeIndex) NodeNamed(name string) *Node { return x.nodes[x.nodeIDs[name]] }
+// NodeNamed returns nil if the table has no such node.
+func (x *nodeIndex) NodeNamed(name string) *Node {
+	return x.nodes[x.nodeIDs.Find(x.nodeIDs.Hash(name), func(id ShardID) bool { return x.nodes[id].Name == name })]
+}
 
 // NameOf is empty for the id zero.
 func (x *nodeIndex) NameOf(id NodeID) string {
@@ -109,7 +112,7 @@ type shardIndex struct {
 	blocks
 	lastID  ShardID
 	free    []ShardID
-	names   *index.Names
+	names   index.Names
 	touched []Touch
 
 	prefetched int // Never read. Without it the compiler would drop what prefetch does.
@@ -132,11 +135,12 @@ func (x *shardIndex) ShardCount() int { return x.names.Len() }
 
 // AddShard returns the shard with a name, and makes one if there is none.
 func (x *shardIndex) AddShard(name string) ShardID {
-	id := x.ShardNamed(name)
+	hash := x.names.Hash(name)
+	id := x.find(hash, name)
 	if id == 0 {
 		id = x.freeID()
 		x.open(id, name)
-		x.names.Add(name, id)
+		x.names.Add(hash, id)
 	}
 	return id
 }
@@ -171,7 +175,7 @@ func (x *shardIndex) TouchOf(s *Shard) *Touch { return &x.touched[s.touched-1] }
 func (x *shardIndex) Touch(id ShardID) *Shard {
 	s := x.Shard(id)
 	if s.touched == 0 {
-		x.touched = append(x.touched, Touch{Shard: id})
+		index.AppendInBlocks(&x.touched, x.lastID).Shard = id
 		s.touched = int32(len(x.touched))
 	}
 	return s
@@ -183,13 +187,15 @@ func (x *shardIndex) RemoveShard(id ShardID) {
 		panic(fmt.Sprintf("shard %s is removed with token %d", s.Name, s.Token))
 	}
 	x.free = append(x.free, id)
-	x.names.Remove(x.Shard(id).Name, id)
+	x.names.Remove(x.names.Hash(x.Shard(id).Name), id)
 	x.empty(id)
 }
 
 // ShardNamed returns zero if the table has no such shard.
-func (x *shardIndex) ShardNamed(name string) ShardID {
-	return x.names.Find(x.names.Hash(name), func(id ShardID) bool { return x.Shard(id).Name == name })
+func (x *shardIndex) ShardNamed(name string) ShardID { return x.find(x.names.Hash(name), name) }
+
+func (x *shardIndex) find(hash uint32, name string) ShardID {
+	return x.names.Find(hash, func(id ShardID) bool { return x.Shard(id).Name == name })
 }
 
 // ShardsNamed is ShardNamed for each name, and leaves the shards in the processor's cache.
@@ -206,4 +212,4 @@ func (x *shardIndex) ShardsNamed(all []string) []ShardID {
 }
 
 // LikelyShards looks only at the hashes of names, so about one answer in two thousand is another shard.
-func (x *shardIndex) LikelyShards(all []string) []ShardID { return x.names.Likely(all) }
+func (x *shardIndex) LikelyShards(all []string) []ShardID { return x.names.Likely(all, nil) }

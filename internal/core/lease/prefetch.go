@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
@@ -11,7 +12,17 @@ import (
 // processor can wait for twenty at once, if they are close together in the program and do not depend on each other. So before a batch
 // of shards is worked on, short loops read a word of every cache line that the work will need. None of them changes anything that matters.
 
-func (x *shardIndex) prefetchTouched(batch []Touch) {
+// Cached is about how many shards the processor's own cache holds, with what goes with each.
+const Cached = 4 * Batch
+
+// fetching spares each entry its allocations.
+type fetching struct {
+	shards, nodes []string
+	ids           []ShardID
+}
+
+// PrefetchTouched fetches at most a Batch.
+func (x *shardIndex) PrefetchTouched(batch []Touch) {
 	var ids [Batch]ShardID
 	for i, touch := range batch {
 		ids[i] = touch.Shard
@@ -49,31 +60,50 @@ func (x *shardIndex) PrefetchNames(ids []ShardID) {
 	x.prefetched = sum
 }
 
-// PrefetchFences fetches the shards and the nodes of the puts among some commands.
-func (t *Table) PrefetchFences(commands []*wire.Command) {
-	shards := t.fenced[:0]
+// prefetchNodes fetches what a grant needs of each of some nodes, a step at a time.
+func (t *Table) prefetchNodes(names []string) {
+	t.fetching.ids = t.nodeIDs.Likely(names, t.fetching.ids)
+	ids, sum := slices.DeleteFunc(t.fetching.ids, func(id ShardID) bool { return id == 0 }), 0
+	for _, id := range ids {
+		n := t.nodes[id]
+		sum += int(n.ID) + n.usable + int(n.horizon.renewable) + len(n.Reach.Within) + int(n.GrantedAt) + int(t.glances[id].Held)
+	}
+	for _, id := range ids {
+		n := t.nodes[id]
+		if sum += int(n.Incarnation) + int(n.SuspectRemainingNs+n.RemindedRemainingNs) + int(n.SpentAcquire); len(n.Held) > 0 {
+			sum += int(n.Held[len(n.Held)-1])
+		}
+	}
+	for _, id := range ids {
+		if name := t.nodes[id].Name; name != "" {
+			sum += int(name[0])
+		}
+	}
+	t.prefetched = sum
+}
+
+// PrefetchCommands fetches the shards and the nodes of the puts among some commands, and the nodes of the accepts and the expiries.
+func (t *Table) PrefetchCommands(commands []*wire.Command) {
+	shards, nodes := t.fetching.shards[:0], t.fetching.nodes[:0]
 	for _, cmd := range commands {
 		if put := cmd.GetCall().GetPut(); put != nil {
 			shards = append(shards, put.Shard)
 			t.prefetched += len(put.Key) + int(put.RequestId)
+		} else if node := cmp.Or(cmd.GetCall().GetAccept().GetNode(), cmd.GetExpire().GetNode()); node != "" {
+			nodes = append(nodes, node)
 		}
 	}
-	if len(shards) < 4 {
-		return
-	}
-	for _, name := range shards {
-		if name != "" {
-			t.prefetched += int(name[0])
-		}
-	}
-	ids := t.ShardsNamed(shards)
-	for _, id := range ids {
-		if n := t.nodes[t.Shard(id).Holder]; n != nil {
-			t.prefetched += int(n.Incarnation+n.LastStand) + len(n.Name)
+	t.prefetchNodes(nodes)
+	if len(shards) >= 4 {
+		for _, id := range t.ShardsNamed(shards) {
+			if n := t.nodes[t.Shard(id).Holder]; n != nil {
+				t.prefetched += int(n.Incarnation+n.LastStand) + len(n.Name)
+			}
 		}
 	}
 	clear(shards)
-	t.fenced = shards
+	clear(nodes)
+	t.fetching.shards, t.fetching.nodes = shards, nodes
 }
 
 // RenewalsAtOnce is the most that PrefetchRenewals takes.
@@ -119,26 +149,12 @@ func (t *Table) PrefetchCandidates(ids []ShardID, nodes []NodeID) []NodeID {
 
 // PrefetchRecords fetches what LoadShard will need for each of a batch: the slot for its name, its token's run, and its holder.
 func (t *Table) PrefetchRecords(batch []wire.Shard) {
-	var hashes [Batch]uint32
-	var holders [Batch]*Node
+	var shards, holders [Batch]string
+	var tokens [Batch]uint64
 	for i := range batch {
-		hashes[i] = t.names.Hash(batch[i].Name)
-		holders[i] = t.NodeNamed(batch[i].Holder)
+		shards[i], holders[i], tokens[i] = batch[i].Name, batch[i].Holder, batch[i].Token
 	}
-	t.names.Prefetch(hashes[:len(batch)])
-	sum := 0
-	for i := range batch {
-		sum += int(t.tokens.shard(Token(batch[i].Token)))
-	}
-	for _, n := range holders {
-		if n != nil {
-			sum += len(n.Held) + n.usable + int(n.horizon.renewable)
-		}
-	}
-	for _, n := range holders {
-		if n != nil && len(n.Held) > 0 {
-			sum += int(n.Held[len(n.Held)-1]) + len(n.Address) + int(n.SuspectRemainingNs+n.RemindedRemainingNs)
-		}
-	}
-	t.prefetched = sum
+	t.fetching.ids = t.names.Likely(shards[:len(batch)], t.fetching.ids)
+	t.tokens.shards(tokens[:len(batch)], t.fetching.ids)
+	t.prefetchNodes(holders[:len(batch)])
 }

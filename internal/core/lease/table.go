@@ -163,7 +163,8 @@ type local struct {
 	observer Observer
 	office   *Office // Nil unless this server leads.
 	returns  returns
-	fenced   []string       // Spares each entry an allocation.
+	fetching fetching
+	lastRest *restOfRecord
 	holders  []HolderChange // Since they were last taken.
 }
 
@@ -180,7 +181,7 @@ type Observer interface {
 func New(revision uint64, observer Observer) Table {
 	return Table{
 		revision:   Revision(max(revision, 1)), // To a watcher, zero means no revision.
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: map[string]NodeID{}, RestingIDs: restingIDs},
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: index.NewNames(), RestingIDs: restingIDs},
 		shardIndex: shardIndex{blocks: newBlocks(), names: index.NewNames()},
 		tokens:     newLiveTokens(),
 		addresses:  map[ShardID]string{},

@@ -2,8 +2,8 @@ package lease
 
 import "tenure/internal/core/index"
 
-// tokensInRun is as many ids as fit in a cache line.
-const tokensInRun = 16
+// tokensInRun is as many ids as let a run fit in a cache line.
+const tokensInRun = 13
 
 // A tokenSet may be nil.
 type tokenSet map[Token]bool
@@ -19,79 +19,98 @@ func (s tokenSet) with(token Token) tokenSet {
 // liveTokens finds the shard that each live token is of. An accept's tokens are consecutive, and they tend to expire
 // together too, so they are kept in runs: one cache miss then serves several.
 type liveTokens struct {
-	places map[Token]runID // By token/tokensInRun. No run there is all zeros.
+	places *index.Hashes // Of the runs, none of which is empty.
 	runs   index.Column[run]
 	made   runID
 	free   []runID
 	count  int
-	// The run that was changed last, or nil.
-	open   *run
-	openAt Token
+	open   *run // The one that was changed last. It may have been emptied.
+
+	prefetched int32 // Never read.
 }
 
-type run [tokensInRun]ShardID
+type run struct {
+	number Token // That of each of its tokens, divided by tokensInRun.
+	live   int32
+	ids    [tokensInRun]ShardID
+}
 
 // A runID is a place in the column. The run at zero stays empty.
 type runID = ShardID
 
 func newLiveTokens() liveTokens {
-	l := liveTokens{places: map[Token]runID{}}
-	l.runs.At(0)
+	l := liveTokens{places: index.NewHashes()}
+	l.open = l.runs.At(0)
 	return l
 }
 
+// hashOfRun multiplies by 2^64 over the golden ratio, which spreads numbers that are evenly spaced.
+func hashOfRun(number Token) uint32 { return uint32(number * 0x9e3779b97f4a7c15 >> 32) }
+
+func (l *liveTokens) placeOf(number Token) runID {
+	return l.places.Find(hashOfRun(number), func(place runID) bool { return l.runs.Find(place).number == number })
+}
+
 func (l *liveTokens) runOf(token Token) *run {
-	if token/tokensInRun == l.openAt && l.open != nil {
+	if token/tokensInRun == l.open.number && l.open.live > 0 {
 		return l.open
 	}
-	return l.runs.Find(l.places[token/tokensInRun])
+	return l.runs.Find(l.placeOf(token / tokensInRun))
 }
 
 // shard returns zero unless the token is live.
-func (l *liveTokens) shard(token Token) ShardID { return l.runOf(token)[token%tokensInRun] }
+func (l *liveTokens) shard(token Token) ShardID { return l.runOf(token).ids[token%tokensInRun] }
 
 // shards is shard for each of some tokens, of which neighbours tend to share a run.
-func (l *liveTokens) shards(tokens []uint64) []ShardID {
-	ids := make([]ShardID, len(tokens))
+func (l *liveTokens) shards(tokens []uint64, into []ShardID) []ShardID {
+	places := into[:0]
 	for i, token := range tokens {
-		if i > 0 && token/tokensInRun == tokens[i-1]/tokensInRun {
-			ids[i] = ids[i-1]
-		} else {
-			ids[i] = l.places[Token(token)/tokensInRun]
+		if i == 0 || token/tokensInRun != tokens[i-1]/tokensInRun {
+			places = append(places, runID(hashOfRun(Token(token)/tokensInRun)))
 		}
 	}
+	l.places.Guess(places)
+	for _, place := range places {
+		l.prefetched += l.runs.Find(place).live
+	}
+	ids, current := into[:0], l.open
 	for i, token := range tokens {
-		ids[i] = l.runs.Find(ids[i])[token%tokensInRun]
+		if i == 0 || token/tokensInRun != tokens[i-1]/tokensInRun {
+			current = l.runOf(Token(token))
+		}
+		ids = append(ids, current.ids[token%tokensInRun])
 	}
 	return ids
 }
 
-func (l *liveTokens) add(token Token, id ShardID) {
+// add returns the shard that had the token, which should be none.
+func (l *liveTokens) add(token Token, id ShardID) (was ShardID) {
+	if l.open = l.runOf(token); l.open.live == 0 {
+		place := l.freeRun()
+		l.open = l.runs.At(place)
+		l.open.number = token / tokensInRun
+		l.places.Add(hashOfRun(l.open.number), place)
+	}
 	l.count++
-	l.edit(token)[token%tokensInRun] = id
+	l.open.live++
+	was, l.open.ids[token%tokensInRun] = l.open.ids[token%tokensInRun], id
+	return was
 }
 
-func (l *liveTokens) remove(token Token) {
+// remove returns the shard that had the token. If there is none, it does nothing.
+func (l *liveTokens) remove(token Token) (was ShardID) {
+	r := l.runOf(token)
+	if was = r.ids[token%tokensInRun]; was == 0 {
+		return 0
+	}
+	l.open, r.ids[token%tokensInRun] = r, 0
 	l.count--
-	r := l.edit(token)
-	if r[token%tokensInRun] = 0; *r == (run{}) {
-		l.free = append(l.free, l.places[l.openAt])
-		delete(l.places, l.openAt)
-		l.open = nil
+	if r.live--; r.live == 0 {
+		place := l.placeOf(r.number)
+		l.places.Remove(hashOfRun(r.number), place)
+		l.free = append(l.free, place)
 	}
-}
-
-// edit opens the token's run, and makes one if there is none.
-func (l *liveTokens) edit(token Token) *run {
-	if at := token / tokensInRun; at != l.openAt || l.open == nil {
-		place := l.places[at]
-		if place == 0 {
-			place = l.freeRun()
-			l.places[at] = place
-		}
-		l.open, l.openAt = l.runs.At(place), at
-	}
-	return l.open
+	return was
 }
 
 func (l *liveTokens) freeRun() runID {

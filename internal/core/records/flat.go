@@ -141,7 +141,7 @@ func (rs *columns) writeFlat(id lease.ShardID, r *stored) {
 
 // A roster numbers the names that flat records use. A NodeID would not do: a member may never have registered, or have been forgotten.
 type roster struct {
-	ids     *index.Names
+	ids     index.Names
 	entries []rosterEntry
 	free    []nameID
 	changes uint32 // How often a name has been given a number, or has lost one.
@@ -168,7 +168,7 @@ func (r *roster) replace(id *nameID, name string) {
 	}
 	if *id != 0 {
 		if old.uses--; old.uses == 0 {
-			r.ids.Remove(old.name, lease.ShardID(*id))
+			r.ids.Remove(r.ids.Hash(old.name), lease.ShardID(*id))
 			old.name = ""
 			r.free = append(r.free, *id)
 			r.changes++
@@ -190,7 +190,7 @@ func (r *roster) find(name string) nameID {
 
 // prefetch reads what replace will need, and returns a number that means nothing.
 func (r *roster) prefetch(all []string) (sum int) {
-	ids := r.ids.Likely(all)
+	ids := r.ids.Likely(all, nil)
 	for _, id := range ids {
 		sum += int(r.entries[id].uses)
 	}
@@ -211,6 +211,6 @@ func (r *roster) add(name string) nameID {
 	r.free = r.free[:len(r.free)-1]
 	r.entries[id].name = name
 	r.changes++
-	r.ids.Add(name, lease.ShardID(id))
+	r.ids.Add(r.ids.Hash(name), lease.ShardID(id))
 	return id
 }

@@ -1,10 +1,9 @@
 package registry
 
 import (
-	"slices"
-
 	"tenure/internal/core/candidacy"
 	"tenure/internal/core/embargo"
+	"tenure/internal/core/index"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/orders"
 	"tenure/internal/core/records"
@@ -47,21 +46,25 @@ func (t *Table) TakeChanges() Changes {
 	c := t.changes
 	t.changes = Changes{}
 	c.Nodes = t.TakeNodes()
-	left := len(t.Touched())
-	var last lease.ShardRecord // Those of one accept come together.
-	c.Touched = t.TakeTouched(func(id lease.ShardID, s *lease.Shard, edited bool) {
-		switch left--; {
+	c.Touched = t.TakeTouched()
+	for i, touch := range c.Touched {
+		if i%lease.Batch == 0 && len(c.Touched) > lease.Cached {
+			t.PrefetchTouched(c.Touched[i:min(i+lease.Batch, len(c.Touched))])
+		}
+		id, s := touch.Shard, t.Shard(touch.Shard)
+		switch edited := s.Edited(); {
 		case s.Absent():
 			c.Removed = append(c.Removed, s.Name)
 			t.remove(id)
 		case edited && plain(s):
-			last = t.PlainRecord(id, last)
-			c.Shards = append(slices.Grow(c.Shards, 1+left), last)
+			t.PlainRecord(id, s, index.AppendInBlocks(&t.shardRecords, t.LastShard()))
 		case edited, s.Unused():
 			t.record(id, &t.scratch)
-			c.Shards = append(c.Shards, lease.RecordOf(&t.scratch))
+			*index.AppendInBlocks(&t.shardRecords, t.LastShard()) = lease.RecordOf(&t.scratch)
 		}
-	})
+		s.Untouch()
+	}
+	c.Shards = index.TakeFromBlock(&t.shardRecords)
 	c.Holders, c.Bars = t.TakeHolders(), t.TakeBars()
 	c.Sponsored = t.TakeSponsored()
 	c.Records, c.Restarted = t.TakeRecords()
@@ -90,7 +93,8 @@ func (t *Table) record(id lease.ShardID, r *wire.Shard) {
 			Succession: t.SuccessionOf(id), Late: s.RevokedLate() && !t.SuccessionOf(id).GetLate() && t.Rules >= wire.RulesOf10,
 		}
 	}
-	common := t.PlainRecord(id, lease.ShardRecord{})
+	var common lease.ShardRecord
+	t.PlainRecord(id, s, &common)
 	common.Expand(r)
 }
 

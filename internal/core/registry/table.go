@@ -36,9 +36,10 @@ type Table struct {
 
 // local differs between servers.
 type local struct {
-	history history
-	changes Changes    // Those that no part keeps.
-	scratch wire.Shard // Spares each record an allocation.
+	history      history
+	changes      Changes             // Those that no part keeps.
+	shardRecords []lease.ShardRecord // The rest of a block.
+	scratch      wire.Shard          // Spares each record an allocation.
 }
 
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard, LoadPage and LoadRecord, in that order, and LoadForgotten fill it.

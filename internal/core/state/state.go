@@ -207,7 +207,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	m.noteProposal(proposalOf(e, batch))
 	answers := make([]*pb.Answer, len(batch.Commands))
 	m.Leases.History().Advance(batch.UnixMs)
-	m.Leases.PrefetchFences(batch.Commands)
+	m.Leases.PrefetchCommands(batch.Commands)
 	m.Leases.GoBy(batch.Rules)
 	for i, cmd := range batch.Commands {
 		answer := m.Leases.Apply(now, cmd)

@@ -51,6 +51,8 @@ func (t *Table) encodePage(n *lease.Node, number int32, shards []lease.ShardID) 
 	for len(t.pageRoom) < len(shards) {
 		t.pageRoom = append(t.pageRoom, new(pb.Candidacy))
 	}
+	t.Prefetch(shards)
+	t.PrefetchNames(shards)
 	for i, id := range shards {
 		t.describeCandidacy(n, id, t.pageRoom[i])
 	}

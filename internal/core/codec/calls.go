@@ -335,6 +335,8 @@ func Quorum(f Fields, q *pb.Quorum) {
 	for f.Next() {
 		if f.Tag == 1<<3|Sized {
 			q.Members = append(q.Members, f.Text())
+		} else if f.Tag == 2<<3|Varint {
+			q.Copies = uint32(f.Number)
 		} else {
 			f.Merge(q)
 		}

@@ -82,6 +82,12 @@ func (t *Table) prefetchNodes(names []string) {
 	t.prefetched = sum
 }
 
+// PrefetchTokens fetches what it takes to give out the next so many.
+func (t *Table) PrefetchTokens(count int) {
+	var room [Batch / tokensInRun]ShardID
+	t.tokens.prefetchNext(Token(t.revision), count, room[:])
+}
+
 // PrefetchCommands fetches the shards and the nodes of the puts among some commands, and the nodes of the accepts and the expiries.
 func (t *Table) PrefetchCommands(commands []*wire.Command) {
 	shards, nodes := t.fetching.shards[:0], t.fetching.nodes[:0]

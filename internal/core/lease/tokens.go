@@ -44,8 +44,14 @@ func newLiveTokens() liveTokens {
 	return l
 }
 
-// hashOfRun multiplies by 2^64 over the golden ratio, which spreads numbers that are evenly spaced.
-func hashOfRun(number Token) uint32 { return uint32(number * 0x9e3779b97f4a7c15 >> 32) }
+// hashOfRun multiplies twice by 2^64 over the golden ratio. After one round, numbers that are evenly spaced would still lie in clusters.
+func hashOfRun(number Token) uint32 {
+	for range 2 {
+		number *= 0x9e3779b97f4a7c15
+		number ^= number >> 32
+	}
+	return uint32(number)
+}
 
 func (l *liveTokens) placeOf(number Token) runID {
 	return l.places.Find(hashOfRun(number), func(place runID) bool { return l.runs.Find(place).number == number })
@@ -81,6 +87,15 @@ func (l *liveTokens) shards(tokens []uint64, into []ShardID) []ShardID {
 		ids = append(ids, current.ids[token%tokensInRun])
 	}
 	return ids
+}
+
+// prefetchNext fetches the slots for the runs of so many tokens, from one on.
+func (l *liveTokens) prefetchNext(from Token, count int, room []ShardID) {
+	hashes := room[:0]
+	for number := from / tokensInRun; number <= (from+Token(count))/tokensInRun && len(hashes) < cap(hashes); number++ {
+		hashes = append(hashes, runID(hashOfRun(number)))
+	}
+	l.places.Guess(hashes)
 }
 
 // add returns the shard that had the token, which should be none.

@@ -31,8 +31,9 @@ type Table struct {
 type working struct {
 	changed   []RecordChange
 	restarted []lease.ShardID
-	memberIDs []memberID // By NodeID.
-	edited    struct {   // Spares each change an allocation.
+	loaded    lease.ShardID // The last whose record was.
+	memberIDs []memberID    // By NodeID.
+	edited    struct {      // Spares each change an allocation.
 		record  stored
 		members members
 	}
@@ -191,9 +192,13 @@ func (t *Table) place(id lease.ShardID, next *stored) {
 }
 
 // LoadRecord reports false if the table lacks the record's shard. It keeps no name of the shard, its payer or its quorum's members.
+// It changes nothing that the loading of candidacies reads, so the two may go on at once.
 func (t *Table) LoadRecord(h *wire.History) bool {
-	id := t.ShardNamed(h.Shard)
-	if id != 0 {
+	id := t.loaded + 1 // Shards and records are both loaded in the order of their names.
+	if id > t.LastShard() || t.Shard(id).Name != h.Shard {
+		id = t.ShardNamed(h.Shard)
+	}
+	if t.loaded = id; id != 0 {
 		t.edited.record = decodeRecord(h)
 		t.place(id, &t.edited.record)
 	}

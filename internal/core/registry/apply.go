@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/candidacy"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/records"
@@ -105,6 +106,9 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call, chosen records.Choices) 
 	case *pb.Call_Stand:
 		if refusal = t.Stand(r.Stand, c.Within()); refusal == nil {
 			t.NodeNamed(r.Stand.Node).NoteParting(now)
+		}
+		if len(r.Stand.Candidacies) >= candidacy.PageSize { // Its shards would have left the cache by the end of the entry.
+			t.changes.Pages = append(t.changes.Pages, t.TakePages()...)
 		}
 	case *pb.Call_Move:
 		refusal = t.Move(r.Move)

@@ -87,6 +87,7 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest, chosen records.Cho
 	terms := lease.TermsOf(r)
 	ids := t.ShardsNamed(r.Shards)
 	t.prefetchFailovers(ids)
+	t.PrefetchTokens(len(ids))
 	if len(chosen) > 0 {
 		t.PrefetchHistories(ids)
 	}

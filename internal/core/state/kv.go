@@ -9,6 +9,12 @@ type Reader interface {
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
+// Parallel is a Reader that may be scanned by two goroutines at once, and supplies them.
+type Parallel interface {
+	// Both returns when both have, with their errors.
+	Both(one, other func() error) error
+}
+
 // Unfinished is the error of a Reader that bounds what a Scan may cost. It has visited every key up to and including
 // Last, which is in the range and may have been deleted, and has not looked further.
 type Unfinished struct{ Last []byte }

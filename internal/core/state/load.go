@@ -43,6 +43,15 @@ func loadInBatches[T any](r Reader, prefix string, parse func(codec.Fields, *T),
 	return errors.Join(err, bad)
 }
 
+// loadClaims reads the candidacies and the records, which take about as long as each other.
+func loadClaims(r Reader, into *registry.Table) error {
+	pages, records := func() error { return loadPages(r, into) }, func() error { return loadRecords(r, into) }
+	if parallel, ok := r.(Parallel); ok {
+		return parallel.Both(pages, records)
+	}
+	return errors.Join(pages(), records())
+}
+
 func loadShards(r Reader, into *registry.Table) error {
 	return loadInBatches(r, shardPrefix, parseShard, func(batch []wire.Shard) (string, bool) {
 		into.PrefetchRecords(batch)
@@ -77,13 +86,12 @@ type parsedRecord struct {
 }
 
 func loadRecords(r Reader, into *registry.Table) error {
-	var shards, members []string
+	var members []string
 	return loadInBatches(r, recordPrefix, parseRecord, func(batch []parsedRecord) (string, bool) {
-		shards, members = shards[:0], members[:0]
+		members = members[:0]
 		for i := range batch {
-			shards, members = append(shards, batch[i].Shard), append(members, batch[i].quorum.Members...)
+			members = append(members, batch[i].quorum.Members...)
 		}
-		into.ShardsNamed(shards)
 		into.PrefetchMembers(members)
 		for i := range batch {
 			if !into.LoadRecord(&batch[i].History) {
@@ -142,6 +150,16 @@ func parseRecord(f codec.Fields, h *parsedRecord) {
 		switch f.Tag {
 		case 1<<3 | codec.Sized:
 			h.Shard = f.Text()
+		case 2<<3 | codec.Varint:
+			h.Kind = wire.PositionKind(f.Number)
+		case 3<<3 | codec.Varint:
+			h.KnownEpoch = f.Number
+		case 4<<3 | codec.Varint:
+			h.KnownOffset = f.Number
+		case 12<<3 | codec.Varint:
+			h.QuorumSetAt = f.Number
+		case 13<<3 | codec.Varint:
+			h.ReadAt = f.Number
 		case 11<<3 | codec.Sized:
 			h.Quorum, h.quorum.Members = &h.quorum, h.members[:0]
 			codec.Quorum(f.Inner(), h.Quorum)

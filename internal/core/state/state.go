@@ -149,7 +149,7 @@ func Load(r Reader) (*Memory, error) {
 	if err := loadShards(r, m.Leases); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(loadPages(r, m.Leases), loadRecords(r, m.Leases), loadAll(r, sponsoredPrefix, m.Leases.LoadSponsored)); err != nil {
+	if err := errors.Join(loadClaims(r, m.Leases), loadAll(r, sponsoredPrefix, m.Leases.LoadSponsored)); err != nil {
 		return nil, err
 	}
 	return m, nil

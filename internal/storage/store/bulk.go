@@ -31,6 +31,13 @@ func (s bulkStore) Scan(from, to []byte, visit func(key, value []byte) bool) err
 	return reader{store: s.Store, from: s.db}.scanInBulk(from, to, visit)
 }
 
+// Both makes it a state.Parallel.
+func (bulkStore) Both(one, other func() error) error {
+	done := make(chan error)
+	go func() { done <- other() }()
+	return errors.Join(one(), <-done)
+}
+
 // Bulk is as Store.Bulk.
 func (v *View) Bulk() state.Reader { return bulkView{v} }
 

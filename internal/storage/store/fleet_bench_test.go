@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
@@ -36,24 +37,20 @@ const (
 // decodes and applies its log, and then restarts. Each figure is the loop's nanoseconds for a shard, but for the follower's store, which has a goroutine of its own in a server.
 // Use -benchtime 1x. A profile has a label for each phase.
 func BenchmarkLargeFleet(b *testing.B) {
-	hugepages.Use(3 << 30) // As a server does.
-	f := newLargeFleet()
+	hugepages.Use(3 << 30)                           // As a server does.
+	defer debug.SetGCPercent(debug.SetGCPercent(25)) // About as a server does at this size.
+	f := newLargeFleet(fleetShards, zoneNodes)
 	var phases []*phase
 	b.Run("leader", func(b *testing.B) {
 		s := newTimedServer(b, "leader")
 		f.play(s)
 		phases = s.phases
-		s.report()
+		s.report(b)
 	})
 	b.Run("follower", func(b *testing.B) {
 		s := newTimedServer(b, "follower")
-		for _, p := range phases {
-			s.begin(p.name, p.shards)
-			for _, e := range p.log {
-				s.apply(e, nil)
-			}
-		}
-		s.report()
+		s.follow(phases)
+		s.report(b)
 		var restart time.Duration
 		s.begin("restart", fleetShards)
 		disktest.Must(b, s.store.Flush())
@@ -65,18 +62,36 @@ func BenchmarkLargeFleet(b *testing.B) {
 	})
 }
 
+// Candidacies and records are loaded by two goroutines at once, so this is worth running under the race detector.
+func TestAFleetIsLoadedAsItWasStored(t *testing.T) {
+	f, leader, follower := newLargeFleet(3000, 10), newTimedServer(t, "leader"), newTimedServer(t, "follower")
+	f.play(leader)
+	follower.follow(leader.phases)
+	loaded, err := state.Load(follower.store.Bulk())
+	disktest.Must(t, err)
+	describe := func(table *registry.Table, shard string) string {
+		id := table.ShardNamed(shard)
+		return fmt.Sprint(table.Lease(shard), *table.Record(id), table.ReplicasOf(table.Shard(id)))
+	}
+	for _, shard := range f.shards {
+		if got, want := describe(loaded.Leases, shard), describe(leader.Leases, shard); got != want {
+			t.Fatalf("it has loaded %s, and the leader has %s", got, want)
+		}
+	}
+}
+
 // A largeFleet has each shard on a node of each zone, drawn at random. Its names are in the order in which the table first meets them.
 type largeFleet struct {
 	shards, nodes []string
 	replicas      [][zones]int
 }
 
-func newLargeFleet() *largeFleet {
+func newLargeFleet(shards, zoneNodes int) *largeFleet {
 	f, rng := &largeFleet{}, rand.New(rand.NewPCG(1, 2))
 	for node := range zones * zoneNodes {
 		f.nodes = append(f.nodes, fmt.Sprintf("node-%05d", node))
 	}
-	for shard := range fleetShards {
+	for shard := range shards {
 		f.shards = append(f.shards, fmt.Sprintf("db%02d/shard-%d", shard%100, shard/100))
 		f.replicas = append(f.replicas, [zones]int{zones * rng.IntN(zoneNodes), zones*rng.IntN(zoneNodes) + 1, zones*rng.IntN(zoneNodes) + 2})
 	}
@@ -99,7 +114,8 @@ func (f *largeFleet) each(pick func(shard int) []int, visit func(node string, sh
 }
 
 func (f *largeFleet) play(s *timedServer) {
-	const lost = (fleetShards + zones - 1) / zones
+	fleetShards := len(f.shards)
+	lost := (fleetShards + zones - 1) / zones
 	all := []int{0, 1, 2}
 	firstHolder := func(shard int) []int { return all[shard%zones:][:1] }
 	office := s.Leases.TakeOffice(0)
@@ -143,9 +159,11 @@ func (f *largeFleet) play(s *timedServer) {
 		m := &wire.Reported{Node: node}
 		for _, shard := range shards {
 			token, replicas := uint64(office.Shard(office.ShardNamed(f.shards[shard])).Token), f.replicas[shard]
+			members := []string{f.nodes[replicas[0]], f.nodes[replicas[1]], f.nodes[replicas[2]]}
+			slices.Sort(members) // As a leader logs them.
 			m.Shards = append(m.Shards, &wire.Reported_Shard{
 				Name: f.shards[shard], Token: token, Occasion: wire.Reported_Shard_MEASURED, Kind: wire.PositionKind(succession.Paired), Epoch: token, Offset: 1000,
-				ReadAt: token, IfNoneSince: &token, Quorum: &pb.Quorum{Copies: 2, Members: []string{f.nodes[replicas[0]], f.nodes[replicas[1]], f.nodes[replicas[2]]}},
+				ReadAt: token, IfNoneSince: &token, Quorum: &pb.Quorum{Copies: 2, Members: members},
 			})
 		}
 		s.propose(office, &wire.Command{Kind: &wire.Command_Reported{Reported: m}})
@@ -198,7 +216,7 @@ type phase struct {
 
 type timedServer struct {
 	*state.Memory
-	b          *testing.B
+	b          testing.TB
 	role       string
 	now        mono.Instant
 	store      *Store // Only the follower writes to it.
@@ -207,7 +225,7 @@ type timedServer struct {
 	liveBefore [2]float64
 }
 
-func newTimedServer(b *testing.B, role string) *timedServer {
+func newTimedServer(b testing.TB, role string) *timedServer {
 	s := &timedServer{b: b, role: role, storer: state.NewStorer(), liveBefore: heapBytes()}
 	var err error
 	s.store, err = Create(disktest.On(vfs.Default), b.TempDir()+"/state")
@@ -250,6 +268,15 @@ func (s *timedServer) commit(office *registry.Office) {
 	}
 }
 
+func (s *timedServer) follow(phases []*phase) {
+	for _, p := range phases {
+		s.begin(p.name, p.shards)
+		for _, e := range p.log {
+			s.apply(e, nil)
+		}
+	}
+}
+
 // apply takes the batch if this server has proposed it.
 func (s *timedServer) apply(e *raftpb.Entry, batch *wire.Batch) {
 	var u *state.Update
@@ -273,20 +300,20 @@ func (s *timedServer) apply(e *raftpb.Entry, batch *wire.Batch) {
 	}
 }
 
-func (s *timedServer) report() {
+func (s *timedServer) report(b *testing.B) {
 	if last := s.Leases.Record(fleetShards); s.Leases.Leases() != fleetShards || !last.Quorum.Set() || last.Kind != succession.Paired {
-		s.b.Fatalf("there are %d leases, and the last shard's record is %+v", s.Leases.Leases(), last)
+		b.Fatalf("there are %d leases, and the last shard's record is %+v", s.Leases.Leases(), last)
 	}
-	s.b.ReportMetric(0, "ns/op")
+	b.ReportMetric(0, "ns/op")
 	for _, p := range s.phases[1:] {
-		s.b.ReportMetric(float64(p.loop)/float64(p.shards), p.name)
+		b.ReportMetric(float64(p.loop)/float64(p.shards), p.name)
 		if s.role == "follower" {
-			s.b.ReportMetric(float64(p.storer)/float64(p.shards), "store-"+p.name)
+			b.ReportMetric(float64(p.storer)/float64(p.shards), "store-"+p.name)
 		}
 	}
 	if after := heapBytes(); s.role == "follower" { // The leader's heap has the log too.
-		s.b.ReportMetric((after[0]-s.liveBefore[0])/fleetShards, "live-B")
-		s.b.ReportMetric((after[1]-s.liveBefore[1])/fleetShards, "scanned-B")
+		b.ReportMetric((after[0]-s.liveBefore[0])/fleetShards, "live-B")
+		b.ReportMetric((after[1]-s.liveBefore[1])/fleetShards, "scanned-B")
 	}
 	runtime.KeepAlive(s)
 }

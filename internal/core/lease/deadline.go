@@ -123,7 +123,7 @@ func (t *Table) ApplyExpire(now mono.Instant, m *wire.Expire) {
 	var ids []ShardID
 	for i, token := range m.Tokens {
 		if i%Batch == 0 {
-			ids = t.tokens.shards(m.Tokens[i:min(i+Batch, len(m.Tokens))], room[:])
+			ids = t.tokens.Shards(m.Tokens[i:min(i+Batch, len(m.Tokens))], room[:])
 			t.Prefetch(ids)
 		}
 		if i > 0 {

@@ -114,7 +114,7 @@ func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 // hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
 func (t *Table) hold(id ShardID, n *Node, token Token) {
 	s := t.Shard(id)
-	if was := t.tokens.add(token, id); was != 0 || s.Token != 0 {
+	if was := t.tokens.Add(uint64(token), id); was != 0 || s.Token != 0 {
 		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(was).Name))
 	}
 	s.Token = token
@@ -127,7 +127,7 @@ func (t *Table) hold(id ShardID, n *Node, token Token) {
 func (t *Table) drop(id ShardID) {
 	s := t.Shard(id)
 	n := t.nodes[s.Holder]
-	if s.Token == 0 || t.tokens.remove(s.Token) != id || n.Held[s.slot] != id {
+	if s.Token == 0 || t.tokens.Remove(uint64(s.Token)) != id || n.Held[s.slot] != id {
 		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
 	}
 	n.disown(s)

@@ -158,7 +158,7 @@ func (i *Interim) heartbeat(n *Node, r *pb.HeartbeatRequest) *pb.Answer {
 	var ending []uint64
 	for _, token := range r.Tokens {
 		switch {
-		case i.live(n, i.table.tokens.shard(Token(token)), Token(token)):
+		case i.live(n, i.table.tokens.Shard(token), Token(token)):
 		case r.InPart && (i.ending[Token(token)] || token <= i.table.Revision()):
 			ending = append(ending, token)
 		default: // It may be a grant that we have yet to apply, and that cannot afford to miss its turn.

@@ -216,7 +216,7 @@ func (o *Office) heartbeat(room *codec.Room, now mono.Instant, n *Node, r *pb.He
 			ending = append(ending, token)
 			continue
 		}
-		if !o.Shard(o.tokens.shard(Token(token))).renew(now, n, Token(token)) {
+		if !o.Shard(o.tokens.Shard(token)).renew(now, n, Token(token)) {
 			stale = append(stale, token)
 		}
 	}
@@ -260,7 +260,7 @@ func (o *Office) orphans(now mono.Instant, n *Node, r *pb.HeartbeatRequest) (orp
 	n.Charge(now, LookCost*time.Duration(len(n.Held))+CopyCost*time.Duration(len(tokens)))
 	slices.Sort(tokens)
 	for _, token := range tokens[:min(len(tokens), pb.MaxShards)] {
-		orphans = append(orphans, &pb.HeartbeatResponse_Orphan{Shard: o.Shard(o.tokens.shard(token)).Name, Token: uint64(token)})
+		orphans = append(orphans, &pb.HeartbeatResponse_Orphan{Shard: o.Shard(o.tokens.Shard(uint64(token))).Name, Token: uint64(token)})
 	}
 	return orphans
 }

@@ -83,10 +83,7 @@ func (t *Table) prefetchNodes(names []string) {
 }
 
 // PrefetchTokens fetches what it takes to give out the next so many.
-func (t *Table) PrefetchTokens(count int) {
-	var room [Batch / tokensInRun]ShardID
-	t.tokens.prefetchNext(Token(t.revision), count, room[:])
-}
+func (t *Table) PrefetchTokens(count int) { t.tokens.PrefetchNext(t.Revision(), count) }
 
 // PrefetchCommands fetches the shards and the nodes of the puts among some commands, and the nodes of the accepts and the expiries.
 func (t *Table) PrefetchCommands(commands []*wire.Command) {
@@ -124,7 +121,7 @@ func (t *Table) PrefetchRenewals(calls []*pb.Call) {
 	}
 	for i, c := range calls {
 		if tokens := c.GetHeartbeat().GetTokens(); len(tokens) > 0 {
-			shards[i] = t.tokens.shard(Token(tokens[0]))
+			shards[i] = t.tokens.Shard(tokens[0])
 		}
 	}
 	t.Prefetch(shards[:len(calls)])
@@ -161,6 +158,6 @@ func (t *Table) PrefetchRecords(batch []wire.Shard) {
 		shards[i], holders[i], tokens[i] = batch[i].Name, batch[i].Holder, batch[i].Token
 	}
 	t.fetching.ids = t.names.Likely(shards[:len(batch)], t.fetching.ids)
-	t.tokens.shards(tokens[:len(batch)], t.fetching.ids)
+	t.tokens.Shards(tokens[:len(batch)], t.fetching.ids)
 	t.prefetchNodes(holders[:len(batch)])
 }

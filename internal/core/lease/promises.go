@@ -41,7 +41,7 @@ func (t *Table) Renewable(s *Shard) bool { return !t.unrenewable(s) }
 func (s *Shard) Incarnation() uint64 { return uint64(s.incarnation) }
 
 // ShardOf returns the shard that a live token is of, or else the one with id zero.
-func (t *Table) ShardOf(token Token) *Shard { return t.Shard(t.tokens.shard(token)) }
+func (t *Table) ShardOf(token Token) *Shard { return t.Shard(t.tokens.Shard(uint64(token))) }
 
 // RestartTTL is for a revoked lease whose holder is said to be stopped. Its last promises may be only a moment old.
 func (t *Table) RestartTTL(now mono.Instant, s *Shard) {

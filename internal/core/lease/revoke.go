@@ -24,6 +24,17 @@ import (
 // maxWithheld keeps a heartbeat cheap. A node with more revoked leases, as when it is late, has to name any others.
 const maxWithheld = 256
 
+// A tokenSet may be nil.
+type tokenSet map[Token]bool
+
+func (s tokenSet) with(token Token) tokenSet {
+	if s == nil {
+		s = tokenSet{}
+	}
+	s[token] = true
+	return s
+}
+
 // ApplyRevoke applies the command.
 func (t *Table) ApplyRevoke(now mono.Instant, m *wire.Revoke) {
 	n := t.NodeNamed(m.Node)
@@ -31,7 +42,7 @@ func (t *Table) ApplyRevoke(now mono.Instant, m *wire.Revoke) {
 		return // It has been forgotten, so its leases have ended.
 	}
 	for _, token := range m.Tokens {
-		id := t.tokens.shard(Token(token))
+		id := t.tokens.Shard(token)
 		if id == 0 || t.Shard(id).revoked {
 			continue
 		}

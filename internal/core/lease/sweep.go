@@ -196,7 +196,7 @@ func (o *Office) Ends(token Token) bool {
 	if o.ending[token] > 0 {
 		return true
 	}
-	return len(o.expiring) > 0 && slices.ContainsFunc(o.expiring[o.NameOf(o.Shard(o.tokens.shard(token)).Holder)], func(m *wire.Expire) bool {
+	return len(o.expiring) > 0 && slices.ContainsFunc(o.expiring[o.NameOf(o.Shard(o.tokens.Shard(uint64(token))).Holder)], func(m *wire.Expire) bool {
 		_, named := slices.BinarySearch(m.Tokens, uint64(token))
 		return named
 	})

@@ -150,7 +150,7 @@ type Table struct {
 	revision Revision
 	nodeIndex
 	shardIndex
-	tokens  liveTokens
+	tokens  index.Tokens
 	revoked int // Of the leases.
 	// The addresses of the leases that were granted to an earlier incarnation of their node, at another address.
 	addresses map[ShardID]string
@@ -183,7 +183,7 @@ func New(revision uint64, observer Observer) Table {
 		revision:   Revision(max(revision, 1)), // To a watcher, zero means no revision.
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), glances: make([]Glance, 1), nodeIDs: index.NewNames(), RestingIDs: restingIDs},
 		shardIndex: shardIndex{blocks: newBlocks(), names: index.NewNames()},
-		tokens:     newLiveTokens(),
+		tokens:     index.NewTokens(),
 		addresses:  map[ShardID]string{},
 		local:      local{observer: observer},
 	}
@@ -197,7 +197,7 @@ func (t *Table) LoadLease(id ShardID, record *wire.Shard) bool {
 		return true
 	}
 	n := t.NodeNamed(record.Holder)
-	if n == nil || s.Token != 0 || t.tokens.shard(Token(record.Token)) != 0 {
+	if n == nil || s.Token != 0 || t.tokens.Shard(record.Token) != 0 {
 		return false
 	}
 	t.hold(id, n, Token(record.Token))
@@ -228,7 +228,7 @@ func (t *Table) Begin(cmd *wire.Command) {
 func (t *Table) Advance(to uint64) { t.revision = max(t.revision, Revision(to)) }
 
 func (t *Table) Revision() uint64 { return uint64(t.revision) }
-func (t *Table) Leases() int      { return t.tokens.count }
+func (t *Table) Leases() int      { return t.tokens.Len() }
 
 // address is where the holder was when it was granted the lease. It is empty for a vacant shard.
 func (t *Table) address(id ShardID, holder *Node) string {

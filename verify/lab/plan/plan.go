@@ -62,11 +62,12 @@ func New(w *workload.Workload) *Plan {
 func (p *Plan) place() {
 	rng := p.random(placing, 0)
 	p.nodes.fill(rng)
+	ranks := p.nodes.ranks()
 	peers := make([][]zipf, p.Nodes) // The zones of each node's pool, from its own on.
 	for _, pool := range p.Pools() {
 		var zones []zipf
 		for _, nodes := range pool {
-			zones = append(zones, p.nodes.among(nodes))
+			zones = append(zones, p.nodes.among(nodes, ranks))
 		}
 		for i, nodes := range pool {
 			turned := slices.Concat(zones[i:], zones[:i])

@@ -122,17 +122,20 @@ func (z zipf) fill(rng *rand.Rand) {
 	z.fillGuide()
 }
 
-// among returns a zipf that draws only the given ones, which are in order, with the weights that they have here.
-func (z zipf) among(some []int32) zipf {
-	var part zipf
-	var ranks []int
+// ranks is the inverse of ranked.
+func (z zipf) ranks() []int {
+	ranks := make([]int, len(z.ranked))
 	for rank, one := range z.ranked {
-		if _, found := slices.BinarySearch(some, one); found {
-			part.ranked, ranks = append(part.ranked, one), append(ranks, rank)
-		}
+		ranks[one] = rank
 	}
-	part.weights = weigh(len(ranks), func(i int) float64 { return math.Pow(float64(ranks[i]+1), -z.exponent) })
-	part.guide = make([]int32, 1<<bits.Len(uint(len(ranks)))+1)
+	return ranks
+}
+
+// among returns a zipf that draws only the given ones, with the weights that their ranks have here.
+func (z zipf) among(some []int32, ranks []int) zipf {
+	part := zipf{ranked: slices.SortedFunc(slices.Values(some), func(a, b int32) int { return ranks[a] - ranks[b] })}
+	part.weights = weigh(len(some), func(i int) float64 { return math.Pow(float64(ranks[part.ranked[i]]+1), -z.exponent) })
+	part.guide = make([]int32, 1<<bits.Len(uint(len(some)))+1)
 	part.fillGuide()
 	return part
 }

@@ -55,10 +55,13 @@ func (w *Workload) Divide(others ...Range) (pieces []Range) {
 	return pieces
 }
 
-// Share returns the nodes of one of the fleet's machines. Nodes that replicate do so within their machine, which therefore has
+// hasPeers reports whether the replicas of a shard deal with each other.
+func (w *Workload) hasPeers() bool { return w.Positions != NoPositions || w.Failsafe }
+
+// Share returns the nodes of one of the fleet's machines. Nodes that replicate, or promise, do so within their machine, which therefore has
 // a part of every group and every zone.
 func (w *Workload) Share(part, parts int) (share []Range) {
-	if w.Positions == NoPositions {
+	if !w.hasPeers() {
 		return []Range{Range{0, w.Nodes - 1}.Part(part, parts)}
 	}
 	for _, piece := range w.Divide(w.Zones()...) {
@@ -70,7 +73,7 @@ func (w *Workload) Share(part, parts int) (share []Range) {
 // Pools returns, for each set of nodes that can replicate with each other, its nodes in each zone.
 func (w *Workload) Pools() [][][]int32 {
 	pools, zones := make([][][]int32, 1), w.Zones()
-	if w.Positions != NoPositions {
+	if w.hasPeers() {
 		pools = make([][][]int32, max(w.Parts, 1))
 	}
 	for part := range pools {
@@ -81,6 +84,9 @@ func (w *Workload) Pools() [][][]int32 {
 				pools[part][zone] = append(pools[part][zone], int32(node))
 			}
 		}
+	}
+	if w.Failsafe {
+		return w.circles(pools)
 	}
 	return pools
 }

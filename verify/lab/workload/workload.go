@@ -48,6 +48,7 @@ type Workload struct {
 	// These come from the command line, and are in no file.
 	Positions Positions
 	Spread    bool // Each shard has one replica in each zone.
+	Failsafe  bool // The nodes sponsor each other's leases.
 	Parts     int  // The fleet's machines, if it has several.
 }
 

@@ -53,12 +53,17 @@ const (
 	Promotion    // Node stored Token and began the reign numbered Key. Its data had ended at the offset Value, in the reign numbered Holder.
 	Confirmation // The reign numbered Key is over, and had confirmed its writes up to the offset Value. Key is zero if it had confirmed none.
 
+	// Only nodes with the failsafe have these.
+
+	Promise // Promises have let Node hold leases until a ttl after Attempt. That stands for every lease which it holds.
+	Lapse   // Node has stopped holding Shard under Token, and its deadline was Attempt.
+
 	// Kinds is one more than the highest kind.
 	Kinds
 )
 
 var kindNames = [Kinds]string{"", "heartbeat", "acquire", "renew", "release", "write", "read", "lookup", "probe", "canvass", "sighting", "progress",
-	"reading", "promotion", "confirmation"}
+	"reading", "promotion", "confirmation", "promise", "lapse"}
 
 func (k Kind) String() string { return kindNames[k] }
 
@@ -177,7 +182,9 @@ func (op *Op) Describe(origin Time) string {
 		asked += fmt.Sprintf(" token %d as reign %d, from offset %d of reign %d", op.Token, op.Key, uint64(op.Value), op.Holder)
 	case Confirmation:
 		asked += fmt.Sprintf(" up to offset %d of reign %d", uint64(op.Value), op.Key)
-	case Renew, Release:
+	case Promise:
+		asked = fmt.Sprintf(" for an ask at %.6f", (op.Attempt - origin).Seconds())
+	case Renew, Release, Lapse:
 		asked += fmt.Sprintf(" token %d", op.Token)
 	case Write:
 		asked += fmt.Sprintf(" token %d key %d = %v", op.Token, op.Key, op.Value)

@@ -127,6 +127,7 @@ type Setup struct {
 	Positions string `json:",omitempty"`
 	Copies    int    `json:",omitempty"`
 	Spread    bool   `json:",omitempty"`
+	Failsafe  bool   `json:",omitempty"`
 	// Keys is how many keys each shard starts with. Key k of shard s holds Preloaded(s, k).
 	Keys          int
 	TTL           time.Duration

@@ -192,7 +192,7 @@ func (f *Figures) exceeded(limits history.Limits) (found []Violation) {
 type leaseFigures struct {
 	*run
 	receipts [][]receipt // Of each shard, if there are routers.
-	// lapsesExcused are the excuses too long for a lease to be expected to outlast.
+	// lapsesExcused are the excuses too long for a lease to be expected to outlast. Under the failsafe there are none.
 	lapsesExcused spans
 
 	mu sync.Mutex
@@ -207,7 +207,9 @@ type leaseFigures struct {
 
 func newLeaseFigures(r *run, events []Event) *leaseFigures {
 	l := &leaseFigures{run: r, handovers: newHistogram(3), receipts: make([][]receipt, len(r.routers.sampling)), lostShard: math.MaxInt32}
-	l.lapsesExcused = r.excuses(max(r.setup.TTL-r.setup.RenewInterval, 0))
+	if !r.setup.Failsafe {
+		l.lapsesExcused = r.excuses(max(r.setup.TTL-r.setup.RenewInterval, 0))
+	}
 	l.f.Events = events
 	l.censuses = r.censuses(events)
 	l.f.Unled = make([]int, r.period.length()/UnledStep+1)

@@ -52,7 +52,7 @@ func (r *run) holdings(ops []*history.Op) []holding {
 	latest := map[claim]int{}
 	for _, op := range acks {
 		c := claim{op.Node, op.Token}
-		lapse, last := r.keptUntil(op)
+		lapse, last := r.heldUntil(op)
 		end := min(lapse, cmp.Or(released[c], history.Never), r.node(op.Node).killedAfter(op.Sent))
 		switch i, ok := latest[c]; {
 		case end <= op.Ended:
@@ -78,12 +78,12 @@ type keeping struct {
 	last *history.Op
 }
 
-func keepingsOf(ops []history.Op, ttl time.Duration) map[claim][]keeping {
+func keepingsOf(ops []history.Op, ttl time.Duration, keeps func(*history.Op) bool) map[claim][]keeping {
 	beats := map[claim][]*history.Op{}
 	withheld := map[claim][]span{}
 	for i := range ops {
 		switch op := &ops[i]; {
-		case op.Flags&history.KeepsAll != 0 && op.Outcome == history.OK && op.Ended < op.Attempted()+ttl:
+		case keeps(op) && op.Outcome == history.OK && op.Ended < op.Attempted()+ttl:
 			beats[claim{node: op.Node}] = append(beats[claim{node: op.Node}], op)
 		case op.Flags&history.Withheld != 0 && op.Kind == history.Heartbeat:
 			withheld[claim{op.Node, op.Token}] = append(withheld[claim{op.Node, op.Token}], span{op.Sent, op.Ended})
@@ -111,11 +111,11 @@ func keepingsOf(ops []history.Op, ttl time.Duration) map[claim][]keeping {
 }
 
 // keptUntil returns when a lease would lapse if nothing named it after ack, and the request that sets that time.
-func (r *run) keptUntil(ack *history.Op) (history.Time, *history.Op) {
+func (r *run) keptUntil(keepings map[claim][]keeping, ack *history.Op) (history.Time, *history.Op) {
 	lapse := ack.Attempted() + r.setup.TTL
-	runs, withheld := r.keepings[claim{ack.Node, ack.Token}]
+	runs, withheld := keepings[claim{ack.Node, ack.Token}]
 	if !withheld {
-		runs = r.keepings[claim{node: ack.Node}]
+		runs = keepings[claim{node: ack.Node}]
 	}
 	i := sort.Search(len(runs), func(i int) bool { return runs[i].to > lapse })
 	if (ack.Ended < lapse || ack.Kind == history.Acquire) && i < len(runs) && runs[i].from < lapse {

@@ -156,6 +156,8 @@ type run struct {
 	elections    map[uint64]history.Time // By term.
 	// keepings lists each node's in order, under the token zero, and under each token that some of them withheld.
 	keepings map[claim][]keeping
+	// promisings is the same with promises too, under the failsafe.
+	promisings map[claim][]keeping
 }
 
 func newRun(record *history.Record) *run {
@@ -166,7 +168,10 @@ func newRun(record *history.Record) *run {
 	r.period = r.timedPeriod()
 	r.nodes = nodesOf(r.NodeChanges, r.setup.TTL)
 	r.excused = r.excuses(0)
-	r.keepings = keepingsOf(r.Ops, r.setup.TTL)
+	r.keepings = keepingsOf(r.Ops, r.setup.TTL, keepsAll)
+	if r.setup.Failsafe {
+		r.promisings = keepingsOf(r.Ops, r.setup.TTL, keepsOrPromises)
+	}
 	r.elections = electionsOf(r.Elections)
 	shards := r.setup.Shards
 	for i := range r.Ops {
@@ -175,7 +180,7 @@ func newRun(record *history.Record) *run {
 		}
 	}
 	r.shards = byShard(r.Ops, shards, func(k history.Kind) bool { return k != history.Heartbeat && !k.News() })
-	r.news = byShard(r.Ops, shards, func(k history.Kind) bool { return k.News() && k != history.Progress })
+	r.news = byShard(r.Ops, shards, func(k history.Kind) bool { return k.News() && k != history.Progress && k != history.Promise })
 	r.replicas = make([][]int32, shards)
 	for _, replicas := range r.Replicas {
 		for _, shard := range replicas.Shards {

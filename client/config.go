@@ -33,6 +33,9 @@ type Config struct {
 	// it on if no other process acts on the node's leases. See journal/proof-of-death.md and journal/safe-defaults.md.
 	Work    Work
 	Coroner Coroner
+	// Failsafe gains leases that last through an outage of the cluster, however long. It is off because it needs a port between nodes and a
+	// disk that lasts. Turn it on if every candidate has both. See journal/failsafe.md.
+	Failsafe Failsafe
 
 	// OnLease is given each lease that no call of Acquire is waiting for: those that the node is
 	// chosen for as a candidate, and those that resume after a lapse. It runs on a goroutine of its
@@ -130,6 +133,11 @@ type Tuning struct {
 	// It gains a record that a run can be judged by; the lab's costs 224 ns a call. It is off because it runs with the node locked. Turn it
 	// on to test or to trace. See journal/record.md.
 	Observer Observer
+	// Carrier turns the failsafe on, with another way between nodes than [Failsafe.Listen].
+	//
+	// It gains a failsafe for thousands of nodes in one process, whose connections would not fit. It is off because a Carrier that names a
+	// sender falsely can make two holders. Turn it on in a load generator. See journal/peers.md.
+	Carrier Carrier
 }
 
 // An Observer sees every call that a node makes, its own included, and every change to its leases.
@@ -181,7 +189,7 @@ func (c *Config) check() error {
 	case c.Margin != NoMargin && c.Margin < minMargin:
 		return fmt.Errorf("Config.Margin is %v, in which nothing stops; give it a unit, as in 2*time.Second", c.Margin)
 	}
-	return nil
+	return c.checkFailsafe()
 }
 
 func (c *Config) positions() bool { return c.Progress != nil || c.Position != nil }

@@ -47,6 +47,7 @@ type Node struct {
 
 	mu         nodeLock
 	core       *holder.Node
+	peers      peers
 	servers    *pb.Configuration // The newest heard of.
 	hearsay    []string          // What the source has last named.
 	timer      *time.Timer
@@ -96,15 +97,20 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 func register(ctx context.Context, cfg Config) (*Node, error) {
 	var file *stateFile
 	var known *pb.Configuration
-	var err error
+	var unopened error
 	unread := func(why error) error {
 		return fmt.Errorf("join as %s: %w", cfg.Name, withHint(fmt.Errorf("%w while reading the node's own files", why), false))
 	}
-	if why := onDisk(ctx, func() { file, known, err = cfg.Cluster.open() }); why != nil {
+	if why := onDisk(ctx, func() { file, known, unopened = cfg.Cluster.open() }); why != nil {
 		return nil, unread(why)
-	} else if err != nil {
-		return nil, err
+	} else if unopened != nil {
+		return nil, unopened
 	}
+	peers, err := cfg.openPeers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("join as %s: %w", cfg.Name, err)
+	}
+	defer peers.close() // Unless a Node has taken them over.
 	if known == nil && cfg.Cluster.ID == "" {
 		if err := cfg.deciding().Check(); err != nil {
 			return nil, err
@@ -124,6 +130,9 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	if why := onDisk(ctx, func() { deciding.Stamp = stamps.load(cmp.Or(cfg.Cluster.ID, known.GetClusterId())) }); why != nil {
 		return nil, unread(why)
 	}
+	if peers.berth != nil {
+		deciding.Berth, deciding.PeerAddress = peers.berth.Number, peers.address
+	}
 	core, err := holder.New(Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		return nil, err
@@ -137,7 +146,10 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	n.bornIn = n.generation.Read()
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.lastMoment, n.atLastMoment = context.WithCancel(context.Background())
-	n.step(func(Instant) { n.timer = time.AfterFunc(time.Hour, n.tick) })
+	n.step(func(Instant) {
+		n.timer = time.AfterFunc(time.Hour, n.tick)
+		n.takeOver(&peers)
+	})
 
 	select {
 	case <-n.joined:
@@ -343,6 +355,7 @@ func (n *Node) flush(now Instant) {
 		n.wakeWaiter(op)
 	}
 	n.driveSessions(out)
+	n.drivePeers(out)
 	if out.Save != nil {
 		n.servers = out.Save
 		n.cfg.Cluster.prepare(out.Save)
@@ -363,6 +376,7 @@ func (n *Node) flush(now Instant) {
 		close(n.joined)
 	}
 	if err := n.core.Err(); err != nil {
+		n.peers.close() // First, so that whoever sees the end may join again.
 		n.end(err)
 	}
 	n.answerCanvass(now, out.Canvass) // Last, since it may flush again.

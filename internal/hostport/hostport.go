@@ -38,6 +38,16 @@ func ParseWith(text, defaultPort string) (string, error) {
 	return net.JoinHostPort(host, port), nil
 }
 
+// Host returns the host of an address, with or without a port. It is empty if that names no one machine, or the text is no address.
+func Host(text string) string {
+	address, _ := Parse(text)
+	host, _, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsUnspecified() {
+		return ""
+	}
+	return host
+}
+
 // Split returns what is between the commas of a list. It does not split at spaces, or each word of a sentence would be a host.
 func Split(list string) (items []string) {
 	for item := range strings.SplitSeq(list, ",") {

@@ -68,7 +68,7 @@ func (l *link) run(ctx context.Context) {
 		if ctx.Err() == nil && l.failures > 0 && !l.warned && time.Since(l.answered) > l.port.options.Patience {
 			l.warned = true
 			l.port.options.Log.Warn("a sponsor does not answer, so its shards would stop in an outage of Tenure",
-				"sponsor", l.peer.Name, "address", l.peer.Address, "error", err)
+				"sponsor", l.peer.Node, "address", l.peer.Address, "error", err)
 		}
 		longest := backpressure.Backoff(backpressure.MinRetry, probeEvery, l.failures)
 		l.failures++
@@ -82,7 +82,7 @@ func (l *link) converse(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c, err := l.port.open(ctx, socket, tls.Client, l.peer.Name)
+	c, err := l.port.open(ctx, socket, tls.Client, l.peer.Node)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (l *link) converse(ctx context.Context) error {
 			return err
 		}
 		if l.warned {
-			l.port.options.Log.Info("the sponsor answers again", "sponsor", l.peer.Name)
+			l.port.options.Log.Info("the sponsor answers again", "sponsor", l.peer.Node)
 		}
 		l.failures, l.answered, l.warned = 0, time.Now(), false
 		l.await(ctx, probeEvery)
@@ -113,7 +113,7 @@ func (l *link) exchange(c *conn, ask *[]byte) error {
 	}
 	promise, err := c.read()
 	if err == nil && len(promise) > 0 {
-		l.port.node.Promised(l.peer.Name, promise)
+		l.port.node.Promised(l.peer.Node, promise)
 	}
 	return err
 }

@@ -30,7 +30,7 @@ const (
 )
 
 // A Peer is another node.
-type Peer struct{ Name, Address string }
+type Peer struct{ Node, Address string }
 
 // A Node is what a Port serves. Its methods are called concurrently, and must not keep the bytes.
 type Node interface {

@@ -35,6 +35,8 @@ type Event struct {
 	// Shared means that from here on the lease has the node's deadline, which is moved on by Kept and not by
 	// Renewed. That lasts until its next event that is not Shared.
 	Shared bool
+	// Promised means that the Deadline comes from sponsors' promises, and not from a renewal.
+	Promised bool
 	// Awaited means that an Acquire finishes with this lease in the same Effects.
 	Awaited bool
 }

@@ -6,6 +6,9 @@ import "tenure/internal/core/mono"
 // its sponsors has promised since then; see package failsafe. A lease that has lapsed may have expired, and stays lapsed.
 func (b *Book) Promised(now mono.Instant, token Token, from mono.Instant) {
 	if l := b.byToken[token]; l != nil && now < b.stopAt(b.deadlineOf(l)) {
-		b.extend(now, l, deadline(from, b.terms.TTL))
+		told := len(*b.events)
+		if b.extend(now, l, deadline(from, b.terms.TTL)); len(*b.events) > told {
+			(*b.events)[told].Promised = true
+		}
 	}
 }

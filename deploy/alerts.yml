@@ -97,6 +97,21 @@ groups:
         annotations:
           summary: "{{ $value }} shards would be stopped by one more failure. `tenure lease list --at-risk` says why."
 
+      - alert: TenureShardsExposed
+        # It is silent while no shard has the failsafe. If some are meant to do without, put their number in place of the first 0.
+        expr: max by (job) (max_over_time(tenure_failsafe_exposed_shards[1m])) > 0 and max by (job) (max_over_time(tenure_failsafe_covered_shards[1d])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards would be stopped by an outage of Tenure. `tenure health` names one, and says why."
+
+      - alert: TenureLeasesStuck
+        expr: max by (job) (max_over_time(tenure_failsafe_stuck_shards[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards cannot fail over, since their holders and all of their sponsors are silent."
+
       - alert: TenureStandbysBad
         expr: max by (job, condition) (max_over_time(tenure_bad_standbys[1m])) > 0
         for: 15m

@@ -16,6 +16,9 @@ tests:
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x30}
       - {series: 'tenure_unled_shards{job="tenure", instance="s2"}', values: 0x30}
       - {series: 'tenure_at_risk_shards{job="tenure", instance="s2"}', values: 0x14 9x4 0x10}
+      - {series: 'tenure_failsafe_covered_shards{job="tenure", instance="s2"}', values: 9x30}
+      - {series: 'tenure_failsafe_exposed_shards{job="tenure", instance="s2"}', values: 0x14 9x4 0x10}
+      - {series: 'tenure_failsafe_exposed_shards{job="tenure-without", instance="s1"}', values: 9x30}
       - {series: 'tenure_bad_standbys{job="tenure", instance="s2", condition="down"}', values: 0x9 9x10 0x10}
       - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s2"}', values: 0x20 2 0x8}
       - {series: 'tenure_failures_tolerated{job="tenure", instance="s2"}', values: 1x16 0x3 1x9}
@@ -44,6 +47,9 @@ tests:
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x14 1x15}
       - {series: 'tenure_unled_shards{job="tenure", instance="s1"}', values: 3x30}
       - {series: 'tenure_at_risk_shards{job="tenure", instance="s1"}', values: 3x30}
+      - {series: 'tenure_failsafe_covered_shards{job="tenure", instance="s1"}', values: 9x30}
+      - {series: 'tenure_failsafe_exposed_shards{job="tenure", instance="s1"}', values: 3x30}
+      - {series: 'tenure_failsafe_stuck_shards{job="tenure", instance="s1"}', values: 3x30}
       - {series: 'tenure_bad_standbys{job="tenure", instance="s1", condition="behind"}', values: 3x30}
       - {series: 'tenure_disks_full{job="tenure", instance="s1"}', values: 1x30}
       - {series: 'tenure_problems{job="tenure", instance="s1"}', values: 2x30}
@@ -70,6 +76,8 @@ tests:
           - {labels: '{alertname="TenureCallerAhead"}', value: 1}
           - {labels: '{alertname="TenureShardsUnled"}', value: 1}
           - {labels: '{alertname="TenureShardsAtRisk"}', value: 1}
+          - {labels: '{alertname="TenureShardsExposed"}', value: 1}
+          - {labels: '{alertname="TenureLeasesStuck"}', value: 1}
           - {labels: '{alertname="TenureStandbysBad"}', value: 1}
           - {labels: '{alertname="TenureNoFailureTolerated"}', value: 1}
           - {labels: '{alertname="TenureDisksFull"}', value: 1}

@@ -18,6 +18,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 	"tenure/internal/plainfile"
+	"tenure/internal/problems"
 	"tenure/internal/storage/backup"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -181,6 +182,9 @@ func (d *disaster) confirm(p *program) error {
 type restoreCommand struct {
 	File     string   `arg:"" help:"A file from 'tenure backup' or 'tenure recover'."`
 	Disaster disaster `embed:""`
+	// HadSponsors gains the wait for old nodes where the backup does not show the need. It is off because the backup usually does. Turn it
+	// on if the failsafe was first used after the backup was taken. See journal/failsafe.md.
+	HadSponsors bool `env:"-" help:"Nodes have had the failsafe since the backup, so grant nothing until 'tenure cluster lift-embargo'. Give it on every server or on none."`
 }
 
 func (c *restoreCommand) Run(p *program) error {
@@ -188,9 +192,12 @@ func (c *restoreCommand) Run(p *program) error {
 		if err := c.Disaster.confirm(p); err != nil {
 			return err
 		}
-		summary, err := backup.Restore(p.disk(), f, c.Disaster.DataDir, time.Now())
+		summary, err := backup.RestoreWith(p.disk(), f, c.Disaster.DataDir, time.Now(), c.HadSponsors)
 		if err != nil {
 			return err
+		}
+		if summary.HadSponsors {
+			defer p.say("After that, %s.", problems.AwaitsOldNodes)
 		}
 		defer p.say("\nRestore the same file for each new server, start them with `tenure serve`, and run `tenure cluster init`.")
 		return p.print(summary, describeBackup(c.File, summary), c.Disaster.DataDir+" is now a spare that is seeded with it.")

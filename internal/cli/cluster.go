@@ -14,20 +14,21 @@ import (
 )
 
 type clusterCommands struct {
-	Init       clusterInit       `cmd:"" help:"Found a cluster on 3 to 7 spares, once in its life."`
-	Status     clusterStatus     `cmd:"" help:"Show the servers, the leader and any change in flight."`
-	Reshape    clusterReshape    `cmd:"" help:"Make these the voters, whichever they are now."`
-	Replace    clusterReplace    `cmd:"" help:"Reshape, with a spare in place of one voter."`
-	Add        clusterAdd        `cmd:"" help:"Reshape, with these spares as more voters."`
-	Remove     clusterRemove     `cmd:"" help:"Reshape, without these voters."`
-	Cancel     clusterCancel     `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
-	History    clusterHistory    `cmd:"" help:"List the latest changes."`
-	Transfer   clusterTransfer   `cmd:"" help:"Hand leadership to another voter."`
-	Spares     clusterSpares     `cmd:"" help:"Name or list the spares that replace a dead voter unasked."`
-	Upgrade    clusterUpgrade    `cmd:"" help:"Turn on the version that every server's build now knows. There is no way back."`
-	AcceptRisk clusterAcceptRisk `cmd:"" help:"Have restarted servers stop waiting for those that will not return. Data is lost if one of their disks is old."`
-	AcceptLoss clusterAcceptLoss `cmd:"" help:"Give up history that the cluster has lost, and let the nodes that were told of it back in."`
-	Publish    clusterPublish    `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
+	Init        clusterInit        `cmd:"" help:"Found a cluster on 3 to 7 spares, once in its life."`
+	Status      clusterStatus      `cmd:"" help:"Show the servers, the leader and any change in flight."`
+	Reshape     clusterReshape     `cmd:"" help:"Make these the voters, whichever they are now."`
+	Replace     clusterReplace     `cmd:"" help:"Reshape, with a spare in place of one voter."`
+	Add         clusterAdd         `cmd:"" help:"Reshape, with these spares as more voters."`
+	Remove      clusterRemove      `cmd:"" help:"Reshape, without these voters."`
+	Cancel      clusterCancel      `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
+	History     clusterHistory     `cmd:"" help:"List the latest changes."`
+	Transfer    clusterTransfer    `cmd:"" help:"Hand leadership to another voter."`
+	Spares      clusterSpares      `cmd:"" help:"Name or list the spares that replace a dead voter unasked."`
+	Upgrade     clusterUpgrade     `cmd:"" help:"Turn on the version that every server's build now knows. There is no way back."`
+	AcceptRisk  clusterAcceptRisk  `cmd:"" help:"Have restarted servers stop waiting for those that will not return. Data is lost if one of their disks is old."`
+	AcceptLoss  clusterAcceptLoss  `cmd:"" help:"Give up history that the cluster has lost, and let the nodes that were told of it back in."`
+	LiftEmbargo clusterLiftEmbargo `cmd:"" help:"After a restore or an accepted loss, say that the old nodes with the failsafe are stopped, so that grants can begin."`
+	Publish     clusterPublish     `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
 }
 
 type clusterInit struct {
@@ -97,8 +98,11 @@ func statusSummary(s *pb.StatusResponse) string {
 	for _, warning := range s.Warnings {
 		summary += "warning: " + warning + "\n"
 	}
-	for _, risk := range problems.Among(s.Risks) {
+	for _, risk := range slices.Concat(problems.OfFailsafe(s.Failsafe), problems.Among(s.Risks)) {
 		summary += "warning: " + risk + "\n"
+	}
+	if exposure := problems.Exposure(s.Failsafe); exposure != "" && !s.TotalsWithheld {
+		summary += exposure + "\n"
 	}
 	summary += describeFleet(s)
 	for _, unled := range s.SomeUnled {

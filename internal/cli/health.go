@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	pb "tenure/api/tenure/v1"
@@ -25,6 +26,9 @@ type health struct {
 type verdict struct {
 	Health   string   `json:"health"`
 	Problems []string `json:"problems,omitempty"`
+	// OutageWouldStop counts shards. It is nil unless some node has had the failsafe.
+	OutageWouldStop *uint32 `json:"outage_would_stop,omitempty"`
+	exposure        string
 }
 
 const (
@@ -34,19 +38,24 @@ const (
 )
 
 func (v verdict) String() string {
-	return strings.Join(append([]string{v.Health}, v.Problems...), "\n  ")
+	return strings.TrimSpace(strings.Join(slices.Concat([]string{v.Health}, v.Problems, []string{v.exposure}), "\n  "))
 }
 
 func (c *health) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	v := verdict{Health: healthy}
 	status, err := examine(ctx, p, o)
 	if err == nil && c.OnlyServers {
-		status.Unled, status.Risks = 0, nil
+		status.Unled, status.Risks, status.Failsafe = 0, nil, nil
 	}
 	if err != nil {
-		v = verdict{unavailable, []string{explain(err)}}
+		v = verdict{Health: unavailable, Problems: []string{explain(err)}}
 	} else if found := problems.In(status); found != nil {
-		v = verdict{degraded, found}
+		v = verdict{Health: degraded, Problems: found}
+	}
+	if f := status.GetFailsafe(); f != nil && !status.TotalsWithheld {
+		if v.exposure = problems.Exposure(f); !f.Counting {
+			v.OutageWouldStop = &f.Exposed
+		}
 	}
 	if c.Strict && v.Health == degraded {
 		err = errors.New("the cluster is degraded; `tenure cluster status` says more")

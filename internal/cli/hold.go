@@ -22,6 +22,7 @@ import (
 	"tenure/internal/cli/sidecar"
 	"tenure/internal/database"
 	"tenure/internal/database/drivers"
+	"tenure/internal/hostport"
 	"tenure/internal/logqueue"
 	"tenure/internal/reaper"
 )
@@ -43,6 +44,10 @@ type holdCommand struct {
 
 	Database     string `placeholder:"URL" help:"Steers Redis, PostgreSQL or MariaDB with no hooks: redis://, postgres:// or mysql://. Give its password as ?password-file=FILE."`
 	HealthListen string `placeholder:"ADDR" help:"Answers GET /primary/SHARD and /replica/SHARD there, with 200 or 503."`
+	// PeerListen gains primaries that go on through an outage of Tenure. It is off because it needs a port between nodes and a disk that
+	// lasts. Turn it on if every replica's machine has both. See journal/failsafe.md.
+	PeerListen  string `placeholder:"ADDR" help:"Turns the failsafe on: hears from other nodes there, on port 7403 by default, so that primaries lead on through an outage of Tenure. It needs --state-file."`
+	PeerAddress string `placeholder:"ADDR" help:"Where other nodes reach --peer-listen (default: its host, or else that of --address)."`
 
 	// One of these two is required. Without a position any replica is promoted, however far behind, and only the user can say that this is safe.
 	Position   string `placeholder:"COMMAND" help:"Prints how far the replica has got, as EPOCH OFFSET or as one number. The furthest is promoted, so one that is slow is waited for. This or --no-position is required."`
@@ -96,6 +101,9 @@ func (c *holdCommand) Validate(parsed *kong.Context) error {
 			return fmt.Errorf("%q would be a shard with a comma in its name; put only spaces between shards", shard)
 		}
 	}
+	if err := c.validateFailsafe(); err != nil {
+		return err
+	}
 	switch h := c.hooks(); {
 	case len(c.Shards) == 0 && c.ShardsFile == "":
 		return errors.New("name the shards that this node has a replica of, or give --shards-file")
@@ -118,6 +126,32 @@ func (c *holdCommand) Validate(parsed *kong.Context) error {
 		return errors.New("a driver needs Linux")
 	case !canBeFollowed(c.Address): // The error does not quote it, since a URL may have a password.
 		return errors.New("a driver needs --address, the name or IP address by which the other replicas reach this machine, as in --address db-1.internal")
+	}
+	return nil
+}
+
+func (c *holdCommand) validateFailsafe() error {
+	_, badListen := hostport.Parse(c.PeerListen)
+	switch {
+	case c.PeerListen == "" && c.PeerAddress != "":
+		return errors.New("--peer-address needs --peer-listen, which turns the failsafe on")
+	case c.PeerListen == "":
+	case badListen != nil:
+		return fmt.Errorf("--peer-listen: %w", badListen)
+	case c.StateFile == "":
+		return errors.New("--peer-listen needs --state-file, on a disk that outlasts a restart")
+	case c.PeerAddress != "" && hostport.Host(c.PeerAddress) == "":
+		return fmt.Errorf("--peer-address: %.80q does not name one machine; give HOST or HOST:PORT", c.PeerAddress)
+	case hostport.Host(cmp.Or(c.PeerAddress, c.PeerListen))+hostport.Host(c.Address) == "":
+		return fmt.Errorf("other nodes could not find %s; give this machine's name or IP address as --peer-address", c.PeerListen)
+	}
+	return nil
+}
+
+// checkPeersPort keeps plain text to loopback, as a server does.
+func (c *holdCommand) checkPeersPort(p *program) error {
+	if address, _ := hostport.Parse(c.PeerListen); p.Certs == "" && !p.Insecure { // It is empty without the failsafe.
+		return onlyLoopback(address)
 	}
 	return nil
 }
@@ -192,13 +226,13 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 			db, _ := c.open(shard, host.Log) // It was tried when the shard was read.
 			return db
 		},
-		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
+		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL, Failsafe: client.Failsafe{Listen: c.PeerListen, Advertise: c.PeerAddress}},
 		Cluster: func() (client.Cluster, error) {
 			cluster, err := p.cluster()
 			cluster.StateFile = c.StateFile
 			cluster.ID = c.ClusterID
 			cluster.Log = host.Log
-			return cluster, err
+			return cluster, cmp.Or(err, c.checkPeersPort(p))
 		},
 	}
 	for {

@@ -56,7 +56,7 @@ func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) er
 	if len(lease.Candidates) > 0 {
 		lines = append(lines, "", candidateTable(lease.Candidates))
 	}
-	lines = append(lines, describeSuccession(lease)...)
+	lines = slices.Concat(lines, describeSuccession(lease), describeCover(lease))
 	why, err := explainVacancy(ctx, o, lease)
 	if err != nil {
 		return err
@@ -374,6 +374,9 @@ type leaseRevoke struct {
 	// NoWait gains a prompt return, which was not measured. It is off so that success means that the lease has ended. Turn it on in a script
 	// that follows the outcome itself. There is no journal entry.
 	NoWait bool `help:"Return once the revocation is logged."`
+	// HolderIsStopped gains an end to a lease whose sponsors are all gone for good. It is off because a false word makes two holders. Turn
+	// it on when `tenure lease get` asks for it. See journal/failsafe.md.
+	HolderIsStopped bool `env:"-" help:"End the lease though no sponsor has retracted. This is your word that the holder and its database are stopped."`
 }
 
 func (c *leaseRevoke) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -385,16 +388,19 @@ func (c *leaseRevoke) Run(ctx context.Context, p *program, o *operator.Operator)
 		return fmt.Errorf("%s has no holder", c.Shard)
 	}
 	token := cmp.Or(c.Token, lease.Token)
-	if _, err := o.Leases.Revoke(ctx, &pb.RevokeRequest{Shard: c.Shard, Token: token}); err != nil {
+	if _, err := o.Leases.Revoke(ctx, &pb.RevokeRequest{Shard: c.Shard, Token: token, HolderStopped: c.HolderIsStopped}); err != nil {
 		return err
 	}
-	for {
-		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
+	for patience := time.Now().Add(2 * lease.Ttl.AsDuration()); ; { // A promise may outlast a renewal by a ttl.
+		overdue := time.Now().After(patience)
+		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard, Explain: overdue})
 		switch {
 		case err != nil:
 			return fmt.Errorf("token %d is revoked, and runs out without this command: %w", token, err)
 		case c.NoWait, lease.Token != token:
 			return p.print(lease, leaseTable(lease))
+		case lease.Cover.GetStuck():
+			return fmt.Errorf("token %d is revoked, but %s", token, lease.WhyUnled)
 		}
 		if err := operator.Pause(ctx, pollEvery); err != nil {
 			return fmt.Errorf("token %d is revoked, and runs out without this command: %w", token, err)

@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/mono"
+	"tenure/internal/problems"
 )
 
 const lossAdvice = `Acknowledged writes may be missing, so no shard of those nodes' certificates is granted. If servers were put back to an earlier disk or image, stop them
@@ -49,6 +50,9 @@ type clusterAcceptLoss struct {
 	// LeasesEnded gains the minute for which nothing is granted after an acceptance. It is off because a lease of the lost history
 	// may still run. Turn it on when that history has been stopped for long enough, or a node has only lied. See journal/bug-acceptance-has-gaps.md.
 	LeasesEnded bool `env:"-" help:"Grant at once, and not after a minute. This is your word that the lost history has been stopped for your longest ttl and --promote-time, or never existed."`
+	// HadSponsors gains the wait for old nodes where the cluster has forgotten that it needs one. It is off because the cluster usually knows.
+	// Turn it on if the failsafe was first used in the lost history. See journal/failsafe.md.
+	HadSponsors bool `env:"-" help:"Nodes had the failsafe in the lost history, so grant nothing until 'tenure cluster lift-embargo'."`
 }
 
 func (c clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -60,7 +64,7 @@ func (c clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Oper
 	if status.LostHistory == nil && len(status.OtherHistories) == 0 {
 		return errors.New("no node is barred, and no running server has another history, so there is no loss to accept; `tenure cluster status` says how the cluster is")
 	}
-	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision, LeasesEnded: c.LeasesEnded})
+	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision, LeasesEnded: c.LeasesEnded, HadSponsors: c.HadSponsors})
 	if err != nil {
 		return err
 	}
@@ -74,7 +78,11 @@ func (c clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Oper
 	if status.LostHistory != nil {
 		text = count(status.LostHistory.Barred, "node") + " may register again, and " + text
 	}
-	if !c.LeasesEnded {
+	switch {
+	case c.LeasesEnded:
+	case c.HadSponsors || status.Failsafe != nil:
+		text += "\n" + problems.AwaitsOldNodes
+	default:
 		text += fmt.Sprintf("\nnothing is granted for %.0f s, until every lease of the lost history has run out", mono.AtLeast(pb.MaxTTL).Seconds())
 	}
 	return p.print(accepted, text)

@@ -4,6 +4,7 @@ package problems
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -45,7 +46,7 @@ func In(s *pb.StatusResponse) (problems []string) {
 		}
 		problems = append(problems, problem)
 	}
-	return append(problems, Among(s.Risks)...)
+	return slices.Concat(problems, OfFailsafe(s.Failsafe), Among(s.Risks))
 }
 
 // Among returns a sentence for the shards that one more failure would stop, and one for those that lack a standby.

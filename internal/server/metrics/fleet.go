@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +34,10 @@ func (s scrape) fleet(c *pb.StatusResponse) {
 	for condition, count := range map[string]uint32{"down": c.Risks.GetDown(), "needs_rebuild": c.Risks.GetNeedsRebuild(), "behind": c.Risks.GetBehind()} {
 		s.gauge("bad_standbys", "Standbys of led shards that are in a bad condition.", float64(count), "condition", condition)
 	}
+	f := cmp.Or(c.Failsafe, &pb.Failsafe{Exposed: uint32(c.Leases)})
+	s.gauge("failsafe_covered_shards", "Shards that would be led through an outage of the cluster.", float64(f.Covered))
+	s.gauge("failsafe_exposed_shards", "Shards that an outage of the cluster would stop.", float64(f.Exposed))
+	s.gauge("failsafe_stuck_shards", "Shards whose leases have run out, and cannot end because no sponsor has retracted.", float64(f.Stuck))
 	for _, z := range c.Fleet.GetZones() {
 		s.gauge("zone_nodes", "Registered nodes, by the zone that they name.", float64(z.Nodes), "zone", z.Name)
 		s.gauge("zone_silent_nodes", "Nodes that the leader has not heard from lately, or whose answers come too late.", float64(z.Silent), "zone", z.Name)

@@ -16,7 +16,7 @@ import (
 type compareCommand struct {
 	options
 	Runs     int      `default:"3" help:"How many of each fault."`
-	Rows     []string `default:"kill,zone,hang,move,roll,cold" enum:"kill,zone,hang,move,roll,cold" help:"Which faults."`
+	Rows     []string `default:"kill,zone,hang,move,roll,cold" enum:"kill,zone,hang,move,roll,cold,cut,outage" help:"Which faults."`
 	Managers []string `default:"tenure,rival" enum:"tenure,rival" help:"What to measure."`
 }
 
@@ -56,6 +56,15 @@ var rows = map[string]row{
 			}
 		}
 		return nil
+	}},
+	"cut": {"a primary's machine is cut off", func(_ context.Context, _ *site, primary *replica) error {
+		return primary.machine.cutOff(applicationHost)
+	}},
+	"outage": {"every coordinator is lost for a time", func(ctx context.Context, s *site, _ *replica) error {
+		return inOrder(func() error { return lose(s.coordinators...) }, func() error {
+			time.Sleep(s.Outage)
+			return s.mend(ctx)
+		})
 	}},
 	"cold": {"all databases stop in good order, and start", func(ctx context.Context, s *site, _ *replica) error {
 		halt(s.machines...)

@@ -78,6 +78,29 @@ var faults = map[string]func(blow) error{
 	"old-disk-primary": blow.putOldDiskBack,
 }
 
+// outages are drawn too if the nodes have the failsafe. In each, the primaries are leading on promises when the next fault comes.
+var outages = map[string]func(blow) error{
+	"outage":                  func(b blow) error { return b.inOutage(func() error { return nil }) },
+	"outage-lose-machine":     func(b blow) error { return b.inOutage(func() error { return lose(b.primary.machine) }) },
+	"outage-lose-standby":     func(b blow) error { return b.inOutage(func() error { return lose(b.standby.machine) }) },
+	"outage-freeze-hold":      func(b blow) error { return b.inOutage(func() error { return faults["freeze-hold"](b) }) },
+	"outage-ends-but-for-one": func(b blow) error { return b.inOutage(b.endOutageButForPrimary) },
+}
+
+func (b blow) inOutage(fault func() error) error {
+	return inOrder(func() error { return lose(b.coordinators...) }, func() error { time.Sleep(b.TTL + rand.N(b.TTL)); return fault() })
+}
+
+// endOutageButForPrimary leaves the primary reaching its standbys and the application, and no coordinator.
+func (b blow) endOutageButForPrimary() error {
+	err := b.primary.machine.cutOff(applicationHost, b.standby.machine.host, b.third.machine.host)
+	for _, m := range b.coordinators {
+		err = errors.Join(err, m.reconnect(), m.boot())
+	}
+	time.Sleep(2 * b.TTL)
+	return err
+}
+
 // kill returns once all have ended. They are stopped first, so that none outlives another.
 func (b blow) kill(replicas ...*replica) (err error) {
 	var processes []*process.Process
@@ -139,6 +162,9 @@ func (b blow) putOldDiskBack() error {
 }
 
 func (c *faultsCommand) Run(ctx context.Context) (err error) {
+	if c.Failsafe {
+		maps.Copy(faults, outages)
+	}
 	kinds := slices.Sorted(maps.Keys(faults))
 	for _, kind := range c.Only {
 		if faults[kind] == nil {

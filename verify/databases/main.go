@@ -100,6 +100,8 @@ type options struct {
 	Shards   int           `default:"8" help:"How many."`
 	TTL      time.Duration `default:"3s" help:"Of Tenure's leases, and the other manager's nearest setting."`
 	Program  string        `default:"bin/tenure" type:"existingfile" help:"The build to try."`
+	Failsafe bool          `help:"Give every tenure hold the failsafe."`
+	Outage   time.Duration `default:"20s" help:"How long the coordinators are lost for, in the row of that name."`
 	Keep     bool          `help:"Keep the directory, with its logs. It is always kept after a failure."`
 }
 

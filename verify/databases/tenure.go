@@ -81,11 +81,15 @@ func (t *tenure) programs(m *machine) []program {
 	if len(m.replicas) == 0 {
 		return []program{{"server", "root", t.server(m).Command(t.Program, "--insecure", "--zone", m.zone, "--witness-dir", m.memory()).Args}}
 	}
+	flags := t.engine.holdFlags(m)
+	if t.Failsafe {
+		flags = append(flags, "--peer-listen", m.host)
+	}
 	return []program{{agent, t.engine.owner(), append([]string{t.Program, "hold", "--insecure", "--servers", strings.Join(t.addresses(), ","),
 		"--node", m.name, "--zone", m.zone, "--address", m.host, "--shards-file", "shards", "--state-file", "state.json",
 		"--health-listen", fmt.Sprint(m.host, ":", healthPort), "--ttl", t.TTL.String(),
 		"--check-time", (t.TTL / 2).String(), "--demote-time", (t.TTL / 5).String(), "--stop-time", (t.TTL / 10).String(),
-	}, t.engine.holdFlags(m)...)}}
+	}, flags...)}}
 }
 
 // shippedProxy returns the defaults of deploy/haproxy.cfg, and the settings with which it checks for a primary. Every manager gets those.
@@ -109,11 +113,12 @@ func (t *tenure) proxy() (string, error) {
 	return config, err
 }
 
-// settled asks that each shard has its quorum. `tenure health` will not do, since it remembers for a while that a shard kept changing hands.
+// settled asks that each shard has its quorum and its sponsors. `tenure health` will not do, since it remembers for a while that a shard kept changing hands.
 func (t *tenure) settled(ctx context.Context) bool {
-	return t.noQuorum || !slices.ContainsFunc(t.shards, func(s *shard) bool {
+	return !slices.ContainsFunc(t.shards, func(s *shard) bool {
 		printed, _ := t.command(ctx, "lease", "get", s.name, "--json").Output() // It is empty after an error.
-		return !bytes.Contains(printed, []byte(`"quorum"`))
+		covered := bytes.Contains(printed, []byte(`"sponsors"`)) && !bytes.Contains(printed, []byte(`"why_exposed"`))
+		return !t.noQuorum && !bytes.Contains(printed, []byte(`"quorum"`)) || t.Failsafe && !covered
 	})
 }
 

@@ -45,6 +45,9 @@ type trialFlags struct {
 	// do not prescribe them, and other systems have no positions. Turn them on for any figure about failovers. See journal/lab-replicas.md.
 	Positions string `enum:"none,bare,epochs,quorum" default:"none" help:"The nodes replicate, and give positions: bare numbers, epochs, or epochs with a quorum of a majority of each shard's replicas."`
 	Spread    bool   `help:"Cut the nodes, by number, into as many zones as a shard has replicas, and put one replica in each."`
+	// Failsafe gains leases that outlast an outage. It is off because workloads do not prescribe it, and it changes the placement. Turn it on
+	// for any figure about outages. See journal/peers.md.
+	Failsafe bool `help:"The nodes have the failsafe, with replicas in circles of six nodes. No lapse of a healthy node's lease is then excused."`
 }
 
 // read reads the workload, unless it hands the whole command over to another system's program.
@@ -59,6 +62,7 @@ func (f *trialFlags) read(p *program) (*workload.Workload, error) {
 	if f.Seed != nil {
 		w.Seed = *f.Seed
 	}
+	w.Failsafe = f.Failsafe
 	if w.Spread = f.Spread; f.Positions != "none" {
 		w.Positions = workload.Positions(f.Positions)
 	}
@@ -193,7 +197,7 @@ func (t *trial) setup(driver system.Driver, w *workload.Workload) history.Setup 
 	setup := history.Setup{
 		Name: w.Name, System: driver.Name, Hollow: driver.Hollow, Seed: w.Seed, Nodes: w.Nodes, Shards: w.Shards, Keys: t.Plan.Keys,
 		Routers: w.RouterCount(), TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration,
-		Positions: string(w.Positions), Copies: w.Copies(), Spread: w.Spread,
+		Positions: string(w.Positions), Copies: w.Copies(), Spread: w.Spread, Failsafe: w.Failsafe,
 		Limits: history.Limits{
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
@@ -218,6 +222,13 @@ func (t *trial) open(driver system.Driver, setup history.Setup) (err error) {
 	t.System, err = driver.Open(t.Settings)
 	if _, follows := t.System.(system.Follower); err == nil && setup.Routers > 0 && !follows {
 		return fmt.Errorf("the workload has routers, and the driver for %s has none", driver.Name)
+	}
+	if _, sponsored := t.System.(system.Sponsored); err == nil && setup.Failsafe && !sponsored {
+		return fmt.Errorf("%s has no failsafe; leave --failsafe out", driver.Name)
+	}
+	if w := t.Plan.Workload; setup.Failsafe && t.Parts > 0 && t.Part == 0 {
+		t.Remark("The nodes had the failsafe, with each shard's replicas within a circle of about %d nodes. %d nodes had connections of their own to their peers, with TLS. "+
+			"The others' promises were handed from memory to memory, over one plain connection between each two processes.", w.CircleSize(), len(w.Wired()))
 	}
 	return err
 }

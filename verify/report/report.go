@@ -221,6 +221,7 @@ func document(r *judge.Result) object {
 	doc["load"], doc["servers"], doc["events"], doc["seconds"] = load, servers, events, secondsDocument(r)
 	doc["unled_by_100ms"] = r.Unled
 	doc["positions"], doc["spread"] = cmp.Or(r.Setup.Positions, "none"), r.Setup.Spread
+	doc["failsafe"] = r.Setup.Failsafe
 	doc["handovers"] = object{"count": r.Handovers.Count, "p50_ms": finite(ms(r.Handovers.P50)), "max_ms": finite(ms(r.Handovers.Max))}
 	return doc
 }

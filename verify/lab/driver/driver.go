@@ -42,6 +42,7 @@ type tenure struct {
 	riding      bool
 	discovery   client.Source
 	authority   *certs.Authority // Nil for plain text.
+	failsafe    *failsafe        // Nil if the nodes have none.
 	gate        gate
 	issuing     chan struct{} // Has one for each certificate that waits for the disk.
 	opening     chan struct{} // Has one for each router that has started, and has no page yet.
@@ -66,6 +67,11 @@ func open(s system.Settings) (_ system.System, err error) {
 	}
 	if s.Authority != "" {
 		if t.authority, err = certs.OpenAuthority(s.Authority); err != nil {
+			return nil, err
+		}
+	}
+	if s.Workload != nil && s.Workload.Failsafe {
+		if t.failsafe, err = openFailsafe(s); err != nil {
 			return nil, err
 		}
 	}

@@ -30,7 +30,9 @@ type node struct {
 	// epoch is the run's time at which the client's clock read zero.
 	epoch history.Time
 
-	leases int32 // How many it has. Only the observer's methods touch this.
+	// Only the observer's methods touch these.
+	leases   int32          // How many it has.
+	promised client.Instant // The latest deadline that promises have given.
 
 	giveUp context.CancelFunc
 	joined chan struct{} // Closed once client or err is set.
@@ -112,7 +114,10 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	} else {
 		cfg.Cluster.TLS, err = t.clientTLS(certs.Node, cfg.Name)
 	}
-	return cfg, errors.Join(err, os.MkdirAll(own, 0o755))
+	if err = errors.Join(err, os.MkdirAll(own, 0o755)); err == nil && w.Failsafe && self != system.Reader {
+		err = t.equip(&cfg, n.host, own)
+	}
+	return cfg, err
 }
 
 const (

@@ -113,6 +113,7 @@ func (n *node) renewalsDue(at history.Time) int32 {
 
 // Lease tells the host what it holds.
 func (n *node) Lease(e client.LeaseEvent) {
+	n.recordPromises(e)
 	if e.Shared {
 		n.host.Keeps(n.at(e.Deadline))
 	}

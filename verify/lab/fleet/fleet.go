@@ -217,6 +217,12 @@ func (f *Fleet) Prepare(ctx context.Context) (err error) {
 		f.order(func(o *orders) { o.Quorums = true })
 		err = f.await(ctx, "quorums set", func(p progress) (int, int) { return p.Quorate, shards })
 	}
+	if err == nil && f.rig.Plan.Failsafe && f.cfg.Parts == 1 { // Other machines start at a set time.
+		err = f.await(ctx, "leases covered", func(progress) (int, int) {
+			covered, _ := f.rig.System.(system.Sponsored).Covered(ctx) // It is asked again.
+			return covered, shards
+		})
+	}
 	routers := f.cfg.shareOf(f.rig.Plan.RouterCount()).Len()
 	if err != nil || routers == 0 {
 		return err

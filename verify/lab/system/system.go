@@ -180,6 +180,12 @@ type Visited interface {
 	Visit(ctx context.Context, number int32) error
 }
 
+// A Sponsored is a System whose nodes can have the failsafe.
+type Sponsored interface {
+	// Covered asks how many leases would last through an outage.
+	Covered(context.Context) (int, error)
+}
+
 // A Gauged is a System whose servers say how many goroutines they have, and how busy they have been.
 type Gauged interface {
 	// Gauge leaves At, Server and Disk to the lab.

@@ -1,5 +1,7 @@
 package workload
 
+import "slices"
+
 // circleShare is how many nodes a circle has for each replica of a shard. Promises cost by pairs of nodes, and a real node has a machine
 // to pay for its 400 peers. A circle of six has 30 pairs.
 const circleShare = 2
@@ -25,4 +27,18 @@ func (w *Workload) circles(pools [][][]int32) (all [][][]int32) {
 		}
 	}
 	return all
+}
+
+// wiredCircles is how many have connections of their own between their nodes: 60 nodes, with three replicas.
+const wiredCircles = 10
+
+// Wired returns the nodes of those.
+func (w *Workload) Wired() map[int32]bool {
+	wired, circles := map[int32]bool{}, w.Pools()
+	for _, circle := range circles[:min(wiredCircles, len(circles))] {
+		for _, node := range slices.Concat(circle...) {
+			wired[node] = true
+		}
+	}
+	return wired
 }

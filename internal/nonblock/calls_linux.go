@@ -26,3 +26,10 @@ func Poll(set int, events []unix.EpollEvent) []unix.EpollEvent {
 	}
 	return events[:n]
 }
+
+// DelayAcks has the kernel wait up to 40 ms for something to send with an acknowledgement, or for a second packet to acknowledge. It
+// would otherwise send one for nearly every message. This lasts until such a wait has been in vain.
+func DelayAcks(fd int) {
+	var off int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+}

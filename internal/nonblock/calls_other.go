@@ -14,3 +14,6 @@ func Write(fd int, b []byte) (int, error) {
 	n, err := syscall.Write(fd, b)
 	return max(n, 0), err
 }
+
+// DelayAcks does nothing here.
+func DelayAcks(int) {}

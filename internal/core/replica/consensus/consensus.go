@@ -73,6 +73,7 @@ type Node struct {
 	census      membership.Census // One that has closed; see seats.go.
 	vouched     map[uint64]bool   // Whose answers to it an operator has vouched for.
 	readIndexes uint64            // How many we have begun in this term.
+	announced   uint64            // See Announce.
 	polls       polls
 	streams     map[uint64]stream
 }

@@ -27,6 +27,10 @@ func (n *Node) ProposeStep(step *wire.Step) {
 	n.proposed(n.raft.ProposeConfChange(state.ConfChange(step)))
 }
 
+// Announce has the followers told at once when an entry is committed, if it is then the last. Their watchers and readers would otherwise
+// wait for a heartbeat. It is not for a crowd's entry, whose successor will soon tell them.
+func (n *Node) Announce(index uint64) { n.announced = index }
+
 func (n *Node) proposed(err error) {
 	if err != nil {
 		panic(fmt.Sprintf("the leader of term %d cannot propose: %v", n.role.Term, err))

@@ -140,6 +140,7 @@ func (n *Node) send(m *raftpb.Message) {
 // A stream is what has lately been appended to one follower.
 type stream struct {
 	sentAt mono.Instant
+	commit uint64       // That the last append told of.
 	probed probe        // The last append with entries, if that was a probe.
 	tail   probe        // The last that SendTail sent...
 	tailAt mono.Instant // ...and when.
@@ -161,12 +162,13 @@ func (n *Node) thin(m *raftpb.Message) bool {
 		s.probed = probe{}
 	case len(m.Entries) > 0 && sent != s.probed:
 		s.probed = sent
+	case len(m.Entries) == 0 && m.GetCommit() > s.commit && m.GetCommit() == n.announced && n.announced == n.log.last:
 	case n.env.Since(s.sentAt) < needlessAppendGap:
 		return false
 	case SizeOf(m.Entries...) > maxRepeatedBytes:
 		m.Entries = nil
 	}
-	s.sentAt = n.env.Now
+	s.sentAt, s.commit = n.env.Now, m.GetCommit()
 	n.streams[m.GetTo()] = s
 	return true
 }

@@ -22,7 +22,7 @@ const (
 	maxEntryKiB = 256
 	// An entry costs every server a sync and wakes a dozen threads, whatever it holds. So after one that served a crowd
 	// of sessions, writes of metadata gather for this long (group commit). Nothing else waits for them.
-	gatherWrites = 2 * time.Millisecond
+	gatherWrites = timing.Tick
 )
 
 // proposals packs commands into entries, and remembers the call behind each until it is applied.
@@ -75,7 +75,7 @@ func (p *proposals) uncommittedFor() time.Duration {
 func (p *proposals) add(office *registry.Office, c *requests.Call, cmd *wire.Command) {
 	p.waiting = append(p.waiting, proposal{c, cmd})
 	p.count(c, +1)
-	p.gathering.add(c, p.none())
+	p.gathering.add(p.none())
 	office.Propose(cmd)
 }
 
@@ -128,6 +128,8 @@ func (p *proposals) flush(office *registry.Office) {
 		commands = commands[len(calls):]
 		if fromCrowd(calls) {
 			p.gathering.begin(p.Env.Now, gatherWrites, len(calls))
+		} else {
+			p.Raft.Announce(p.lastIndex())
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (r *readIndex) add(c *requests.Call) {
 	b := r.batchFor(c.Seconded)
 	b.calls = append(b.calls, c)
 	c.Seconded = false
-	r.gathering.add(c, len(r.unconfirmed) == 0)
+	r.gathering.add(c.Unary && len(r.unconfirmed) == 0)
 	if !c.Unary && c.GetGetLease().GetExplain() {
 		b.probes++
 	}
@@ -93,7 +93,7 @@ func (r *readIndex) begin() {
 	case r.gathering.goesOn(r.Env.Now), since < batchOverlap && len(r.unconfirmed) > 0:
 		return
 	}
-	if size >= crowd {
+	if size-len(r.next.calls) >= crowd || fromCrowd(r.next.calls) {
 		r.gathering.begin(r.Env.Now, batchOverlap, size)
 	}
 	r.begunAt, r.next.begunAt = r.Env.Now, r.Env.Now

@@ -79,7 +79,7 @@ func (s *server) reportDoor(ctx context.Context, door *etcd.Door, address string
 		through := mono.Instant(door.HeardThrough().Sub(s.started))
 		s.host.Load().post(func(r *replica.Replica, _ mono.Instant) {
 			r.AtDoor(address, through)
-			door.GiveWay(r.HasNodes())
+			door.GiveWay(r.Nodes())
 		})
 	}
 }

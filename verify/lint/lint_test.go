@@ -22,7 +22,7 @@ var (
 	// What core may import beside itself, with the packages below each.
 	harmless = []string{
 		"tenure/api", "go.etcd.io/raft/v3", "google.golang.org/protobuf",
-		"go.etcd.io/etcd/api/v3/etcdserverpb", "go.etcd.io/etcd/api/v3/mvccpb", "github.com/RaduBerinde/btreemap",
+		"go.etcd.io/etcd/api/v3/etcdserverpb", "go.etcd.io/etcd/api/v3/mvccpb", "github.com/RaduBerinde/btreemap", "github.com/tidwall/btree",
 		"bytes", "cmp", "container", "encoding", "errors", "fmt", "hash/crc32", "hash/fnv", "iter", "maps", "math", "slices", "sort", "strconv", "strings", "unicode",
 	}
 	// Of these they may use only the names given, none of which reads a clock, draws or writes by itself.

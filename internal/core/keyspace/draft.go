@@ -73,9 +73,9 @@ func (d *draft) revision() int64 { return d.base + min(int64(len(d.events)), 1) 
 
 // stored returns a key as it was before the draft, or nil.
 func (d *draft) stored(key []byte) *mvccpb.KeyValue {
-	_, kv, _ := d.before.keys.Get(key)
-	d.spend(max(weigh(kv), keyWork))
-	return kv
+	found, _ := d.before.keys.Get(item{key: key})
+	d.spend(max(weigh(found.kv), keyWork))
+	return found.kv
 }
 
 // eachStored visits the keys of a span as they were before the draft, in order, until it fails.
@@ -86,8 +86,8 @@ func (d *draft) eachStored(s Span, visit func(*mvccpb.KeyValue)) {
 		}
 		return
 	}
-	if from, to := s.bounds(); d.spend(keyWork) {
-		d.before.keys.AscendFunc(from, to, func(_ []byte, kv *mvccpb.KeyValue) bool {
+	if d.spend(keyWork) {
+		d.before.ascend(s, func(kv *mvccpb.KeyValue) bool {
 			visit(kv)
 			return d.spend(weigh(kv))
 		})

@@ -16,8 +16,10 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"sort"
 
 	"github.com/RaduBerinde/btreemap"
+	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	pb "tenure/api/tenure/v1"
@@ -32,13 +34,21 @@ type Snapshot struct {
 	first    uint64 // Where a restored cluster began to count, or zero.
 	bytes    int64  // What the keys weigh.
 
-	keys     *btreemap.BTreeMap[[]byte, *mvccpb.KeyValue]
+	keys     *btree.BTreeG[item] // This library counts what is under each node, and the other does not.
 	leases   *btreemap.BTreeMap[int64, lease]
 	attached *btreemap.BTreeMap[attachment, struct{}]
 	window   *btreemap.BTreeMap[int64, []byte] // An encoded etcdserverpb.WatchResponse for each of the latest revisions.
 	imports  imports
 	opened   opened
 }
+
+// An item has its key at hand, so that a search follows no pointer but that.
+type item struct {
+	key []byte
+	kv  *mvccpb.KeyValue
+}
+
+func (a item) less(b item) bool { return bytes.Compare(a.key, b.key) < 0 }
 
 type lease struct {
 	*wire.KeyspaceLease
@@ -71,7 +81,7 @@ func newSpace() *space {
 	return &space{sessions: map[uint64]*session{}, teams: teams{leases: map[string]int{}, weights: map[string]int64{}}, Snapshot: Snapshot{
 		imports:  imports{},
 		revision: 1,
-		keys:     btreemap.New[[]byte, *mvccpb.KeyValue](degree, bytes.Compare),
+		keys:     btree.NewBTreeGOptions(item.less, btree.Options{Degree: degree, NoLocks: true}),
 		leases:   btreemap.New[int64, lease](degree, cmp.Compare),
 		attached: btreemap.New[attachment, struct{}](degree, attachment.compare),
 		window:   btreemap.New[int64, []byte](degree, cmp.Compare),
@@ -79,7 +89,7 @@ func newSpace() *space {
 }
 
 func (s *space) snapshot() *Snapshot {
-	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Clone(), s.leases.Clone(), s.attached.Clone(), s.window.Clone(), s.imports, s.opened}
+	return &Snapshot{s.revision, s.first, s.bytes, s.keys.Copy(), s.leases.Clone(), s.attached.Clone(), s.window.Clone(), s.imports, s.opened}
 }
 
 // raise takes the keyspace past every revision that another history issued.
@@ -108,6 +118,30 @@ func reaches(callers, leases []byte) bool { return len(callers) == 0 || bytes.Eq
 
 func (s *Snapshot) allLeases() iter.Seq2[int64, lease] {
 	return s.leases.Ascend(btreemap.Min[int64](), btreemap.Max[int64]())
+}
+
+// ascend visits the keys of a span that is not Single, in order, for as long as it is asked to.
+func (s *Snapshot) ascend(span Span, visit func(*mvccpb.KeyValue) bool) {
+	s.keys.Ascend(item{key: span.Key}, func(i item) bool {
+		return (span.Endless() || bytes.Compare(i.key, span.End) < 0) && visit(i.kv)
+	})
+}
+
+// keyAt takes how many come before it.
+func (s *Snapshot) keyAt(place int) []byte {
+	found, _ := s.keys.GetAt(place)
+	return found.key
+}
+
+// places returns how many keys come before a span that is not Single, and how many before its end.
+func (s *Snapshot) places(span Span) (first, end int) {
+	below := func(bound []byte) int {
+		return sort.Search(s.keys.Len(), func(i int) bool { return bytes.Compare(s.keyAt(i), bound) >= 0 })
+	}
+	if first = below(span.Key); span.Endless() {
+		return first, s.keys.Len()
+	}
+	return first, max(first, below(span.End))
 }
 
 // keysOf returns a lease's keys, in order.

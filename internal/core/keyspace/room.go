@@ -70,8 +70,7 @@ func (s *space) weightUnder(prefix string) int64 {
 	if asked {
 		return weight
 	}
-	from, to := Under([]byte(prefix)).bounds()
-	s.keys.AscendFunc(from, to, func(_ []byte, kv *mvccpb.KeyValue) bool {
+	s.ascend(Under([]byte(prefix)), func(kv *mvccpb.KeyValue) bool {
 		weight += weigh(kv)
 		return true
 	})

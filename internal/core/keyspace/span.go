@@ -3,8 +3,6 @@ package keyspace
 import (
 	"bytes"
 	"slices"
-
-	"github.com/RaduBerinde/btreemap"
 )
 
 // A Span is some keys, as etcd names them. With no End it is Key alone. With an End of one zero byte it is Key and all
@@ -61,12 +59,4 @@ func PrefixEnd(prefix []byte) []byte {
 		}
 	}
 	return nil
-}
-
-// bounds takes a span that is not Single.
-func (s Span) bounds() (btreemap.LowerBound[[]byte], btreemap.UpperBound[[]byte]) {
-	if s.Endless() {
-		return btreemap.GE(s.Key), btreemap.Max[[]byte]()
-	}
-	return btreemap.GE(s.Key), btreemap.LT(s.End)
 }

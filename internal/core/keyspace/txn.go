@@ -180,7 +180,9 @@ func (t *txn) doRange(r *etcd.RangeRequest) *etcd.RangeResponse {
 		each = t.eachStored
 	}
 	response, best := &etcd.RangeResponse{Header: t.header()}, selection{RangeRequest: r}
-	each(Span{r.Key, r.RangeEnd}, func(kv *mvccpb.KeyValue) {
+	span, passedOver := t.narrow(r)
+	response.Count = int64(passedOver)
+	each(span, func(kv *mvccpb.KeyValue) {
 		response.Count++
 		if !r.CountOnly && passes(r, kv) {
 			best.add(kv)
@@ -192,6 +194,29 @@ func (t *txn) doRange(r *etcd.RangeRequest) *etcd.RangeResponse {
 	response.Kvs, response.More = best.finish()
 	t.hold(response.Kvs...)
 	return response
+}
+
+// narrow returns the part of a range that must be visited, and how many keys the rest has. So a page costs what it holds, and not what follows it.
+// A write visits them all, since its work decides its outcome, which must be the same in every build.
+func (t *txn) narrow(r *etcd.RangeRequest) (span Span, passedOver int) {
+	span = Span{r.Key, r.RangeEnd}
+	filtered := r.MinModRevision != 0 || r.MaxModRevision != 0 || r.MinCreateRevision != 0 || r.MaxCreateRevision != 0
+	paged := r.Limit > 0 && r.SortTarget == etcd.RangeRequest_KEY && !filtered
+	if t.mayDelete || span.Single() || !paged && !r.CountOnly {
+		return span, 0
+	}
+	first, end := t.before.places(span)
+	visits := 1 // With none, the span could end at the key of one zero byte, which would make it Endless.
+	if !r.CountOnly {
+		visits += int(min(r.Limit, int64(end-first))) // The last shows that there are more.
+	}
+	if end-first <= visits {
+		return span, 0
+	}
+	if r.SortOrder == etcd.RangeRequest_DESCEND {
+		return Span{t.before.keyAt(end - visits), span.End}, end - first - visits
+	}
+	return Span{span.Key, t.before.keyAt(first + visits)}, end - first - visits
 }
 
 func passes(r *etcd.RangeRequest, kv *mvccpb.KeyValue) bool {

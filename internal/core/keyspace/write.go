@@ -213,9 +213,9 @@ func (s *space) replace(prev, kv *mvccpb.KeyValue) {
 	s.bytes += weigh(kv) - weigh(prev)
 	s.teams.addWeight(cmp.Or(kv, prev).Key, weigh(kv)-weigh(prev))
 	if kv == nil {
-		s.keys.Delete(prev.Key)
+		s.keys.Delete(item{key: prev.Key})
 	} else {
-		s.keys.ReplaceOrInsert(kv.Key, kv)
+		s.keys.Set(item{kv.Key, kv})
 	}
 	was, is := prev.GetLease(), kv.GetLease()
 	if was != is && was != 0 {

@@ -249,8 +249,13 @@ func (r *Replica) AtDoor(address string, heardThrough mono.Instant) {
 	r.post.Door.Address, r.post.Door.HeardThrough = address, heardThrough
 }
 
-// HasNodes reports whether the cluster keeps shards' leases for anybody.
-func (r *Replica) HasNodes() bool { return r.state != nil && r.state.Leases.NodeCount() > 0 }
+// Nodes is how many are registered.
+func (r *Replica) Nodes() int {
+	if r.state == nil {
+		return 0
+	}
+	return r.state.Leases.NodeCount()
+}
 
 // Fetched takes entries read from the log, or none if they have been trimmed.
 // A leader that has yet to take office has nothing else to do until a majority has them.

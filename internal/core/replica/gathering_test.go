@@ -9,7 +9,7 @@ import (
 )
 
 // gathering is for how long a leader holds back the writes of a crowd.
-const gathering = 2 * time.Millisecond
+const gathering = 5 * time.Millisecond
 
 // entriesFor has so many callers send at once in each of 100 milliseconds, and counts the entries that they make.
 func entriesFor(t *testing.T, callers int, line string) uint64 {
@@ -64,8 +64,24 @@ func TestACrowdThatWaitsForItsAnswersIsNotKeptWaitingForMore(t *testing.T) {
 	for range callers {
 		call()
 	}
-	if s.Run(lasts); answered <= callers*int(1+lasts/gathering) {
+	if s.Run(lasts); answered <= callers*int(1+lasts/(2*time.Millisecond)) {
 		t.Errorf("each caller made %d writes in %v", answered/callers, lasts)
+	}
+}
+
+func TestFollowersHearAtOnceOfALoneCommit(t *testing.T) {
+	s := played(t)
+	s.Batching = world.Range{Min: 100 * time.Microsecond, Max: 100 * time.Microsecond}
+	s.Latency, s.Sync = s.Batching, s.Batching
+	for range 10 {
+		s.wait(s.send(parse("send s1 put k v"), func(*pb.Answer) {}))
+		s.Run(time.Millisecond)
+		for _, server := range s.Servers {
+			if applied := server.Status().Description.AppliedIndex; applied != s.Committed() {
+				t.Fatalf("a millisecond after entry %d was answered, %s has applied %d", s.Committed(), server.Name, applied)
+			}
+		}
+		s.Run(7 * time.Millisecond)
 	}
 }
 

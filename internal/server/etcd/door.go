@@ -68,7 +68,7 @@ type Door struct {
 	etcd.UnimplementedAuthServer
 
 	budget   *budget.Budget
-	givesWay atomic.Bool
+	nodes    atomic.Int64 // See markup.
 	hearing  hearing
 	carrying *rate.Limiter // See maxCarried.
 	upstream *upstream
@@ -99,7 +99,6 @@ func (d *Door) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceR
 	for {
 		account.Spend(backpressure.CostOf(callOf(req).Kind()) + time.Duration(len(req.Txn))*storingCost)
 		response, err := guestOf(ctx).withRoom(ctx, req.Effort, func() (*pb.KeyspaceResponse, error) { return d.attempt(ctx, s, req) })
-		account.Spend(time.Duration(len(response.GetTxn())) * backpressure.CodingCost)
 		if err != nil {
 			return nil, err
 		}

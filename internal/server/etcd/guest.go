@@ -25,11 +25,13 @@ const (
 
 // The ledger's charges are for a node's session. By way of gRPC and a goroutine, and with its share of the collector and of
 // every server's storer, a call takes about this many times as long.
-const markup = 3
+//
+// The port pays all of that beside a whole fleet, and so keeps to the budget's third of the cores. With no nodes it pays none, and may have
+// nearly all. In between it pays in proportion.
+const markup, wholeFleet = 3, 2000
 
-// GiveWay says whether there are nodes. While there are, the port pays the markup, and so keeps to the budget's third of the cores.
-// A cluster that serves only etcd's clients lets them have nearly all.
-func (d *Door) GiveWay(toNodes bool) { d.givesWay.Store(toNodes) }
+// GiveWay says how many nodes there are.
+func (d *Door) GiveWay(nodes int) { d.nodes.Store(int64(min(nodes, wholeFleet))) }
 
 // A guest is one connection to the port.
 //
@@ -81,9 +83,8 @@ func (g *guest) pay() (err error) {
 		return nil
 	}
 	owed, sent := time.Duration(g.owed.Swap(0)), int(g.sent.Swap(0))
-	if g.door.givesWay.Load() {
-		owed *= markup
-	}
+	owed = max(0, owed-time.Duration(sent)*backpressure.ByteCost) // The budget adds those itself.
+	owed += owed * (markup - 1) * time.Duration(g.door.nodes.Load()) / wholeFleet
 	turns := 1 + max(int(owed/turnTime), sent/turnBytes)
 	each := budget.Cost{Time: owed / time.Duration(turns), Bytes: sent / turns}
 	var who any = g.account

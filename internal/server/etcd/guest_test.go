@@ -45,7 +45,7 @@ func flood(t *testing.T, g *guest, read *atomic.Int64) {
 }
 
 func TestAllGuestsTogetherKeepToTheBudgetAndAQuietOneWaitsOneRound(t *testing.T) {
-	for nodes, perSecond := range map[bool]int64{false: 1000, true: 1000 / markup} {
+	for nodes, perSecond := range map[int]int64{0: 1000, 1: 998, wholeFleet / 2: 500, wholeFleet: 1000 / markup, 10 * wholeFleet: 1000 / markup} {
 		bubble.Test(t, func(t *testing.T) {
 			const flooders = 20
 			d := openOn(t, &keeper{}, 3)
@@ -152,7 +152,7 @@ func TestACallerThatWaitsBehindItselfKeepsItsOwnLeasesAndPutsOffNobodyElses(t *t
 	bubble.Test(t, func(t *testing.T) {
 		k, ledger := &keeper{}, callers.NewLedger(callers.Limits{Cores: 64, Connections: 10_000, Bytes: 1 << 30})
 		d := openOn(t, k, 1)
-		d.GiveWay(true)
+		d.GiveWay(wholeFleet)
 		connect := func() *guest {
 			end, _ := net.Pipe()
 			account := ledger.Enter(end)

@@ -2,16 +2,20 @@ package etcd
 
 import (
 	"context"
+	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 )
 
-// Txn is also how the other three are carried out. Every read is linearizable, even one that asks for less.
-func (d *Door) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, error) {
+// transact carries out every call about keys. Every read is linearizable, even one that asks for less.
+func (d *Door) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.KeyspaceResponse, error) {
 	if err := d.raiseIfAsked(ctx); err != nil {
 		return nil, err
 	}
@@ -36,50 +40,73 @@ func (d *Door) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, 
 	if s.ranges { // A range may have to pass over any number of deleted keys, so it is never light.
 		req.Effort = pb.KeyspaceRequest_MEDIUM
 	}
-	answer, err := d.call(ctx, req)
+	if req.Op == pb.KeyspaceRequest_READ && !s.ranges && overGRPC(ctx) { // The price of a request is set for a put, which every server carries out.
+		guestOf(ctx).owed.Add(-int64(backpressure.RequestCost / 2))
+	}
+	return d.call(ctx, req)
+}
+
+func (d *Door) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, error) {
+	answer, err := d.transact(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	response := &etcd.TxnResponse{}
-	err = proto.Unmarshal(answer.Txn, response)
-	response.Header = d.header(answer.Revision)
-	return response, err
+	response := &etcd.TxnResponse{Header: d.header(answer.Revision)}
+	return response, fill(ctx, response, answer.Txn)
 }
 
-// single carries out one operation, and returns its response with the header that it needs.
-func (d *Door) single(ctx context.Context, op *etcd.RequestOp) (*etcd.ResponseOp, *etcd.ResponseHeader, error) {
-	response, err := d.Txn(ctx, &etcd.TxnRequest{Success: []*etcd.RequestOp{op}})
+// single carries out one operation, and fills in its response.
+func (d *Door) single(ctx context.Context, op *etcd.RequestOp, response proto.Message, header **etcd.ResponseHeader) error {
+	answer, err := d.transact(ctx, &etcd.TxnRequest{Success: []*etcd.RequestOp{op}})
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	return response.Responses[0], response.Header, nil
+	*header = d.header(answer.Revision)
+	return fill(ctx, response, lastField(lastField(answer.Txn))) // The only one of the transaction's responses, and what that wraps.
 }
+
+// lastField returns the contents of a message's last field, which must be a message too.
+func lastField(message []byte) (contents []byte) {
+	for {
+		_, _, length := protowire.ConsumeField(message)
+		if length < 0 || length == len(message) {
+			break
+		}
+		message = message[length:]
+	}
+	_, _, tag := protowire.ConsumeTag(message)
+	contents, _ = protowire.ConsumeBytes(message[max(tag, 0):])
+	return contents
+}
+
+// fill gives a response all but its header, from one that the keyspace has encoded. gRPC would only encode it again, so it gets the bytes as they are.
+func fill(ctx context.Context, response proto.Message, encoded []byte) error {
+	if number, _, length := protowire.ConsumeField(encoded); number == 1 && length > 0 { // The header, in all of etcd's responses.
+		encoded = encoded[length:]
+	}
+	if overGRPC(ctx) {
+		response.ProtoReflect().SetUnknown(encoded)
+		return nil
+	}
+	guestOf(ctx).account.Spend(time.Duration(len(encoded)) * backpressure.CodingCost)
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, response)
+}
+
+func overGRPC(ctx context.Context) bool { return grpc.ServerTransportStreamFromContext(ctx) != nil }
 
 func (d *Door) Range(ctx context.Context, r *etcd.RangeRequest) (*etcd.RangeResponse, error) {
-	op, header, err := d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestRange{RequestRange: r}})
-	if err != nil {
-		return nil, err
-	}
-	op.GetResponseRange().Header = header
-	return op.GetResponseRange(), nil
+	response := &etcd.RangeResponse{}
+	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestRange{RequestRange: r}}, response, &response.Header)
 }
 
 func (d *Door) Put(ctx context.Context, r *etcd.PutRequest) (*etcd.PutResponse, error) {
-	op, header, err := d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: r}})
-	if err != nil {
-		return nil, err
-	}
-	op.GetResponsePut().Header = header
-	return op.GetResponsePut(), nil
+	response := &etcd.PutResponse{}
+	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: r}}, response, &response.Header)
 }
 
 func (d *Door) DeleteRange(ctx context.Context, r *etcd.DeleteRangeRequest) (*etcd.DeleteRangeResponse, error) {
-	op, header, err := d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestDeleteRange{RequestDeleteRange: r}})
-	if err != nil {
-		return nil, err
-	}
-	op.GetResponseDeleteRange().Header = header
-	return op.GetResponseDeleteRange(), nil
+	response := &etcd.DeleteRangeResponse{}
+	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}, response, &response.Header)
 }
 
 // current returns a revision that is no lower than any of which a caller had been told when this was called.

@@ -22,7 +22,7 @@ const (
 	// In seconds. A shorter one is raised to this, as etcd does, since its clients look only twice a second for leases to keep alive.
 	minTTL = 2
 	// One stream may carry the keep-alives of thousands of leases, and each waits for a ReadIndex. So many wait together.
-	keepAlivesAtOnce = 64
+	keepAlivesAtOnce = 256
 )
 
 // aboutLease makes a call in the caller's scope.

@@ -28,14 +28,14 @@ type auction struct {
 	margin  margin // Over the next highest offer.
 	era     uint16
 
-	stage      auctionStage
-	kind       succession.Kind // Of the offers that count.
-	awaited    uint8           // How many candidates have yet to offer.
-	rank       rank            // The leader's.
-	candidates uint8           // How many the shard had when it was planned.
-	tries      uint8           // How often it has been begun again.
-	choice     bool            // The log may need a Choice with the grant.
-	probe      bool            // As in its plan.
+	stage        auctionStage
+	kind         succession.Kind // Of the offers that count.
+	awaited      uint8           // How many candidates have yet to offer.
+	rank         rank            // The leader's.
+	candidates   uint8           // How many the shard had when it was planned.
+	tries        uint8           // How often it has been begun again.
+	choice       bool            // The log may need a Choice with the grant.
+	probe, stale bool            // As in its plan.
 }
 
 // anyKind is the kind of an auction whose shard has had no position, until the first offer. No auction is of bare numbers.
@@ -133,7 +133,7 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 	c.auctions.unused = c.auctions.unused[1:]
 	*a = auction{
 		best: plan.known.Position, ceiling: c.ceiling(s), shard: id, era: c.auctions.era, stage: prepared,
-		kind: plan.known.Kind, awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), choice: plan.bounded, probe: plan.probe,
+		kind: plan.known.Kind, awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), choice: plan.bounded, probe: plan.probe, stale: plan.stale,
 	}
 	switch a.kind {
 	case succession.None:
@@ -166,7 +166,7 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		c.auctions.sold.remove(touch.Shard)
 		c.auctions.forget(touch.Shard)
 		c.auctions.vacant--
-		c.meter.filled++
+		c.noteAuctioned(touch.Shard)
 		return s.Successor == 0
 	}
 	switch a := c.auctions.at(touch.Shard); {
@@ -184,7 +184,7 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		}
 		quiet := a.stage == won && !a.probe
 		c.endAuction(a)
-		c.meter.filled++
+		c.noteAuctioned(a.shard)
 		delete(c.respites, a.shard)
 		return quiet && touch.Ended == 0 && s.Successor == 0
 	case touch.Ended == 0 && s.Vacant():
@@ -194,6 +194,14 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 		c.endAuction(a)
 	}
 	return false
+}
+
+// noteAuctioned takes a shard whose auction has ended in a grant.
+func (c *Chooser) noteAuctioned(id lease.ShardID) {
+	c.meter.filled++
+	if c.probes.stale.has(id) {
+		c.probes.toVisit = len(c.office.Nodes())
+	}
 }
 
 // reconsider takes an auction whose terms may have changed.
@@ -212,14 +220,17 @@ func (c *Chooser) reconsider(now mono.Instant, a *auction) {
 
 func (c *Chooser) inLog(a *auction) bool { return a.stage == won && c.tally(a.offer).closed }
 
-// dissolveFor takes bids by name. An auction has no place for one, such as a decline or the last holder's last word.
+// dissolveFor takes bids by name. Neither an auction nor a dormant shard has a place for one, such as a decline or the last holder's last word.
 func (c *Chooser) dissolveFor(now mono.Instant, names []string, bids []*pb.BidRequest_Bid) {
-	if c.auctions.vacant == 0 {
+	if c.auctions.vacant+c.dormant.all.count == 0 {
 		return
 	}
 	for i, id := range c.office.ShardsNamed(names) {
-		a := c.auctions.at(id)
-		if a != nil && a.stage != prepared && !c.inLog(a) && !predates(bids[i], c.office.Shard(id).LastToken()) {
+		switch a := c.auctions.at(id); {
+		case a == nil && !c.dormant.all.has(id), predates(bids[i], c.office.Shard(id).LastToken()):
+		case c.leaveDormancy(id):
+			c.gather(now, c.addVacancy(id, c.office.Revision()))
+		case a.stage != prepared && !c.inLog(a):
 			c.dissolve(now, a)
 		}
 	}

@@ -376,9 +376,9 @@ func TestAnAuctionEndsAsACanvassWould(t *testing.T) {
 		byName, m := randomMarket(t, seed, false), randomMarket(t, seed, true)
 		var glanced, ruled plan
 		id := m.office.ShardNamed("a")
-		if m.chooser.planAtAGlance(m.now, id, m.office.Shard(id), &glanced) {
+		if plain, sure := m.chooser.planAtAGlance(m.now, id, m.office.Shard(id), &glanced); sure {
 			atAGlance++
-			if !m.chooser.planByTheRule(m.now, id, 0, &ruled) || !reflect.DeepEqual(glanced, ruled) {
+			if plain != m.chooser.planByTheRule(m.now, id, 0, &ruled) || plain && !reflect.DeepEqual(glanced, ruled) {
 				t.Fatalf("seed %d: the plan is %+v at a glance, and %+v by the rule", seed, glanced, ruled)
 			}
 		}

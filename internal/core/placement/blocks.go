@@ -71,6 +71,33 @@ func (s shardSet) remove(id lease.ShardID) {
 	}
 }
 
+// first returns up to so many of the shards.
+func (s shardSet) first(most int) (ids []lease.ShardID) {
+	for i := 0; i < len(s) && len(ids) < most; i++ {
+		for word := s[i]; word != 0 && len(ids) < most; word &= word - 1 {
+			ids = append(ids, lease.ShardID(64*i+bits.TrailingZeros64(word)))
+		}
+	}
+	return ids
+}
+
+// A countedSet is changed only by set.
+type countedSet struct {
+	shardSet
+	count int
+}
+
+func (s *countedSet) set(id lease.ShardID, in bool) {
+	switch was := s.has(id); {
+	case in && !was:
+		s.add(id)
+		s.count++
+	case was && !in:
+		s.remove(id)
+		s.count--
+	}
+}
+
 // byShard has something for some of the shards.
 type byShard[T any] struct {
 	present shardSet
@@ -119,11 +146,4 @@ func (b *byShard[T]) tidy() {
 }
 
 // first returns up to so many of the shards.
-func (b *byShard[T]) first(most int) (ids []lease.ShardID) {
-	for i := 0; i < len(b.present) && len(ids) < min(most, b.count); i++ {
-		for word := b.present[i]; word != 0 && len(ids) < most; word &= word - 1 {
-			ids = append(ids, lease.ShardID(64*i+bits.TrailingZeros64(word)))
-		}
-	}
-	return ids
-}
+func (b *byShard[T]) first(most int) []lease.ShardID { return b.present.first(min(most, b.count)) }

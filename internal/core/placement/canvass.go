@@ -141,14 +141,16 @@ func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
 	}
 	for _, candidate := range s.Candidates {
 		if !candidate.Unfit && !c.barred(s, candidate.Node) {
-			c.node(candidate.Node).missed = true
+			c.column(candidate.Node).missed = true
 		}
 	}
 }
 
 // wake takes a shard of a node that some vacancy has missed, and that is back.
 func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
-	if v := c.vacancies.at(id); v != nil && len(v.bids) == 0 && c.asleep(v) {
+	if c.dormant.all.has(id) {
+		c.rouse(now, id)
+	} else if v := c.vacancies.at(id); v != nil && len(v.bids) == 0 && c.asleep(v) {
 		c.gather(now, v)
 	}
 }
@@ -167,7 +169,7 @@ func (c *Chooser) noteKind(n *lease.Node, kind succession.Kind) {
 		c.office.NotePositioned(n)
 	}
 	own.gives, own.givesAs, own.positioned = kind, n.Incarnation, kind != succession.None
-	if kind == succession.Bare && c.classOf(n.ID) == calm {
+	if kind == succession.Bare && c.classOf(n.ID) != givenUp {
 		c.column(n.ID).class = unsettled
 	}
 }
@@ -275,7 +277,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 		}
 		return
 	}
-	if len(v.bids) == 0 && c.tooSoonToAsk(now, v, s) {
+	if len(v.bids) == 0 && c.tooSoonToAsk(now, v.shard, s) {
 		v.obstacle = returning
 		v.waitIn(&c.resting, now.Add(retryAfter))
 		return

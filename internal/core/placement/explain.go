@@ -120,7 +120,7 @@ func (v *vacancy) reading(n lease.NodeID) succession.Reading {
 
 // SomeUnled names a few of the shards that are vacant or restless, or whose promotion is overdue.
 func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
-	ids := c.vacancies.first(few)
+	ids := append(c.vacancies.first(few), c.dormant.all.first(min(few, c.dormant.all.count))...)
 	if c.auctions.vacant > 0 {
 		ids = append(ids, slices.DeleteFunc(c.auctions.first(few), func(id lease.ShardID) bool { return c.auctions.at(id).stage == prepared })...)
 	}
@@ -167,14 +167,16 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return "no node stands for it"
 	case c.auctions.at(id) != nil:
 		return beingAsked
-	case v == nil:
+	case v == nil && !c.dormant.all.has(id):
 		return "the leader is new, and has yet to look at it"
-	case c.halted(v):
+	case c.office.Halted(s.Name) != "":
 		return c.office.Halted(s.Name)
 	case !c.hasOther(now, s) && slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool { return c.forbidden(s, each.Node) }):
 		return "every candidate is silent, late, unfit or in a zone that its policy forbids; start another, or name one with `tenure lease move`"
 	case !c.hasOther(now, s):
 		return "every candidate is silent, late or unfit"
+	case v == nil, v.obstacle == returning:
+		return "its candidates are coming back from an absence, and it waits a few seconds for one that may be further ahead"
 	case v.obstacle == ruledOut:
 		return c.whyRuledOut(now, v)
 	case v.obstacle == silent:
@@ -184,8 +186,6 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return fmt.Sprintf("it waits a few seconds for %s, which is coming back from a restart and may be the furthest ahead", c.office.Node(v.awaited).Name)
 	case v.obstacle == catchingUp:
 		return fmt.Sprintf("it was given up by plan, and waits a few seconds for %s to catch up", c.office.Node(v.awaited).Name)
-	case v.obstacle == returning:
-		return "its candidates are coming back from an absence, and it waits a few seconds for one that may be further ahead"
 	case v.obstacle == noOffers && len(v.decliners) == 0:
 		return "its candidates are live, but do not answer when they are offered it"
 	case t != nil && t.total >= restlessAfter:

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,11 +31,15 @@ type failover struct {
 	now      mono.Instant
 	office   *registry.Office
 	chooser  *Chooser
-	living   []*lease.Node
+	dead     map[lease.NodeID]bool
 	request  uint64
 	tickedAt mono.Instant
 
 	fixedTurns bool // Each takes a millisecond, however long the processor needs.
+
+	stands    [][]*pb.Candidacy // Each node's.
+	yieldable map[uint64]string // The shards of the tokens that their holders will give up.
+	asked     map[string]int    // How many shards notices have named, by the kind of question.
 
 	inbox   [][]byte // Calls, as they arrive.
 	notices []addressed
@@ -87,7 +92,7 @@ func newFailover(nodes, shards int) *failover {
 		table.LoadRecord(&wire.History{Shard: record.Name, Kind: wire.PositionKind_PAIRED, KnownEpoch: record.Token, Quorum: quorums[record.Name], ReadAt: table.Revision()})
 	}
 	// Any sooner, the leader would take its start for an outage.
-	f := &failover{now: mono.Instant(time.Second), living: table.Nodes(), offers: map[*Offer]*pb.AcceptRequest{}}
+	f := &failover{now: mono.Instant(time.Second), dead: map[lease.NodeID]bool{}, stands: stands, asked: map[string]int{}, offers: map[*Offer]*pb.AcceptRequest{}}
 	f.office = table.TakeOffice(f.now)
 	f.chooser = New(f.now, f.office, func(lease.NodeID) bool { return true })
 	return f
@@ -95,10 +100,12 @@ func newFailover(nodes, shards int) *failover {
 
 // runUntil lets the fleet's time pass as the loop works, and at least a millisecond for each turn.
 func (f *failover) runUntil(done func() bool) {
-	for beats := int(f.now.Sub(0) * time.Duration(len(f.living)) / time.Second); !done(); {
-		for ; time.Duration(beats)*time.Second/time.Duration(len(f.living)) < f.now.Sub(0); beats++ {
-			n := f.living[beats*7919%len(f.living)]
-			f.office.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
+	all := f.office.Nodes()
+	for beats := int(f.now.Sub(0) * time.Duration(len(all)) / time.Second); !done(); {
+		for ; time.Duration(beats)*time.Second/time.Duration(len(all)) < f.now.Sub(0); beats++ {
+			if n := all[beats*7919%len(all)]; !f.dead[n.ID] {
+				f.office.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
+			}
 		}
 		before := f.busy
 		if f.now.Sub(f.tickedAt) >= tick {
@@ -141,8 +148,9 @@ func (f *failover) turn() {
 		f.chooser.TakeReady(f.now, func(o *Offer) {
 			r := f.offers[o]
 			r.Offer = nil
-			r.Shards, _ = f.chooser.Award(f.now, o)
-			f.office.Propose(command(pb.CallOf(r)))
+			var choices []*wire.Choice
+			r.Shards, choices = f.chooser.Award(f.now, o)
+			f.propose(r, choices)
 			delete(f.offers, o)
 		})
 		f.chooser.TakeNotices(f.now, func(to lease.NodeID, n *pb.Notice) { f.notices = append(f.notices, addressed{to, n}) })
@@ -163,42 +171,92 @@ func (f *failover) commit() {
 	}
 }
 
+func (f *failover) propose(r *pb.AcceptRequest, choices []*wire.Choice) {
+	cmd := command(pb.CallOf(r))
+	if len(choices) > 0 {
+		f.office.Attach(cmd, choices)
+	}
+	f.office.Propose(cmd)
+}
+
 func (f *failover) serve(c *pb.Call) {
-	if bid := c.GetBid(); bid != nil {
-		f.chooser.Bid(f.now, f.office.NodeNamed(bid.Node), bid.Bids)
-	} else if r := c.GetAccept(); r.Offer != nil {
+	switch r := c.GetAccept(); {
+	case c.GetBid() != nil:
+		f.chooser.Bid(f.now, f.office.NodeNamed(c.GetBid().Node), c.GetBid().Bids)
+	case r == nil:
+		f.office.Propose(command(c))
+	case r.Offer != nil:
 		f.offers[f.chooser.TakeOffer(f.now, f.office.NodeNamed(r.Node), r)] = r
-	} else if !f.office.Repeats(c) {
-		permits := func(shards []lease.ShardID, n lease.NodeID) []bool {
-			verdicts, _ := f.chooser.Permits(f.now, shards, n)
+	case !f.office.Repeats(c):
+		var choices []*wire.Choice
+		r = f.office.Narrow(f.now, r, func(shards []lease.ShardID, n lease.NodeID) (verdicts []bool) {
+			verdicts, choices = f.chooser.Permits(f.now, shards, n)
 			return verdicts
-		}
-		f.office.Propose(command(pb.CallOf(f.office.Narrow(f.now, c.GetAccept(), permits))))
+		})
+		f.propose(r, choices)
 	}
 }
 
+func (f *failover) send(request proto.Message) {
+	f.inbox = append(f.inbox, wire.Encode(pb.CallOf(request)))
+}
+
+// finalOffset is where a holder that yields stops. Its standbys are there at once.
+const finalOffset = 4
+
 func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
-	send := func(request proto.Message) { f.inbox = append(f.inbox, wire.Encode(pb.CallOf(request))) }
+	if f.dead[n.ID] {
+		return
+	}
+	f.asked["canvass"] += len(notice.Canvass)
+	f.asked["roster"] += strings.Count(notice.Roster.GetShards(), " ")
 	if len(notice.Invite) > 0 {
 		f.request++
-		send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
+		f.send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
 	}
 	epochOf := func(shard string) uint64 { return uint64(f.office.Shard(f.office.ShardNamed(shard)).LastToken()) }
 	if notice.Roster != nil {
 		offer := &pb.Offer{Roster: notice.Roster.Id, Kind: pb.Offer_PAIRED}
 		for place, shard := range notice.Roster.Names() {
-			offer.Add(pb.OfferedReading{Place: uint64(place), Epoch: epochOf(shard), Position: rand.N[uint64](4)})
+			offer.Add(pb.OfferedReading{Place: uint64(place), Epoch: epochOf(shard), Position: finalOffset + rand.N[uint64](4)})
 		}
 		f.request++
-		send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Offer: offer, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
+		f.send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Offer: offer, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
 	}
 	bid := &pb.BidRequest{Node: n.Name}
 	for _, shard := range notice.Canvass {
-		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard, Epoch: new(epochOf(shard)), Position: 1, CanvassedAt: notice.Revision})
+		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard, Epoch: new(epochOf(shard)), Position: finalOffset, CanvassedAt: notice.Revision})
+	}
+	release := &pb.ReleaseManyRequest{Node: n.Name, Incarnation: n.Incarnation, Why: pb.ReleaseRequest_PLANNED}
+	for _, token := range notice.Yield {
+		if shard := f.yieldable[token]; shard != "" {
+			delete(f.yieldable, token)
+			bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard, Epoch: &token, Position: finalOffset, CanvassedAt: token, Last: true})
+			release.Shards, release.Tokens = append(release.Shards, shard), append(release.Tokens, token)
+		}
 	}
 	if len(bid.Bids) > 0 {
-		send(bid)
+		f.send(bid)
 	}
+	if len(release.Shards) > 0 {
+		f.send(release)
+	}
+}
+
+func (f *failover) useRosters() {
+	f.chooser.UseRosters(f.now, 1)
+	for _, n := range f.office.Nodes() {
+		f.chooser.TakesRosters(f.now, n.ID, true)
+	}
+}
+
+// kill returns how many leases the first so many nodes had.
+func (f *failover) kill(nodes int) (leases int) {
+	for _, n := range f.office.Nodes()[:nodes] {
+		f.dead[n.ID] = true
+		leases += len(n.Held)
+	}
+	return leases
 }
 
 // BenchmarkFailover times the leader's loop for each shard of a lost zone, from its expiry to its grant, and gives how long the last would
@@ -212,10 +270,7 @@ func BenchmarkFailover(b *testing.B) {
 				for b.Loop() {
 					f := newFailover(size[0], size[1])
 					if how != "by-name" {
-						f.chooser.UseRosters(f.now, 1)
-						for _, n := range f.living {
-							f.chooser.TakesRosters(f.now, n.ID, true)
-						}
+						f.useRosters()
 					}
 					if how == "spread" {
 						f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
@@ -228,11 +283,7 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 func (f *failover) loseZone(b *testing.B) {
-	lost, began, leases := 0, f.now, f.office.Leases()
-	for _, n := range f.living[:len(f.living)/3] {
-		lost += len(n.Held)
-	}
-	f.living = f.living[len(f.living)/3:]
+	lost, began, leases := f.kill(len(f.office.Nodes())/3), f.now, f.office.Leases()
 	runtime.GC()
 	f.busy, f.part = 0, "ahead"
 	f.runUntil(func() bool { return f.office.Leases() < leases })

@@ -31,7 +31,6 @@ type node struct {
 	byName   bool // ...and that is no good for rosters.
 
 	seenSilent  bool // At the last look that was taken for the count of risks.
-	missed      bool // Some vacancy sleeps for want of it.
 	positioned  bool // Its last bid had a position.
 	tells       bool // Of its promotions. Until it has made an offer, neither this nor the next is known.
 	leadsAtOnce bool // It does not tell of its promotions, so a grant is all that can be known.
@@ -61,6 +60,7 @@ type node struct {
 // A column has what is needed of a node for each shard of a failover. It is small, so that a whole fleet's stay in the cache.
 type column struct {
 	class     class
+	missed    bool // Some shard sleeps for want of it.
 	rosterDue bool // It has a turn coming.
 	staleLots bool // Some of its lots may be of auctions that are over.
 }
@@ -153,9 +153,11 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 	for budget := 2 * sliceSize; budget > 0 && c.turns.len()+c.probeTurns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
 		n := c.nextTurn()
 		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(c.lots[n.id].all), maxNamed)/4
-		if message := c.addRoster(now, n, c.takeTurn(now, n)); message != nil {
-			c.pace.spend(now, message)
-			send(n.id, message)
+		for _, message := range [...]*pb.Notice{c.takeTurn(now, n), c.takeRoster(now, n)} {
+			if message != nil {
+				c.pace.spend(now, message)
+				send(n.id, message)
+			}
 		}
 		if len(n.due)+len(n.yield) > 0 || c.columns[n.id].rosterDue {
 			c.awaitTurn(now, n)

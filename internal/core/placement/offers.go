@@ -208,6 +208,9 @@ func (c *Chooser) decide(now mono.Instant, a *auction) {
 		if a.stage, a.leader.state = won, winning; a.choice || a.probe {
 			a.leader.state = winningNoted
 		}
+		if a.stale {
+			c.probes.stale.add(a.shard)
+		}
 		t.load, t.won = t.load+1, true
 		c.stopLeading(a.offer)
 	}

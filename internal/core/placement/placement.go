@@ -45,7 +45,7 @@ const (
 )
 
 // A Chooser fills vacancies during one leader's term. Once it has surveyed the table, a shard has a vacancy or an open
-// auction just if it has candidates and no holder.
+// auction, or is dormant, just if it has candidates and no holder.
 type Chooser struct {
 	office *registry.Office
 	// Whether a notice for the node has anywhere to go.
@@ -54,6 +54,7 @@ type Chooser struct {
 	history   uint64        // The table's first revision, when that survey began.
 
 	vacancies byShard[vacancy]
+	dormant   dormant
 	auctions  auctions
 	rosters   rosters
 	offers    offers
@@ -158,6 +159,9 @@ func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 // already, and need not gather them. The token that has ended is zero if that was before this term.
 func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended lease.Token) {
 	s := c.office.Shard(id)
+	if c.leaveDormancy(id) && (!vacant(s) || vacated) {
+		c.addVacancy(id, 0) // It is filled below.
+	}
 	if vacated {
 		delete(c.promotions.overdue, id)
 	}
@@ -190,6 +194,9 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		return
 	}
 	v := c.vacancies.at(id)
+	if v == nil && c.makeDormant(now, id, s) {
+		return
+	}
 	if v == nil {
 		v = c.addVacancy(id, c.office.Revision())
 		v.ended = ended
@@ -233,6 +240,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.auctions.tidy()
 	c.remeasure(now) // The chores below give turns at nearly every tick, which would leave it no idle time.
 	c.repeat(now)
+	c.rouseDozing(now)
 	c.repeatMoves(now)
 	c.followHandovers(now)
 	c.repeatProbes(now)
@@ -255,6 +263,7 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	c.continueWalks(now)
 	c.prepareAhead(now)
 	c.shed(now)
+	c.admitEarly(now)
 	c.giveTurns(now, send)
 	if c.turns.len() == 0 {
 		c.meter.keptUp(now)
@@ -269,7 +278,7 @@ func (c *Chooser) survey(now mono.Instant) {
 		id := c.unseen
 		c.unseen--
 		switch s, v := c.office.Shard(id), c.vacancies.at(id); {
-		case v != nil, vacant(s) && c.auctions.at(id) != nil:
+		case v != nil, c.dormant.all.has(id), vacant(s) && c.auctions.at(id) != nil:
 		case s.Token != 0 && s.Successor == 0 && c.office.Uneventful(id):
 		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Record(id).Kind == succession.Bare:
 			c.review(now, id, true, 0)
@@ -293,10 +302,6 @@ func (c *Chooser) watchNodes(now mono.Instant) {
 		c.classify(now, n)
 		c.noteLife(n, c.office.Glance(now, n.id).Live)
 		c.watchLots(now, n, record)
-		if n.missed && c.office.Glance(now, n.id).Live && !c.office.Embargoed() && !n.wake.queued {
-			n.missed = false
-			c.startWalk(&n.wake, len(record.Stands))
-		}
 		if record.Drained && now >= n.drainAt {
 			c.askToDrain(now, record)
 		}
@@ -326,10 +331,13 @@ func (c *Chooser) continueWalks(now mono.Instant) {
 		w := c.walks.pop()
 		shards := c.office.Node(w.node.id).Stands
 		w.left = min(w.left, len(shards))
-		c.vacanciesOf(shards[max(0, w.left-budget):w.left])
-		for ; w.left > 0 && budget > 0; budget-- {
-			w.left--
-			w.visit(c, now, w.node, shards[w.left])
+		for ; w.left > 0 && budget > 0; budget -= lease.Batch {
+			batch := shards[max(0, w.left-lease.Batch):w.left]
+			w.left -= len(batch)
+			c.prefetchVacant(batch)
+			for _, id := range slices.Backward(batch) {
+				w.visit(c, now, w.node, id)
+			}
 		}
 		w.queued = w.left > 0
 		if w.queued {

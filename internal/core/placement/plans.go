@@ -18,6 +18,7 @@ type plan struct {
 	ranks   []rank // Of each of those.
 	bounded bool   // The shard has a max_lag.
 	probe   bool   // Its grant must be reviewed, since the next holder may have to be probed.
+	stale   bool   // Its quorum may need a fresh reading, which can wait.
 }
 
 // plan reports whether a shard's vacancy is plain, or would be if its lease ran out. The token is that of the vacancy.
@@ -29,8 +30,13 @@ func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p 
 	case c.trouble(id) != nil, c.misfit(id) != nil, c.handovers.heirs[id].heir != 0, c.office.Reporting(s.LastToken()):
 		return false
 	}
-	plain := c.planAtAGlance(now, id, s, p) || c.planByTheRule(now, id, ended, p)
-	p.probe = p.probe || c.hasNotes(id)
+	plain, sure := c.planAtAGlance(now, id, s, p)
+	if !sure {
+		plain = c.planByTheRule(now, id, ended, p)
+	}
+	if plain {
+		p.probe, p.stale = p.bounded || c.hasNotes(id), !c.office.Uneventful(id)
+	}
 	return plain
 }
 
@@ -55,7 +61,7 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 		return false
 	case s.Token == 0 && c.planned(now, v) && now.Sub(s.VacatedAt()) < timing.ReplicaWait: // It may be worth waiting for one that is behind.
 		return false
-	case s.Continuous && c.hasSay(now, s, s.Candidate(s.LastHolder)): // That one's offer may say where the writes ended.
+	case s.Continuous && !record.Quorum.Set() && c.hasSay(now, s, s.Candidate(s.LastHolder)): // That one's offer may say where the writes ended.
 		return false
 	case record.Kind == succession.None: // Offers with positions are waited for in more cases than others.
 		supposed.Kind = succession.Paired
@@ -70,7 +76,6 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 		return false
 	}
 	*p = plan{known: succession.Reading{Position: record.Known, Kind: record.Kind}, asked: p.asked[:0], ranks: p.ranks[:0], bounded: all.Lag != nil}
-	p.probe = p.bounded || c.memberRestarted(s, record)
 	for i := range all.offers {
 		o, r := &all.offers[i], rank(0)
 		if verdict.Wins(i) && c.willing(now, s, o) {
@@ -117,31 +122,41 @@ func (o *offer) rankAmong(all []offer) rank {
 	return r
 }
 
-// planAtAGlance makes the same plan as planByTheRule, for a sixth of the cost, where nothing has happened lately to any live candidate.
-// It reports false for any other shard.
-func (c *Chooser) planAtAGlance(now mono.Instant, id lease.ShardID, s *lease.Shard, p *plan) (ok bool) {
-	if s.Ending > lease.Lost || len(s.Kept()) > 0 || justOver(now, c.office.Outage()) || c.office.PolicyOf(s) != nil {
-		return false
-	}
+// planAtAGlance makes the same plan as planByTheRule, for a sixth of the cost, where nothing has happened lately to any live candidate,
+// or a quorum makes that of no account. It is also sure of a shard that has too few candidates left, and of no other.
+func (c *Chooser) planAtAGlance(now mono.Instant, id lease.ShardID, s *lease.Shard, p *plan) (plain, sure bool) {
 	*p = plan{asked: p.asked[:0], ranks: p.ranks[:0]}
+	worst := calm
 	for _, candidate := range s.Candidates {
-		switch class := c.classOf(candidate.Node); {
+		class := c.classOf(candidate.Node)
+		switch {
 		case class == givenUp:
 			continue
-		case class != calm, candidate.Unfit, candidate.Node == s.LastHolder:
-			return false
+		case candidate.Unfit, candidate.Node == s.LastHolder && s.Ending != lease.Lost:
+			class = unsettled
+		case candidate.Node == s.LastHolder:
+			class = min(class, justBack)
 		}
 		r := rank(1)
 		for _, other := range s.Candidates {
-			if other.Priority < candidate.Priority && c.classOf(other.Node) == calm {
+			if other.Priority < candidate.Priority && c.classOf(other.Node) != givenUp {
 				r++
 			}
 		}
-		p.asked, p.ranks = append(p.asked, candidate.Node), append(p.ranks, r)
+		p.asked, p.ranks, worst = append(p.asked, candidate.Node), append(p.ranks, r), min(worst, class)
 	}
-	p.known, ok = c.office.Outline(id, p.asked)
-	p.probe = !c.office.Uneventful(id)
-	return ok && len(p.asked) > 0 && (p.known.Kind != succession.None || p.known.IsZero())
+	outline, ok := c.office.Outline(id, p.asked)
+	switch {
+	case len(p.asked) == 0, ok && !outline.Elects:
+		return false, true
+	case !ok, worst == unsettled, s.Ending > lease.Lost, len(s.Kept()) > 0, c.office.PolicyOf(s) != nil:
+		return false, false
+	case !outline.Quorum && (worst == justBack || justOver(now, c.office.Outage())):
+		return false, false
+	}
+	p.known = outline.Known
+	plain = p.known.Kind != succession.None || p.known.IsZero() && !outline.Quorum
+	return plain, plain
 }
 
 // A nodeStanding is what the log says of a node that bears on a choice.
@@ -159,23 +174,29 @@ type class uint8
 
 const (
 	unsettled class = iota
-	calm            // It is live, takes rosters, and has been neither away nor restarted lately. Nobody is waited for beside it.
+	justBack        // It is live and takes rosters, but has been away or restarted lately.
+	calm            // It has been neither. Nobody is waited for beside it.
 	givenUp
 )
 
 func (c *Chooser) classOf(id lease.NodeID) class { return c.column(id).class }
 
+// classify also wakes the shards that have been waiting for the node.
 func (c *Chooser) classify(now mono.Instant, n *node) {
 	g, column := c.office.Glance(now, n.id), c.column(n.id)
 	restarted := g.Restart.Company > 0 && now.Sub(g.Restart.At) < maxReturnWait
 	switch {
 	case n.standing.givenUp:
 		column.class = givenUp
-	case !g.Live, g.Drained, justOver(now, g.Absence), restarted, c.office.Readmitted(now, n.id, maxReturnWait):
+	case !g.Live, g.Drained, c.office.Readmitted(now, n.id, maxReturnWait), !c.takesRosters(now, n), n.gives == succession.Bare:
 		column.class = unsettled
-	case !c.takesRosters(now, n), n.gives == succession.Bare:
-		column.class = unsettled
+	case justOver(now, g.Absence), restarted:
+		column.class = justBack
 	default:
 		column.class = calm
+	}
+	if column.missed && g.Live && !c.office.Embargoed() && !n.wake.queued {
+		column.missed = false
+		c.startWalk(&n.wake, len(c.office.Node(n.id).Stands))
 	}
 }

@@ -42,6 +42,13 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 	return found
 }
 
+// prefetchVacant fetches the vacancies of some shards, and what it takes to rouse those that are dormant.
+func (c *Chooser) prefetchVacant(shards []lease.ShardID) {
+	c.vacanciesOf(shards)
+	c.scratch.shards = slices.DeleteFunc(append(c.scratch.shards[:0], shards...), func(id lease.ShardID) bool { return !c.dormant.all.has(id) })
+	c.prefetchAuctions(c.scratch.shards)
+}
+
 // vacanciesNamed returns the shard of each name and its vacancy. A vacancy has its name, so it spares a look at the shard.
 func (c *Chooser) vacanciesNamed(names []string) ([]lease.ShardID, []*vacancy) {
 	ids := c.office.LikelyShards(names)

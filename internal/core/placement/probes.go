@@ -63,7 +63,7 @@ func (c *Chooser) noteRestart(id lease.NodeID) {
 // from holder to holder it asks each once for all of its shards.
 func (c *Chooser) remeasure(now mono.Instant) {
 	p, nodes := &c.probes, c.office.Nodes()
-	if c.turns.len()+c.probeTurns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
+	if c.auctions.vacant+c.dormant.dozing.count >= sliceSize || c.turns.len()+c.probeTurns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
 		return
 	}
 	for budget := skipsPerStep * probesPerTick; budget > 0 && p.toVisit > 0; p.toVisit-- {
@@ -84,19 +84,33 @@ func (c *Chooser) remeasure(now mono.Instant) {
 	}
 }
 
+// repeatProbes ends many probes for the price of one that goes on, since a crowd's are each needed only once.
 func (c *Chooser) repeatProbes(now mono.Instant) {
-	for id := range due(&c.probes.rounds, now, probesPerTick) {
-		s, p := c.office.Shard(id), c.probes.of[id]
-		if p.open && p.token == s.Token && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
-			c.countMiss(now, id)
-			c.logFor(s.Holder)
+	q := &c.probes.rounds
+	for budget := sliceSize; budget > 0 && q.len() > 0 && now >= q.first().until; {
+		batch := slices.AppendSeq(c.scratch.shards[:0], due(q, now, lease.Batch))
+		c.office.PrefetchChoices(batch)
+		for _, id := range batch {
+			if budget--; c.repeatProbe(now, id) {
+				budget -= sliceSize/probesPerTick - 1
+			}
 		}
-		if s.Token != 0 && c.ask(now, id) {
-			c.probes.rounds.push(wait{id, now.Add(probeEvery)})
-		} else {
-			delete(c.probes.of, id)
-		}
+		c.scratch.shards = batch
 	}
+}
+
+func (c *Chooser) repeatProbe(now mono.Instant, id lease.ShardID) (goesOn bool) {
+	s, p := c.office.Shard(id), c.probes.of[id]
+	if p.open && p.token == s.Token && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
+		c.countMiss(now, id, c.reports[id])
+		c.logFor(s.Holder)
+	}
+	if goesOn = s.Token != 0 && c.ask(now, id); goesOn {
+		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
+	} else {
+		delete(c.probes.of, id)
+	}
+	return goesOn
 }
 
 // ask puts the questions that a led shard has, and reports whether there are any.
@@ -145,12 +159,14 @@ func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
 	}
 }
 
-// takeMeasurement takes a bid that the holder has made under the shard's present lease.
-func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid) {
-	s, record, p := c.office.Shard(id), c.office.Record(id), c.probes.of[id]
+// takeMeasurement takes a bid that the holder has made under the shard's present lease, and its report with that.
+// It reports whether the reading has gone to the log for a quorum.
+func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, answer *pb.BidRequest_Bid) (vouches bool) {
+	s, p := c.office.Shard(id), c.probes.of[id]
 	if !p.open || p.token != s.Token {
-		return
+		return false
 	}
+	record := c.office.Record(id)
 	p.open = false
 	c.probes.of[id] = p
 	reading := c.readingOf(id, answer)
@@ -158,29 +174,31 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, answer *pb
 	wished := c.takeWish(now, id, answer, reading)
 	switch {
 	case answer.Following, answer.Last: // Its promotion may yet fail, so its position is not the shard's.
-		return
+		return false
 	case answer.Decline, !own:
-		c.countMiss(now, id)
-		return
+		c.countMiss(now, id, r)
+		return false
+	case p.missed > 0:
+		p.missed = 0
+		c.probes.of[id] = p
 	}
-	p.missed = 0
-	c.probes.of[id] = p
 	lag := c.office.LagToLog(id)
 	sameLag := record.Bounded == (lag != nil) && (lag == nil || *lag == record.MaxLag)
 	idle := sameLag && (lag == nil || !record.Known.Below(position)) && record.Unmeasured == "" && !record.Quorum.Set()
 	if wished == nil && (idle || !c.office.MayMeasure()) {
-		return
+		return false
 	}
 	news := c.log(id, s.Token, wire.Reported_Shard_MEASURED, reading)
 	news.ReadAt, news.MaxLag = min(answer.CanvassedAt, c.office.Revision()), lag
 	if wished != nil {
 		news.Quorum, news.IfNoneSince = records.DescribeQuorum(wished.quorum), &wished.date
 	}
+	return record.Quorum.Set() || wished != nil
 }
 
 // countMiss takes a probe that has brought no position.
-func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID) {
-	s, r, p := c.office.Shard(id), c.reports[id], c.probes.of[id]
+func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID, r report) {
+	s, p := c.office.Shard(id), c.probes.of[id]
 	if !c.measuredByLag(id) || r.token == s.Token && (r.reign == promoting || r.stopped) {
 		return
 	}

@@ -51,7 +51,8 @@ func (c *Chooser) logFor(n lease.NodeID) {
 // takeReport takes a bid that the holder has made under the shard's present lease.
 func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid) {
 	s, r := c.office.Shard(id), c.reports[id]
-	if r.token != s.Token {
+	first := r.token != s.Token
+	if first {
 		r = report{token: s.Token}
 	}
 	byToken := answer.CanvassedAt == uint64(s.Token) // A canvass that follows the grant has that date too.
@@ -78,9 +79,11 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidR
 			c.log(id, s.Token, wire.Reported_Shard_LEAVING, r.reading)
 		}
 	}
-	c.reports[id] = r
 	c.keepAnswer(now, id, s.Holder, r.reading, 0)
-	c.takeMeasurement(now, id, answer)
+	// A quorum's reading is in the log, and a whole fleet's would otherwise stay here for as long as their leases.
+	if vouches := c.takeMeasurement(now, id, r, answer); !vouches || !first || r.logAfter != 0 {
+		c.reports[id] = r
+	}
 }
 
 func (c *Chooser) logLast(id lease.ShardID, token lease.Token, answer *pb.BidRequest_Bid) {

@@ -74,7 +74,7 @@ func (c *Chooser) allReadmitted(now mono.Instant, offers []offer) bool {
 
 // tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
 // back, canvasses in vain would be most of the leader's work.
-func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) bool {
+func (c *Chooser) tooSoonToAsk(now mono.Instant, id lease.ShardID, s *lease.Shard) bool {
 	offers := c.scratch.ballot.offers[:0]
 	for i, candidate := range s.Candidates {
 		if !c.hasSay(now, s, &s.Candidates[i]) {
@@ -89,7 +89,7 @@ func (c *Chooser) tooSoonToAsk(now mono.Instant, v *vacancy, s *lease.Shard) boo
 	if len(offers) == 0 || !c.awaitsReturn(now, s, offers) {
 		return false
 	}
-	record := c.office.Record(v.shard)
+	record := c.office.Record(id)
 	return !record.Final && !c.mayElect(now, s, record)
 }
 

@@ -172,26 +172,28 @@ func (c *Chooser) giveUpLots(now mono.Instant, n *node) {
 }
 
 func (c *Chooser) awaitRoster(now mono.Instant, id lease.NodeID) {
-	if column := c.column(id); !column.rosterDue {
+	switch column := c.column(id); {
+	case column.rosterDue:
+	case column.class == justBack && c.tooEarly():
+		column.rosterDue = true
+		c.dormant.early.push(c.node(id))
+	default:
 		column.rosterDue = true
 		c.awaitTurn(now, c.node(id))
 	}
 }
 
-// addRoster gives a node's notice its next roster, if it has one. The notice may be nil, and so may the result.
-func (c *Chooser) addRoster(now mono.Instant, n *node, message *pb.Notice) *pb.Notice {
+// takeRoster returns a notice with the node's next roster, or nil. That has nothing else: a notice has one date, and a roster that is sent again keeps its own.
+func (c *Chooser) takeRoster(now mono.Instant, n *node) *pb.Notice {
 	if !c.columns[n.id].rosterDue || !c.reachable(n.id) {
 		c.columns[n.id].rosterDue = false
-		return message
-	}
-	if message != nil { // A notice has one date, and a roster that is sent again keeps its own.
-		return message
+		return nil
 	}
 	r := c.nextRoster(n)
 	if r == nil {
 		return nil
 	}
-	message = &pb.Notice{Revision: r.revision, Roster: &pb.Roster{Id: r.id, Shards: r.names}}
+	message := &pb.Notice{Revision: r.revision, Roster: &pb.Roster{Id: r.id, Shards: r.names}}
 	r.due = false
 	r.notice = &notice{id: c.window.nextID(), node: n.id, since: now, roster: r, open: 1, weight: weigh(message)}
 	n.asked = r.notice.id

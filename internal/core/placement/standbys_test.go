@@ -319,12 +319,9 @@ func TestAnAuctionKnowsItsRunnerUpInOneCacheLine(t *testing.T) {
 func TestALostZoneHasOneExplainedLineForEachNode(t *testing.T) {
 	const nodes, shards = 30, 3000
 	f := newFailover(nodes, shards)
-	f.chooser.UseRosters(f.now, 1)
-	for _, n := range f.living {
-		f.chooser.TakesRosters(f.now, n.ID, true)
-	}
+	f.useRosters()
 	f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
-	f.living = f.living[nodes/3:]
+	f.kill(len(f.office.Nodes()) / 3)
 	f.runUntil(func() bool { return f.now.Sub(0) > 4*failoverTTL })
 	lines, _ := f.office.FailoversAfter(0, false, shards)
 	if len(lines) != nodes/3 {

@@ -342,7 +342,7 @@ func TestShardsThatFallVacantOneByOneShareTheirCalls(t *testing.T) {
 	f := newFailover(nodes, shards)
 	f.fixedTurns = true
 	f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
-	f.living = f.living[nodes/3:]
+	f.kill(nodes / 3)
 	f.runUntil(func() bool { return f.office.Leases() < shards })
 	began := f.now
 	f.runUntil(func() bool { return f.now.Sub(began) > time.Second && f.office.Leases() == shards })

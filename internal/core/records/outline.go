@@ -19,12 +19,18 @@ func (t *Table) Uneventful(id lease.ShardID) bool {
 	return f != nil && (f.copies == 0 || f.readAt >= since)
 }
 
-// Outline returns the kind and the known position of a shard's record. It reports false unless the rule needs no more
-// of the record than that, when just those nodes answer.
-func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ succession.Reading, ok bool) {
+// An Outline is all that the rule needs of most records.
+type Outline struct {
+	Known  succession.Reading // With the kind of the shard's positions.
+	Quorum bool               // The shard has one...
+	Elects bool               // ...and the voters are enough for that. It is true if there is none.
+}
+
+// Outline reports false if the rule needs more of a shard's record, when just those nodes answer.
+func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ Outline, ok bool) {
 	f := t.ordinary(id)
 	if f == nil || f.final {
-		return succession.Reading{}, false
+		return Outline{}, false
 	}
 	votes, unrestarted := 0, 0
 	for _, n := range voters {
@@ -35,7 +41,8 @@ func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ succession.R
 			}
 		}
 	}
-	return succession.Reading{Position: f.known, Kind: f.kind}, f.copies == 0 || succession.Elects(int(f.size), int(f.copies), votes, unrestarted)
+	elects := f.copies == 0 || succession.Elects(int(f.size), int(f.copies), votes, unrestarted)
+	return Outline{succession.Reading{Position: f.known, Kind: f.kind}, f.copies > 0, elects}, true
 }
 
 // ordinary returns a record that is flat, and has neither a bound nor bare numbers, or else nil.

@@ -1,0 +1,121 @@
+package placement
+
+import (
+	"math/bits"
+
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// When a whole fleet is lost, every shard falls vacant, and its candidates come back one by one. Nothing could come of a canvass
+// until the last that is needed is back. Such a shard is *dormant*: it is one bit, and it is looked at when a candidate returns.
+// It is then auctioned, or else given a vacancy.
+
+type dormant struct {
+	all countedSet
+	// Those that have a live candidate, and that time alone may therefore rouse. A round looks at each in turn.
+	dozing countedSet
+	word   int // Of the set, at which that round goes on.
+	// The nodes whose rosters are being put off.
+	early queue[*node]
+}
+
+// makeDormant takes a vacant shard that has neither a vacancy nor an auction, and reports whether it can do without.
+// A vacancy that is made later must know all that one made now would, so nothing may have happened but that a lease ran out.
+func (c *Chooser) makeDormant(now mono.Instant, id lease.ShardID, s *lease.Shard) bool {
+	if s.Ending > lease.Lost || s.Successor != 0 || s.LeftBy != 0 || c.trouble(id) != nil {
+		return false
+	}
+	live, allJustBack := c.scratch.nodes[:0], true
+	for _, candidate := range s.Candidates {
+		switch class := c.classOf(candidate.Node); {
+		case class == givenUp, class == unsettled && !c.office.Glance(now, candidate.Node).Live:
+			c.column(candidate.Node).missed = true
+		default:
+			live, allJustBack = append(live, candidate.Node), allJustBack && class == justBack
+		}
+	}
+	if c.scratch.nodes = live; len(live) > 0 && !(allJustBack && c.awaitsCrowd(now, id, s, live)) {
+		return false
+	}
+	c.dormant.all.set(id, true)
+	c.dormant.dozing.set(id, len(live) > 0)
+	return true
+}
+
+// awaitsCrowd reports whether many nodes are coming back, and a shard cannot be granted until more of its own have.
+func (c *Chooser) awaitsCrowd(now mono.Instant, id lease.ShardID, s *lease.Shard, live []lease.NodeID) bool {
+	if crowdAt := c.office.CrowdReturnedAt(); crowdAt == 0 || now.Sub(crowdAt) >= redialTime {
+		return false
+	}
+	if outline, ok := c.office.Outline(id, live); ok && outline.Quorum {
+		return !outline.Elects
+	}
+	return c.tooSoonToAsk(now, id, s)
+}
+
+// leaveDormancy reports whether the shard was dormant. The caller must see to it from now on.
+func (c *Chooser) leaveDormancy(id lease.ShardID) (was bool) {
+	if was = c.dormant.all.has(id); was {
+		c.dormant.all.set(id, false)
+		c.dormant.dozing.set(id, false)
+	}
+	return was
+}
+
+// rouse takes a dormant shard whose prospects may have changed, and reports whether they have.
+func (c *Chooser) rouse(now mono.Instant, id lease.ShardID) (roused bool) {
+	s := c.office.Shard(id)
+	if !s.Vacant() || c.makeDormant(now, id, s) { // In the first case, the change that says so is about to be reviewed.
+		return false
+	}
+	c.leaveDormancy(id)
+	if c.allPresent(s) {
+		if a := c.newAuction(now, id, 0); a != nil {
+			a.since = c.office.Revision()
+			c.openAuction(now, a)
+			return true
+		}
+	}
+	c.gather(now, c.addVacancy(id, c.office.Revision()))
+	return true
+}
+
+// allPresent reports whether a shard has no candidate left to gather.
+func (c *Chooser) allPresent(s *lease.Shard) bool {
+	for _, candidate := range s.Candidates {
+		if class := c.classOf(candidate.Node); class != calm && class != justBack {
+			return false
+		}
+	}
+	return len(s.Kept()) == 0
+}
+
+// rouseDozing goes on with the round. It is quick only for as long as it finds shards to rouse.
+func (c *Chooser) rouseDozing(now mono.Instant) {
+	d := &c.dormant
+	for budget := sliceSize; budget > 0 && d.dozing.count > 0 && c.walks.len() == 0; budget-- {
+		d.word = (d.word + 1) % len(d.dozing.shardSet)
+		for word := d.dozing.shardSet[d.word]; word != 0; word &= word - 1 {
+			if budget--; !c.rouse(now, lease.ShardID(64*d.word+bits.TrailingZeros64(word))) {
+				budget -= skipsPerStep
+			}
+		}
+		if d.word == 0 {
+			return
+		}
+	}
+}
+
+// tooEarly reports whether few shards are being auctioned beside those that wait for a crowd. The crowd's rosters would be short,
+// and the leader would spend on their calls the time that it needs to take in the rest of the crowd.
+func (c *Chooser) tooEarly() bool {
+	return c.dormant.dozing.count > sliceSize+4*c.auctions.vacant
+}
+
+// admitEarly gives those nodes their turns once it is no longer too early.
+func (c *Chooser) admitEarly(now mono.Instant) {
+	for q := &c.dormant.early; q.len() > 0 && !c.tooEarly(); {
+		c.awaitTurn(now, q.pop())
+	}
+}

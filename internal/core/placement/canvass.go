@@ -157,6 +157,7 @@ func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
+	c.probes.window.answered(now, c.node(n.ID).probed)
 	for batch := range slices.Chunk(bids, lease.Batch) {
 		c.takeBids(now, n, batch)
 	}

@@ -25,6 +25,8 @@ const (
 	// A node that is short of CPU looks just like one whose holders are finishing their work. So it may have only this many handovers
 	// open, or such a part of its leases if that is more.
 	shedTogether, shedRounds = 256, 8
+	// A drain stops sounding candidates out while so many questions wait, which is under a second's work.
+	maxSounding = 64 * sliceSize
 )
 
 // handovers paces the requests to yield that come by the thousand.
@@ -110,7 +112,7 @@ func (c *Chooser) MayHandOver(now mono.Instant) bool {
 // shed gives the nodes that are in the line their turns.
 func (c *Chooser) shed(now mono.Instant) {
 	h := &c.handovers
-	for budget, turns := sliceSize, h.line.len(); budget > 0 && turns > 0 && c.MayHandOver(now); turns-- {
+	for budget, turns := sliceSize, h.line.len(); budget > 0 && turns > 0 && c.probes.queued < maxSounding && c.MayHandOver(now); turns-- {
 		s := h.line.pop()
 		if budget--; s.open <= s.room/2 { // One call releases many.
 			budget -= c.shedSome(now, s)
@@ -248,6 +250,6 @@ func (c *Chooser) Disinherit(id lease.ShardID) { delete(c.handovers.heirs, id) }
 // AskPosition canvasses one node once. The answer is for the caller to look for.
 func (c *Chooser) AskPosition(now mono.Instant, id lease.NodeID, shard string) {
 	n := c.node(id)
-	n.probe = append(n.probe, shard)
+	c.queueProbe(n, shard)
 	c.awaitTurn(now, n)
 }

@@ -51,6 +51,7 @@ type node struct {
 	// The last notice that asked it something, the last that it answered, the last before its latest change of
 	// session, and the last that is taken to have gone astray.
 	asked, answered, reroutedAfter, strayed noticeID
+	probed                                  noticeID // Its last in the probes' window.
 
 	recheck, retell, wake walk
 	drainAt               mono.Instant // When it may next be asked to drain.
@@ -131,7 +132,7 @@ func (c *Chooser) awaitProbeTurn(n *node) {
 
 // nextTurn takes from the two lines by turns, so that a vacancy does not wait for a whole fleet's probes, nor they for a storm's end.
 func (c *Chooser) nextTurn() (n *node) {
-	if c.probeNext = !c.probeNext; c.turns.len() == 0 || c.probeNext && c.probeTurns.len() > 0 {
+	if c.probeNext = !c.probeNext; c.turns.len() == 0 || c.probeNext && c.probeTurnDue() {
 		n = c.probeTurns.pop()
 		n.probing = false
 	} else {
@@ -140,6 +141,8 @@ func (c *Chooser) nextTurn() (n *node) {
 	}
 	return n
 }
+
+func (c *Chooser) probeTurnDue() bool { return c.probeTurns.len() > 0 && c.mayProbe() }
 
 // backlog leaves out the accepts of offers. Those are paced already, and each roster that they held up would make other offers wait.
 // It counts the offers that wait for room in the log.
@@ -150,7 +153,7 @@ func (c *Chooser) backlog() registry.Backlog {
 }
 
 func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
-	for budget := 2 * sliceSize; budget > 0 && c.turns.len()+c.probeTurns.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
+	for budget := 2 * sliceSize; budget > 0 && (c.turns.len() > 0 || c.probeTurnDue()) && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
 		n := c.nextTurn()
 		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(c.lots[n.id].all), maxNamed)/4
 		for _, message := range [...]*pb.Notice{c.takeTurn(now, n), c.takeRoster(now, n)} {
@@ -200,7 +203,7 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	}
 	message.Vacant = uint32(len(message.Canvass))
 	asks := len(message.Canvass)+len(catchingUp)+len(message.Invite) > 0
-	c.AddCanvass(message, takeSome(&n.probe)) // They are paced by the clock, and take no room in the window.
+	c.AddCanvass(message, c.takeProbes(now, n))
 	message.Canvass = slices.Insert(message.Canvass, int(message.Vacant), catchingUp...)
 	if asks || len(message.Canvass) > 0 {
 		message.Revision = c.office.Revision()

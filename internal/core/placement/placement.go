@@ -236,6 +236,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 	}
 	c.noteTerms(false)
 	c.window.expire(now, c.office.Backlog())
+	c.expireProbes(now)
 	c.followOffers(now)
 	c.auctions.tidy()
 	c.remeasure(now) // The chores below give turns at nearly every tick, which would leave it no idle time.

@@ -29,6 +29,10 @@ type probes struct {
 	of     map[lease.ShardID]probe
 	rounds queue[wait] // Each of them, once.
 
+	// Questions about led shards may come by the million. They wait at their nodes, and have a small window of their own.
+	queued int
+	window window
+
 	// The shards that may have come to need a probe in a mass, as when a zone returns. A round of their holders looks for them.
 	stale            shardSet
 	visited, toVisit int
@@ -88,7 +92,7 @@ func (c *Chooser) remeasure(now mono.Instant) {
 func (c *Chooser) repeatProbes(now mono.Instant) {
 	q := &c.probes.rounds
 	for budget := sliceSize; budget > 0 && q.len() > 0 && now >= q.first().until; {
-		batch := slices.AppendSeq(c.scratch.shards[:0], due(q, now, lease.Batch))
+		batch := slices.AppendSeq(c.scratch.shards[:0], due(q, now, probesPerTick))
 		c.office.PrefetchChoices(batch)
 		for _, id := range batch {
 			if budget--; c.repeatProbe(now, id) {
@@ -154,9 +158,38 @@ func (c *Chooser) memberRestarted(s *lease.Shard, record *succession.Record) boo
 // askHolder gives up if the holder's turn is so slow in coming that questions are piling up.
 func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
 	if n := c.node(s.Holder); len(n.probe) < len(c.office.Node(n.id).Held) {
-		n.probe = append(n.probe, s.Name)
-		c.awaitProbeTurn(n)
+		c.queueProbe(n, s.Name)
 	}
+}
+
+func (c *Chooser) queueProbe(n *node, shard string) {
+	n.probe = append(n.probe, shard)
+	c.probes.queued++
+	c.awaitProbeTurn(n)
+}
+
+// mayProbe reports whether the probes' window has room. It holds about a fiftieth of a second's work, so a vacancy never waits for more.
+func (c *Chooser) mayProbe() bool {
+	return c.probes.window.weight < busyBacklog/2*c.window.trips()
+}
+
+// takeProbes returns those that a node is asked in its turn. A few need no room.
+func (c *Chooser) takeProbes(now mono.Instant, n *node) []string {
+	if len(n.probe) == 0 || len(n.probe) > few && !c.mayProbe() {
+		return nil
+	}
+	shards, w := takeSome(&n.probe), &c.probes.window
+	if c.probes.queued -= len(shards); c.reachable(n.id) && c.office.Glance(now, n.id).Live {
+		n.probed = w.nextID()
+		w.add(&notice{id: n.probed, since: now, weight: weigh(&pb.Notice{Canvass: shards})})
+	}
+	return shards
+}
+
+// expireProbes makes room in their window when nobody answers. They are repeated by the clock, and not by that.
+func (c *Chooser) expireProbes(now mono.Instant) {
+	c.probes.window.expire(now, c.office.Backlog())
+	c.probes.window.landed = queue[*notice]{}
 }
 
 // takeMeasurement takes a bid that the holder has made under the shard's present lease, and its report with that.

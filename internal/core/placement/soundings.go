@@ -42,8 +42,12 @@ func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 	found.askedAt = now
 	c.soundings[id] = found
 	for i, candidate := range s.Candidates {
-		if c.sounded(now, s, &s.Candidates[i]) {
-			c.AskPosition(now, candidate.Node, s.Name)
+		switch n := c.node(candidate.Node); {
+		case !c.sounded(now, s, &s.Candidates[i]):
+		case candidate.Node == s.Successor:
+			c.AskPosition(now, n.id, s.Name)
+		case found.since == now || len(n.probe) <= few: // Otherwise the last question may still be waiting there.
+			c.queueProbe(n, s.Name)
 		}
 	}
 	return false

@@ -87,8 +87,10 @@ func (w *window) nextID() noticeID { return w.last + 1 }
 // hasRoom counts the log's backlog as ours. Other calls share that, so they are not allowed to shut us out.
 // Leases that have run out together all end first, or each node would be asked for a few of them at a time.
 func (w *window) hasRoom(log registry.Backlog) bool {
-	return !log.Expiring && w.weight+log.Weight < windowSize*int(1+w.roundTrip/windowTrip) || w.weight == 0 && !log.Grants
+	return !log.Expiring && w.weight+log.Weight < windowSize*w.trips() || w.weight == 0 && !log.Grants
 }
+
+func (w *window) trips() int { return int(1 + w.roundTrip/windowTrip) }
 
 // holdsUp reports whether the answers to the notices up to this one may well be waiting in our queues.
 func (w *window) holdsUp(id noticeID) bool {

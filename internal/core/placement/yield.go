@@ -36,6 +36,7 @@ func (c *Chooser) repeatMoves(now mono.Instant) {
 
 // Drain asks a drained node to yield what others can take, and counts the leases that nobody can. For a node that has been let back it ends
 // the respites, so that its next drain offers every shard. A repeated drain does not: callers repeat it to learn the counts.
+// It stops counting once it has found more than CountedThrough leases that others can take.
 func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	if !n.Drained {
 		c.shedder(n.ID).yielded = nil
@@ -46,13 +47,18 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 		return 0
 	}
 	c.askToDrain(now, n)
-	for _, id := range n.Held {
+	for i := 0; i < len(n.Held) && i-stranded <= CountedThrough; i++ {
+		id := n.Held[i]
 		if _, unwanted := c.unwanted(now, id, c.office.Shard(id).Token); unwanted || !c.mayPassOn(now, id) {
 			stranded++
 		}
 	}
 	return stranded
 }
+
+// A drain that has more than so many leases to go is far from done, and its node's shards are not counted through.
+// Callers ask twice a second, and sixty dense nodes would take up most of the leader's time.
+const CountedThrough = shedTogether
 
 // Unsettled counts the shards for which a drained node may yet be needed: it has yielded them or stands for them, and no other is known
 // to lead them. It also counts those of them that are being promoted. The node may be silent: it is the last resort again with its next heartbeat.

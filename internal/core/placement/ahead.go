@@ -41,15 +41,15 @@ func (c *Chooser) prepare(now mono.Instant, id lease.ShardID) {
 // lapsedAsPrepared reports whether all that has happened to a shard is that its holder's lease has run out.
 func (c *Chooser) lapsedAsPrepared(now mono.Instant, a *auction, s *lease.Shard, touch lease.Touch) bool {
 	return s.Vacant() && s.Ending == lease.Lost && s.Successor == 0 && len(s.Candidates) == int(a.candidates) && !touch.Recorded &&
-		a.era == c.auctions.era && !c.office.Reporting(touch.Ended) && !c.failed(now, a.shard, touch.Ended)
+		!c.auctions.outdated(a) && !c.office.Reporting(touch.Ended) && !c.failed(now, a.shard, touch.Ended)
 }
 
 // noteLapse takes an auction of which that is so.
-func (c *Chooser) noteLapse(now mono.Instant, a *auction) {
+func (c *Chooser) noteLapse(a *auction) {
 	if a.probe {
 		delete(c.offered, a.shard)
 		delete(c.promotions.overdue, a.shard)
 	}
 	a.since = c.office.Revision()
-	c.openAuction(now, a)
+	c.openAuction(a)
 }

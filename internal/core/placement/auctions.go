@@ -28,14 +28,14 @@ type auction struct {
 	margin  margin // Over the next highest offer.
 	era     uint16
 
-	stage        auctionStage
-	kind         succession.Kind // Of the offers that count.
-	awaited      uint8           // How many candidates have yet to offer.
-	rank         rank            // The leader's.
-	candidates   uint8           // How many the shard had when it was planned.
-	tries        uint8           // How often it has been begun again.
-	choice       bool            // The log may need a Choice with the grant.
-	probe, stale bool            // As in its plan.
+	stage                auctionStage
+	kind                 succession.Kind // Of the offers that count.
+	awaited              uint8           // How many candidates have yet to offer.
+	rank                 rank            // The leader's.
+	candidates           uint8           // How many the shard had when it was planned.
+	tries                uint8           // How often it has been begun again.
+	choice               bool            // The log may need a Choice with the grant.
+	probe, stale, quorum bool            // As in its plan.
 }
 
 // anyKind is the kind of an auction whose shard has had no position, until the first offer. No auction is of bare numbers.
@@ -64,24 +64,33 @@ type auctions struct {
 	unused []auction // They are allocated in blocks.
 	ahead  queue[preparation]
 
-	// An auction of an earlier era was judged under other terms.
-	era   uint16
-	terms terms
+	// An auction of an earlier era was judged under other terms. So many of the latest began with no more than an outage.
+	era, outages uint16
+	terms        terms
+	outage       lease.Absence
 }
 
 // terms are what the rule sees that is of no one shard or node.
 type terms struct {
 	firstRevision uint64
-	outage        lease.Absence
 	pausedAt      mono.Instant
 }
 
-// noteTerms begins a new era if the terms have changed.
+// noteTerms begins a new era if the terms have changed, or there has been an outage.
 func (c *Chooser) noteTerms(newPolicies bool) {
-	if now := (terms{c.office.FirstRevision(), c.office.Outage(), c.paused.changedAt}); now != c.auctions.terms || newPolicies {
-		c.auctions.terms = now
-		c.auctions.era++
+	all, terms, outage := &c.auctions, terms{c.office.FirstRevision(), c.paused.changedAt}, c.office.Outage()
+	switch {
+	case terms != all.terms, newPolicies:
+		all.era, all.outages = all.era+1, 0
+	case outage != all.outage:
+		all.era, all.outages = all.era+1, all.outages+1
 	}
+	all.terms, all.outage = terms, outage
+}
+
+// outdated lets an auction with a quorum outlast an outage. A leader that is busy with a mass of them may stall for long enough to note one.
+func (all *auctions) outdated(a *auction) bool {
+	return a.era != all.era && !(a.quorum && all.era-a.era <= all.outages)
 }
 
 // noteStanding takes a node whose record has changed.
@@ -116,7 +125,7 @@ func (c *Chooser) auctionOff(now mono.Instant, v *vacancy) bool {
 	a.since, a.tries = v.since, v.tries
 	v.in = nil
 	c.vacancies.remove(v.shard)
-	c.openAuction(now, a)
+	c.openAuction(a)
 	return true
 }
 
@@ -133,7 +142,7 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 	c.auctions.unused = c.auctions.unused[1:]
 	*a = auction{
 		best: plan.known.Position, ceiling: c.ceiling(s), shard: id, era: c.auctions.era, stage: prepared,
-		kind: plan.known.Kind, awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), choice: plan.bounded, probe: plan.probe, stale: plan.stale,
+		kind: plan.known.Kind, awaited: uint8(len(plan.asked)), candidates: uint8(len(s.Candidates)), choice: plan.bounded, probe: plan.probe, stale: plan.stale, quorum: plan.quorum,
 	}
 	switch a.kind {
 	case succession.None:
@@ -149,12 +158,12 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 }
 
 // openAuction takes one that is prepared, and whose shard is vacant.
-func (c *Chooser) openAuction(now mono.Instant, a *auction) {
+func (c *Chooser) openAuction(a *auction) {
 	a.stage = open
 	c.auctions.vacant++
 	for _, candidate := range c.office.Shard(a.shard).Candidates {
 		if c.classOf(candidate.Node) != givenUp {
-			c.awaitRoster(now, candidate.Node)
+			c.awaitRoster(candidate.Node)
 		}
 	}
 }
@@ -171,7 +180,7 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 	}
 	switch a := c.auctions.at(touch.Shard); {
 	case a.stage == prepared && c.lapsedAsPrepared(now, a, s, touch):
-		c.noteLapse(now, a)
+		c.noteLapse(a)
 		return true
 	case a.stage == prepared:
 		c.reconsider(now, a)

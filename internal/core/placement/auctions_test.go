@@ -347,6 +347,9 @@ func randomMarket(t *testing.T, seed uint64, rosters bool) *market {
 		switch m.stand(candidacy, node); {
 		case chance(5):
 			m.restart(node)
+		case chance(10):
+			m.comeBack(node)
+			m.apply(pb.CallOf(&pb.StandRequest{Node: node, Incarnation: m.incarnation(node), AsBefore: pb.DigestOf([]*pb.Candidacy{candidacy})}))
 		case chance(5):
 			m.restartReplica(node)
 		case chance(8):
@@ -364,6 +367,9 @@ func randomMarket(t *testing.T, seed uint64, rosters bool) *market {
 		m.apply(pb.CallOf(&pb.PolicyRequest{Policy: []*pb.Policy{{PreferZone: "far"}, {NeverZones: []string{"far"}}, {Ordered: true}}[rng.IntN(3)]}))
 	}
 	m.trade(time.Duration(rng.IntN(3)) * time.Second / 2)
+	if chance(10) {
+		m.office.NoteOutage(lease.Absence{Ended: m.now, Length: time.Second})
+	}
 	m.suspect("n1")
 	m.trade(2 * tick)
 	return m
@@ -382,8 +388,12 @@ func TestAnAuctionEndsAsACanvassWould(t *testing.T) {
 				t.Fatalf("seed %d: the plan is %+v at a glance, and %+v by the rule", seed, glanced, ruled)
 			}
 		}
-		byName.expireAll("n1")
-		m.expireAll("n1")
+		for _, each := range []*market{byName, m} {
+			if seed%8 == 0 {
+				each.office.NoteOutage(lease.Absence{Ended: each.now, Length: 2 * time.Second})
+			}
+			each.expireAll("n1")
+		}
 		for _, wait := range []time.Duration{10 * tick, time.Second} {
 			if want, got := byName.trade(wait), m.trade(wait); got != want && !m.level(got, want) {
 				t.Fatalf("seed %d: after %v the holder is %q, and %q by name", seed, wait, got, want)

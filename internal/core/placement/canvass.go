@@ -149,7 +149,7 @@ func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
 // wake takes a shard of a node that some vacancy has missed, and that is back.
 func (c *Chooser) wake(now mono.Instant, _ *node, id lease.ShardID) {
 	if c.dormant.all.has(id) {
-		c.rouse(now, id)
+		c.noteReturn(now, id)
 	} else if v := c.vacancies.at(id); v != nil && len(v.bids) == 0 && c.asleep(v) {
 		c.gather(now, v)
 	}

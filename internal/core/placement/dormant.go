@@ -16,6 +16,8 @@ type dormant struct {
 	// Those that have a live candidate, and that time alone may therefore rouse. A round looks at each in turn.
 	dozing countedSet
 	word   int // Of the set, at which that round goes on.
+	// By shard: how many of its candidates have yet to come back. It spares a crowd all but the last look at each.
+	missing []uint8
 	// The nodes whose rosters are being put off.
 	early queue[*node]
 }
@@ -40,12 +42,36 @@ func (c *Chooser) makeDormant(now mono.Instant, id lease.ShardID, s *lease.Shard
 	}
 	c.dormant.all.set(id, true)
 	c.dormant.dozing.set(id, len(live) > 0)
+	if d := &c.dormant; int(id) >= len(d.missing) {
+		d.missing = append(d.missing, make([]uint8, int(c.office.LastShard())+1-len(d.missing))...)
+	}
+	c.dormant.missing[id] = uint8(len(s.Candidates) - len(live))
 	return true
+}
+
+// crowdReturning reports whether many nodes are coming back.
+func (c *Chooser) crowdReturning(now mono.Instant) bool {
+	return c.office.CrowdReturnedAt() != 0 && now.Sub(c.office.CrowdReturnedAt()) < redialTime
+}
+
+// worthALook reports whether a shard is dormant, and is to be looked at when one more of its candidates is back.
+func (c *Chooser) worthALook(now mono.Instant, id lease.ShardID) bool {
+	return c.dormant.all.has(id) && (c.dormant.missing[id] <= 1 || !c.crowdReturning(now))
+}
+
+// noteReturn takes a dormant shard of which a candidate is back. One that could do without the rest is left to the round.
+func (c *Chooser) noteReturn(now mono.Instant, id lease.ShardID) {
+	if c.worthALook(now, id) {
+		c.rouse(now, id)
+		return
+	}
+	c.dormant.missing[id]--
+	c.dormant.dozing.set(id, true)
 }
 
 // awaitsCrowd reports whether many nodes are coming back, and a shard cannot be granted until more of its own have.
 func (c *Chooser) awaitsCrowd(now mono.Instant, id lease.ShardID, s *lease.Shard, live []lease.NodeID) bool {
-	if crowdAt := c.office.CrowdReturnedAt(); crowdAt == 0 || now.Sub(crowdAt) >= redialTime {
+	if !c.crowdReturning(now) {
 		return false
 	}
 	if outline, ok := c.office.Outline(id, live); ok && outline.Quorum {
@@ -73,7 +99,7 @@ func (c *Chooser) rouse(now mono.Instant, id lease.ShardID) (roused bool) {
 	if c.allPresent(s) {
 		if a := c.newAuction(now, id, 0); a != nil {
 			a.since = c.office.Revision()
-			c.openAuction(now, a)
+			c.openAuction(a)
 			return true
 		}
 	}
@@ -107,15 +133,16 @@ func (c *Chooser) rouseDozing(now mono.Instant) {
 	}
 }
 
-// tooEarly reports whether few shards are being auctioned beside those that wait for a crowd. The crowd's rosters would be short,
-// and the leader would spend on their calls the time that it needs to take in the rest of the crowd.
+// tooEarly reports whether few shards are being auctioned beside those that wait for a crowd, or the leader is behind in looking at those.
+// The crowd's rosters would be short, and the leader would spend on their calls the time that it needs to take in the rest of the crowd.
 func (c *Chooser) tooEarly() bool {
-	return c.dormant.dozing.count > sliceSize+4*c.auctions.vacant
+	waiting := c.dormant.dozing.count - sliceSize
+	return waiting > 4*c.auctions.vacant || waiting > 0 && c.walks.len() > nodesPerTick
 }
 
 // admitEarly gives those nodes their turns once it is no longer too early.
-func (c *Chooser) admitEarly(now mono.Instant) {
+func (c *Chooser) admitEarly() {
 	for q := &c.dormant.early; q.len() > 0 && !c.tooEarly(); {
-		c.awaitTurn(now, q.pop())
+		c.rosters.line.push(q.pop())
 	}
 }

@@ -35,6 +35,7 @@ type failover struct {
 	request  uint64
 	tickedAt mono.Instant
 
+	mute       bool // No node answers a notice.
 	fixedTurns bool // Each takes a millisecond, however long the processor needs.
 
 	stands    [][]*pb.Candidacy // Each node's.
@@ -205,11 +206,11 @@ func (f *failover) send(request proto.Message) {
 const finalOffset = 4
 
 func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
-	if f.dead[n.ID] {
-		return
-	}
 	f.asked["canvass"] += len(notice.Canvass)
 	f.asked["roster"] += strings.Count(notice.Roster.GetShards(), " ")
+	if f.dead[n.ID] || f.mute {
+		return
+	}
 	if len(notice.Invite) > 0 {
 		f.request++
 		f.send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(failoverTTL), RequestId: f.request})

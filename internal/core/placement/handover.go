@@ -191,8 +191,8 @@ func (c *Chooser) followHandovers(now mono.Instant) {
 // isOver also gives up on a holder that has yet to stop when the request would be repeated, and on a shard that nobody takes.
 func (c *Chooser) isOver(now mono.Instant, o handover) bool {
 	switch token := c.office.Shard(o.shard).Token; {
-	case token == o.token && !c.reports[o.shard].stopped:
-		return now.Sub(o.askedAt) >= repeatEvery
+	case token == o.token && now.Sub(o.askedAt) >= repeatEvery && !c.reports[o.shard].stopped:
+		return true
 	case token == o.token, token == 0:
 		return now.Sub(o.askedAt) >= vacancyPatience
 	}

@@ -3,12 +3,15 @@ package placement
 import (
 	"fmt"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
 	"tenure/internal/hugepages"
 )
 
@@ -45,10 +48,11 @@ func (f *failover) wait(d time.Duration) {
 	f.runUntil(func() bool { return f.now >= until })
 }
 
-// darkFleet has lost all of its nodes, long enough ago for every lease to have ended.
+// darkFleet has just lost all of its nodes.
 func darkFleet(nodes, shards int) *failover {
 	f := newFailover(nodes, shards)
 	f.useRosters()
+	f.fixedTurns = true
 	f.wait(time.Second)
 	f.kill(nodes)
 	return f
@@ -83,12 +87,89 @@ func (f *failover) drain(nodes int) (leases int) {
 // measure reports the loop's time for each shard, and how long a part of a story has taken.
 func (f *failover) measure(b *testing.B, part string, shards int, story func()) {
 	runtime.GC()
-	f.busy, f.calls, f.part = 0, 0, part
+	f.busy, f.calls, f.part, f.fixedTurns = 0, 0, part, false
 	began := f.now
 	story()
 	b.ReportMetric(float64(f.busy.Nanoseconds())/float64(shards), "ns/shard-"+part)
 	b.ReportMetric(f.now.Sub(began).Seconds(), "s-"+part)
 	b.ReportMetric(float64(f.calls)/float64(shards), "calls/shard-"+part)
+}
+
+// within is runUntil for a test, whose turns take a millisecond each.
+func (f *failover) within(t *testing.T, limit time.Duration, what string, done func() bool) {
+	t.Helper()
+	until := f.now.Add(limit)
+	f.fixedTurns = true
+	if f.runUntil(func() bool { return done() || f.now > until }); !done() {
+		t.Fatalf("%s has taken over %v; the leader says %+v", what, limit, f.chooser.Progress(f.now))
+	}
+}
+
+func TestAFleetThatRestartsIsAuctionedWithFewCallsAndThenReadAfresh(t *testing.T) {
+	const nodes, shards = 600, 30_000
+	f := darkFleet(nodes, shards)
+	f.within(t, 5*time.Second, "the expiry", func() bool { return f.office.Leases() == 0 })
+	if p := f.chooser.Progress(f.now); p.Unled != shards || f.chooser.vacancies.count > 0 || len(f.chooser.SomeUnled(f.now)) == 0 {
+		t.Fatalf("%d shards count as unled, and %d have vacancies", p.Unled, f.chooser.vacancies.count)
+	}
+	f.wait(5 * time.Second)
+	f.calls = 0
+	f.restart(nodes, time.Second)
+	f.within(t, time.Second/2, "the grants", func() bool { return f.office.Leases() == shards })
+	if f.asked["roster"] > 3*shards*11/10 || f.calls > shards {
+		t.Errorf("it took %d calls, and these questions: %v", f.calls, f.asked)
+	}
+	f.within(t, 2*time.Second, "the fresh reading", func() bool { return f.unmeasured() == 0 })
+	if p := f.chooser.Progress(f.now); p != (Progress{Filled: shards}) || f.asked["canvass"] > shards*12/10 || len(f.chooser.reports) > 0 {
+		t.Errorf("the leader says %+v, keeps %d reports, and has put these questions: %v", p, len(f.chooser.reports), f.asked)
+	}
+}
+
+func TestAShardWhoseMemberStaysAwayFromACrowdSaysSoAndHasAnHeir(t *testing.T) {
+	const nodes, shards = 600, 6000
+	f := darkFleet(nodes, shards)
+	f.within(t, 5*time.Second, "the expiry", func() bool { return f.office.Leases() == 0 })
+	f.wait(5 * time.Second)
+	f.restart(nodes-1, time.Second)
+	missing := f.office.Nodes()[nodes-1]
+	if why := f.chooser.whyUnled(f.now, missing.Stands[0]); !strings.Contains(why, "coming back") {
+		t.Errorf("while the crowd returns, %s", why)
+	}
+	f.within(t, returnGap+time.Second, "the explanation", func() bool {
+		return !slices.ContainsFunc(missing.Stands, func(id lease.ShardID) bool {
+			return !strings.Contains(f.chooser.whyUnled(f.now, id), "it waits for "+missing.Name) || f.chooser.Heir(f.now, id) == ""
+		})
+	})
+	if unled := f.chooser.Progress(f.now).Unled; unled != len(missing.Stands) || f.office.Leases() != shards-unled {
+		t.Errorf("%d shards count as unled and %d are led, and the missing node has %d", unled, f.office.Leases(), len(missing.Stands))
+	}
+}
+
+// None has restarted, so two members are enough, though the leader has not looked at the shard when the second came back.
+func TestAFleetThatWasCutOffIsLedAgainThoughAZoneStaysAway(t *testing.T) {
+	const nodes, shards = 600, 30_000
+	f := darkFleet(nodes, shards)
+	f.within(t, 5*time.Second, "the expiry", func() bool { return f.office.Leases() == 0 })
+	f.wait(5 * time.Second)
+	clear(f.dead)
+	f.kill(nodes / 3)
+	f.within(t, 3*time.Second, "the grants", func() bool { return f.office.Leases() == shards })
+}
+
+func TestADrainOfAZoneSoundsOutNoFasterThanItIsAnswered(t *testing.T) {
+	const nodes, shards = 300, 60_000
+	f := newFailover(nodes, shards)
+	f.fixedTurns = true
+	f.useRosters()
+	f.wait(time.Second)
+	f.drain(nodes / 3)
+	f.mute = true
+	f.wait(repeatEvery / 2)
+	if asked := f.asked["canvass"]; asked == 0 || asked > 8*busyBacklog {
+		t.Errorf("%d questions have been put, and none has been answered", asked)
+	}
+	f.mute = false
+	f.within(t, 5*time.Second, "the drain", func() bool { return len(f.yieldable) == 0 && f.office.Leases() == shards })
 }
 
 // BenchmarkMassEvents times the leader's loop in the mass events other than a lost zone, in a wide fleet and in a dense one. Use -benchtime 1x.

@@ -144,25 +144,25 @@ func (c *Chooser) nextTurn() (n *node) {
 
 func (c *Chooser) probeTurnDue() bool { return c.probeTurns.len() > 0 && c.mayProbe() }
 
+// hasLine reports whether some node is waiting to be asked about a vacancy.
+func (c *Chooser) hasLine() bool { return c.turns.len()+c.rosters.line.len() > 0 }
+
 // backlog leaves out the accepts of offers. Those are paced already, and each roster that they held up would make other offers wait.
-// It counts the offers that wait for room in the log.
 func (c *Chooser) backlog() registry.Backlog {
 	log := c.office.Backlog()
-	log.Weight = max(0, log.Weight-c.offers.inLog) + messageWeight*len(c.offers.ready)
+	log.Weight = max(0, log.Weight-c.offers.inLog)
 	return log
 }
 
 func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
 	for budget := 2 * sliceSize; budget > 0 && (c.turns.len() > 0 || c.probeTurnDue()) && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
 		n := c.nextTurn()
-		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed) + min(len(c.lots[n.id].all), maxNamed)/4
-		for _, message := range [...]*pb.Notice{c.takeTurn(now, n), c.takeRoster(now, n)} {
-			if message != nil {
-				c.pace.spend(now, message)
-				send(n.id, message)
-			}
+		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed)
+		if message := c.takeTurn(now, n); message != nil {
+			c.pace.spend(now, message)
+			send(n.id, message)
 		}
-		if len(n.due)+len(n.yield) > 0 || c.columns[n.id].rosterDue {
+		if len(n.due)+len(n.yield) > 0 {
 			c.awaitTurn(now, n)
 		} else if len(n.probe) > 0 {
 			c.awaitProbeTurn(n)

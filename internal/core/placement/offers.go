@@ -198,12 +198,12 @@ func (c *Chooser) decide(now mono.Instant, a *auction) {
 		return
 	}
 	switch t := c.tally(a.offer); {
-	case a.era != c.auctions.era, t.closed && a.tries >= maxTries:
+	case c.auctions.outdated(a), t.closed && a.tries >= maxTries:
 		c.reconsider(now, a)
 	case t.closed:
 		a.awaited, a.tries = 1, a.tries+1
 		c.addLot(t.node, lot{auction: a, shard: a.shard, rank: a.rank}, c.office.Shard(a.shard))
-		c.awaitRoster(now, t.node)
+		c.awaitRoster(t.node)
 	default:
 		if a.stage, a.leader.state = won, winning; a.choice || a.probe {
 			a.leader.state = winningNoted
@@ -340,7 +340,7 @@ func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []
 		return nil, nil
 	}
 	c.Drop(o)
-	if n := c.office.Node(o.node.id); !c.tally(o.id).won || o.era != c.auctions.era || !c.office.Live(now, n) || c.office.Draining(n) {
+	if n := c.office.Node(o.node.id); !c.tally(o.id).won || !c.office.Live(now, n) || c.office.Draining(n) {
 		return nil, nil
 	}
 	count := 0
@@ -355,7 +355,7 @@ func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []
 			continue
 		}
 		name := o.roster.name(int(place))
-		if c.office.Moving(name) || c.office.Halted(name) != "" {
+		if c.office.Moving(name) || c.office.Halted(name) != "" || o.era != c.auctions.era && c.auctions.outdated(l.auction) {
 			continue
 		}
 		if l.state == winning && !o.node.tells {

@@ -63,11 +63,11 @@ type Chooser struct {
 	paused             paused
 	scratch            scratch
 
-	nodes    [][]node  // By NodeID, in blocks.
-	columns  []column  // Likewise, and as many.
-	lots     []lotList // Likewise: those that no roster has named.
-	lastSeen int       // The node at which the last tick stopped.
-	turns    queue[*node]
+	nodes    [][]node     // By NodeID, in blocks.
+	columns  []column     // Likewise, and as many.
+	lots     []lotList    // Likewise: those that no roster has named.
+	lastSeen int          // The node at which the last tick stopped.
+	turns    queue[*node] // For questions by name, and requests to yield.
 	window   window
 	pace     pace
 	reroutes queue[reroute]
@@ -264,9 +264,10 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	c.continueWalks(now)
 	c.prepareAhead(now)
 	c.shed(now)
-	c.admitEarly(now)
+	c.admitEarly()
+	c.giveRosters(now, send)
 	c.giveTurns(now, send)
-	if c.turns.len() == 0 {
+	if !c.hasLine() {
 		c.meter.keptUp(now)
 	} else {
 		c.meter.behindAt = now
@@ -332,10 +333,10 @@ func (c *Chooser) continueWalks(now mono.Instant) {
 		w := c.walks.pop()
 		shards := c.office.Node(w.node.id).Stands
 		w.left = min(w.left, len(shards))
-		for ; w.left > 0 && budget > 0; budget -= lease.Batch {
+		for w.left > 0 && budget > 0 {
 			batch := shards[max(0, w.left-lease.Batch):w.left]
-			w.left -= len(batch)
-			c.prefetchVacant(batch)
+			w.left, budget = w.left-len(batch), budget-len(batch)
+			c.prefetchVacant(now, batch)
 			for _, id := range slices.Backward(batch) {
 				w.visit(c, now, w.node, id)
 			}

@@ -16,6 +16,7 @@ type plan struct {
 	known   succession.Reading // With the kind of the shard's positions.
 	asked   []lease.NodeID
 	ranks   []rank // Of each of those.
+	quorum  bool   // The shard has one.
 	bounded bool   // The shard has a max_lag.
 	probe   bool   // Its grant must be reviewed, since the next holder may have to be probed.
 	stale   bool   // Its quorum may need a fresh reading, which can wait.
@@ -75,7 +76,7 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 	if why, _ := c.obstacleTo(now, v, all, verdict, best); why != noObstacle || !c.willing(now, s, best) {
 		return false
 	}
-	*p = plan{known: succession.Reading{Position: record.Known, Kind: record.Kind}, asked: p.asked[:0], ranks: p.ranks[:0], bounded: all.Lag != nil}
+	*p = plan{known: succession.Reading{Position: record.Known, Kind: record.Kind}, asked: p.asked[:0], ranks: p.ranks[:0], quorum: record.Quorum.Set(), bounded: all.Lag != nil}
 	for i := range all.offers {
 		o, r := &all.offers[i], rank(0)
 		if verdict.Wins(i) && c.willing(now, s, o) {
@@ -154,7 +155,7 @@ func (c *Chooser) planAtAGlance(now mono.Instant, id lease.ShardID, s *lease.Sha
 	case !outline.Quorum && (worst == justBack || justOver(now, c.office.Outage())):
 		return false, false
 	}
-	p.known = outline.Known
+	p.known, p.quorum = outline.Known, outline.Quorum
 	plain = p.known.Kind != succession.None || p.known.IsZero() && !outline.Quorum
 	return plain, plain
 }

@@ -5,6 +5,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/records"
 )
 
@@ -42,10 +43,10 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 	return found
 }
 
-// prefetchVacant fetches the vacancies of some shards, and what it takes to rouse those that are dormant.
-func (c *Chooser) prefetchVacant(shards []lease.ShardID) {
+// prefetchVacant fetches the vacancies of some shards, and what it takes to rouse those that are dormant and worth a look.
+func (c *Chooser) prefetchVacant(now mono.Instant, shards []lease.ShardID) {
 	c.vacanciesOf(shards)
-	c.scratch.shards = slices.DeleteFunc(append(c.scratch.shards[:0], shards...), func(id lease.ShardID) bool { return !c.dormant.all.has(id) })
+	c.scratch.shards = slices.DeleteFunc(append(c.scratch.shards[:0], shards...), func(id lease.ShardID) bool { return !c.worthALook(now, id) })
 	c.prefetchAuctions(c.scratch.shards)
 }
 

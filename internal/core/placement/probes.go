@@ -67,7 +67,7 @@ func (c *Chooser) noteRestart(id lease.NodeID) {
 // from holder to holder it asks each once for all of its shards.
 func (c *Chooser) remeasure(now mono.Instant) {
 	p, nodes := &c.probes, c.office.Nodes()
-	if c.auctions.vacant+c.dormant.dozing.count >= sliceSize || c.turns.len()+c.probeTurns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
+	if c.auctions.vacant+c.dormant.dozing.count >= sliceSize || c.hasLine() || c.probeTurns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
 		return
 	}
 	for budget := skipsPerStep * probesPerTick; budget > 0 && p.toVisit > 0; p.toVisit-- {

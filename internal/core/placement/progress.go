@@ -32,7 +32,7 @@ func (m *meter) keptUp(now mono.Instant) {
 // Progress is for the cluster's status.
 func (c *Chooser) Progress(now mono.Instant) Progress {
 	p := Progress{Unled: c.vacancies.count + c.dormant.all.count + c.auctions.vacant + len(c.troubles.restless) + len(c.promotions.overdue), Filled: c.meter.filled}
-	if c.turns.len() > 0 && now > c.meter.keptUpAt {
+	if c.hasLine() && now > c.meter.keptUpAt {
 		p.Saturated = now.Sub(c.meter.keptUpAt)
 		p.Rate = float64(c.meter.filled-c.meter.filledBefore) / p.Saturated.Seconds()
 	}

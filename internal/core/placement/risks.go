@@ -50,7 +50,7 @@ func (c *Chooser) Risks() *pb.Risks { return c.risks.last }
 
 func (c *Chooser) countRisks(now mono.Instant) {
 	r := &c.risks
-	if now < r.restUntil || r.current && r.next == nil || c.turns.len() > 0 && r.last != nil { // Failovers go first.
+	if now < r.restUntil || r.current && r.next == nil || c.hasLine() && r.last != nil { // Failovers go first.
 		return
 	}
 	if r.next == nil {

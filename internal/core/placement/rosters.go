@@ -17,11 +17,12 @@ type rosters struct {
 	enabled bool
 	firstID uint64 // Ids are counted from a random one, since an offer may reach another leader than the one that asked.
 	since   mono.Instant
+	line    queue[*node] // The nodes that have one coming. Questions by name do not wait behind these.
 }
 
 // UseRosters lets plain vacancies be auctions. The number must be random.
 func (c *Chooser) UseRosters(now mono.Instant, random uint64) {
-	c.rosters = rosters{true, random, now}
+	c.rosters = rosters{enabled: true, firstID: random, since: now}
 	for _, n := range c.office.Nodes() {
 		c.noteStanding(now, n)
 	}
@@ -58,6 +59,9 @@ func (c *Chooser) addLot(n lease.NodeID, next lot, s *lease.Shard) {
 			c.takeLots(n, 0)
 		}
 		more := max(3*len(l.all), 2)
+		if len(l.all) == 0 && c.dormant.dozing.count > sliceSize { // Most of its shards will follow.
+			more = min(len(c.office.Node(n).Stands), maxNamed)/2 + 1
+		}
 		l.all, l.names = slices.Grow(l.all, more), slices.Grow(l.names, more*(len(s.Name)+2))
 	}
 	l.names = append(append(l.names, s.Name...), ' ')
@@ -140,7 +144,7 @@ func (c *Chooser) TakesRosters(now mono.Instant, id lease.NodeID, takes bool) {
 	if !takes {
 		c.giveUpLots(now, n)
 	} else if len(c.lots[n.id].all) > 0 {
-		c.awaitRoster(now, n.id)
+		c.awaitRoster(n.id)
 	}
 }
 
@@ -171,22 +175,36 @@ func (c *Chooser) giveUpLots(now mono.Instant, n *node) {
 	}
 }
 
-func (c *Chooser) awaitRoster(now mono.Instant, id lease.NodeID) {
-	switch column := c.column(id); {
-	case column.rosterDue:
-	case column.class == justBack && c.tooEarly():
-		column.rosterDue = true
-		c.dormant.early.push(c.node(id))
-	default:
-		column.rosterDue = true
-		c.awaitTurn(now, c.node(id))
+func (c *Chooser) awaitRoster(id lease.NodeID) {
+	column, line := c.column(id), &c.rosters.line
+	if column.rosterDue {
+		return
+	}
+	if column.class == justBack && c.tooEarly() {
+		line = &c.dormant.early
+	}
+	column.rosterDue = true
+	line.push(c.node(id))
+}
+
+// giveRosters also counts against the window the offers that wait for room in the log.
+func (c *Chooser) giveRosters(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
+	log := c.backlog()
+	log.Weight += messageWeight * len(c.offers.ready)
+	for budget := 2 * sliceSize; budget > 0 && c.rosters.line.len() > 0 && c.pace.allows(now) && c.window.hasRoom(log); {
+		n := c.rosters.line.pop()
+		budget -= 1 + min(len(c.lots[n.id].all), maxNamed)/4
+		c.columns[n.id].rosterDue = false
+		if message := c.takeRoster(now, n); message != nil {
+			c.pace.spend(now, message)
+			send(n.id, message)
+		}
 	}
 }
 
 // takeRoster returns a notice with the node's next roster, or nil. That has nothing else: a notice has one date, and a roster that is sent again keeps its own.
 func (c *Chooser) takeRoster(now mono.Instant, n *node) *pb.Notice {
-	if !c.columns[n.id].rosterDue || !c.reachable(n.id) {
-		c.columns[n.id].rosterDue = false
+	if !c.reachable(n.id) {
 		return nil
 	}
 	r := c.nextRoster(n)
@@ -203,10 +221,14 @@ func (c *Chooser) takeRoster(now mono.Instant, n *node) *pb.Notice {
 
 func (c *Chooser) nextRoster(n *node) *roster {
 	if i := slices.IndexFunc(n.rosters, func(r *roster) bool { return r.due }); i >= 0 {
+		c.awaitRoster(n.id) // It may have others.
 		return n.rosters[i]
 	}
 	taken, more := c.takeLots(n.id, maxNamed)
-	if c.columns[n.id].rosterDue = more; len(taken.all) == 0 {
+	if more {
+		c.awaitRoster(n.id)
+	}
+	if len(taken.all) == 0 {
 		return nil
 	}
 	r := &roster{
@@ -230,7 +252,7 @@ func (c *Chooser) repeatRoster(now mono.Instant, sent *notice) {
 		return
 	}
 	if r.lost++; r.lost < timesTold-1 && slices.ContainsFunc(r.lots, wanted) {
-		c.sendAgain(now, n, r)
+		c.sendAgain(n, r)
 		return
 	}
 	n.dropRoster(r)
@@ -244,9 +266,9 @@ func (c *Chooser) repeatRoster(now mono.Instant, sent *notice) {
 	}
 }
 
-func (c *Chooser) sendAgain(now mono.Instant, n *node, r *roster) {
+func (c *Chooser) sendAgain(n *node, r *roster) {
 	r.due, r.notice.open = true, 0
-	c.awaitRoster(now, n.id)
+	c.awaitRoster(n.id)
 }
 
 // retellRosters is retell for the rosters of a node. In a mass failover nodes change sessions because all are slow, and have lost nothing.
@@ -254,7 +276,7 @@ func (c *Chooser) retellRosters(now mono.Instant, n *node) {
 	for _, r := range n.rosters {
 		if !c.flooded(now) && !r.due && r.notice.id <= n.strayed && r.unanswered == len(r.lots) && r.retold < timesTold {
 			r.retold++
-			c.sendAgain(now, n, r)
+			c.sendAgain(n, r)
 		}
 	}
 }

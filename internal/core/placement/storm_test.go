@@ -283,7 +283,15 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 	n := s.office.Nodes()[0]
 	s.office.Propose(command(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name}}}))
 	s.office.Apply(s.now, s.office.TakeProposals()[0])
-	want := len(n.Held) - s.chooser.Drain(s.now, n)
+	want := 0
+	for _, id := range n.Held {
+		if s.chooser.mayPassOn(s.now, id) {
+			want++
+		}
+	}
+	if stranded := s.chooser.Drain(s.now, n); stranded > (len(n.Held)-want)/4 {
+		t.Errorf("the drain has counted %d of %d stranded shards, though it is far from done", stranded, len(n.Held)-want)
+	}
 	for sounded := map[string]bool{}; len(sounded) < want; {
 		before, questions := len(s.chooser.soundings), 0
 		s.now = s.now.Add(time.Millisecond)

@@ -118,7 +118,7 @@ func (c *Chooser) askedFor(now mono.Instant, id lease.ShardID, holder lease.Node
 func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
 	n := c.node(record.ID)
 	n.drainAt = now.Add(repeatEvery)
-	if n.awaited > 0 { // It may have been invited just before it was drained.
+	if n.invited > 0 { // It may have been invited just before it was drained.
 		c.startWalk(&n.recheck, len(record.Stands))
 	}
 	c.beginPass(record)

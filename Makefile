@@ -8,7 +8,7 @@ CORES := $(shell nproc 2>/dev/null || echo 2)
 # Only a hang should use up the time that a package's tests are given, however crowded the machine. Vetting is left to `lint`.
 GO_TEST := go test -timeout 40m -vet=off
 
-.PHONY: next build drivers test-drivers bench failover compat compat-short test test-all sim replicated hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
+.PHONY: next build drivers test-drivers bench failover compat compat-short test test-all sim replicated outages hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
 .PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed packages compiled lint-python release-check
 
 .PHONY: install uninstall dist rename
@@ -133,6 +133,10 @@ sim: build
 # Replicas with real logs, under a quorum, with epochs and with bare numbers. 10,000 failovers of each take about 20 minutes of one core.
 replicated:
 	GOGC=400 go test ./verify/sim/replicated -timeout 0 -v -failovers $(or $(FAILOVERS),10000)
+
+# Nodes with the failsafe, through outages, partitions, restarts and lost histories. A seed takes about half a second of one core.
+outages:
+	GOGC=400 go test ./verify/sim/outages -timeout 0 -v -run KeepsOneHolder -runs $(or $(OUTAGES),5000)
 
 # A fleet against simulated servers that are short of CPU. A seed takes about 2 s of one core.
 SQUEEZES ?= 40

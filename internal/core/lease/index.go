@@ -96,6 +96,9 @@ func (x *nodeIndex) EditNode(n *Node) *Node {
 	return n
 }
 
+// EditedNodes has those that TakeNodes would return, and perhaps some that have been forgotten.
+func (x *nodeIndex) EditedNodes() []NodeID { return x.dirtyNodes }
+
 // TakeNodes returns the records that have changed.
 func (x *nodeIndex) TakeNodes() (records []*wire.Node) {
 	for _, id := range x.dirtyNodes {

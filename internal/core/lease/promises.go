@@ -43,6 +43,12 @@ func (s *Shard) Incarnation() uint64 { return uint64(s.incarnation) }
 // ShardOf returns the shard that a live token is of, or else the one with id zero.
 func (t *Table) ShardOf(token Token) *Shard { return t.Shard(t.tokens.Shard(uint64(token))) }
 
+// ShardsOf returns the ids of those.
+func (t *Table) ShardsOf(tokens []uint64) []ShardID { return t.tokens.shards(tokens) }
+
+// PrefetchLeases fetches what says when the node's leases end.
+func (t *Table) PrefetchLeases(n *Node) { t.prefetchGrants(n.Held) }
+
 // RestartTTL is for a revoked lease whose holder is said to be stopped. Its last promises may be only a moment old.
 func (t *Table) RestartTTL(now mono.Instant, s *Shard) {
 	n := t.nodes[s.Holder]
@@ -68,7 +74,7 @@ func (o *Office) awaitPromises(now mono.Instant, n *Node) {
 	}
 	switch {
 	case renewable == nil:
-		n.visit.lookedAt = next
+		n.visit.lookedAt = max(now, next.Add(-n.rest()))
 	case n.silent(now):
 		n.visit.outlasted = true
 	case !o.inFlux(n.Name, n.Incarnation): // The node is heard, and has ceased to renew just these.

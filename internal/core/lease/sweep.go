@@ -75,9 +75,12 @@ func (t *Table) listDoomed(n *Node) {
 func (n *Node) nextLook() mono.Instant {
 	h := n.horizon
 	renewable := max(h.renewable, n.kept.Add(mono.AtLeast(h.shortestTTL)))
-	// A few short leases among very many must not keep the leader looking at them all.
-	rest := max(h.shortestTTL/looksPerTTL, LookCost*time.Duration(len(n.Held)))
-	return max(min(h.unrenewable, renewable), n.visit.lookedAt.Add(rest))
+	return max(min(h.unrenewable, renewable), n.visit.lookedAt.Add(n.rest()))
+}
+
+// rest is the least time between two looks. A few short leases among very many must not keep the leader looking at them all.
+func (n *Node) rest() time.Duration {
+	return max(n.horizon.shortestTTL/looksPerTTL, LookCost*time.Duration(len(n.Held)))
 }
 
 func (n *Node) nextVisit() mono.Instant {

@@ -45,6 +45,7 @@ type Changes struct {
 func (t *Table) TakeChanges() Changes {
 	c := t.changes
 	t.changes = Changes{}
+	t.NoteEdited()
 	c.Nodes = t.TakeNodes()
 	c.Touched = t.TakeTouched()
 	for i, touch := range c.Touched {

@@ -65,6 +65,7 @@ func (t *Table) LoadNode(record *wire.Node) *lease.Node {
 	n := t.AddNode(record)
 	n.Reach = claims.Reach{Within: record.Prefixes}
 	t.NoteData(n)
+	t.NoteSeat(n)
 	t.CountSpellings(n.Name, n.Zone, +1)
 	return n
 }

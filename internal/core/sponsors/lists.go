@@ -2,7 +2,6 @@ package sponsors
 
 import (
 	"slices"
-	"strings"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
@@ -76,83 +75,31 @@ func (l *lists) encode(describe func(sponsorID) *pb.Sponsor) *pb.SponsorLists {
 	return m
 }
 
-// A builder makes lists of entries, in the order given.
+// A builder makes lists of entries, in the order given. It keeps its memory for the next.
 type builder struct {
 	lists
-	placeOf map[sponsorID]uint32
+	placeOf []uint32 // By sponsorID, from one.
 }
 
 func (b *builder) add(e entry) {
-	if b.placeOf == nil {
-		b.placeOf = map[sponsorID]uint32{}
-	}
 	for _, id := range e.sponsors {
-		place, known := b.placeOf[id]
-		if !known {
-			place = uint32(len(b.sponsors))
-			b.placeOf[id], b.sponsors = place, append(b.sponsors, id)
+		for len(b.placeOf) <= int(id) {
+			b.placeOf = append(b.placeOf, 0)
 		}
-		b.places = append(b.places, place)
+		if b.placeOf[id] == 0 {
+			b.sponsors = append(b.sponsors, id)
+			b.placeOf[id] = uint32(len(b.sponsors))
+		}
+		b.places = append(b.places, b.placeOf[id]-1)
 	}
 	b.tokens, b.listedAt, b.ends = append(b.tokens, e.token), append(b.listedAt, e.listedAt), append(b.ends, uint32(len(b.places)))
 }
 
-// done leaves out the spare room.
 func (b *builder) done() *lists {
-	return &lists{slices.Clone(b.sponsors), slices.Clone(b.tokens), slices.Clone(b.listedAt), slices.Clone(b.ends), slices.Clone(b.places)}
-}
-
-// A directory numbers the sponsors that lists have. A sponsor is a name and a berth together, so no node can retract
-// for another by giving that one's berth, and a disk that is copied to a node of another name is harmless.
-type directory struct {
-	ids     map[berth]sponsorID
-	entries []listing
-	free    []sponsorID
-}
-
-type berth struct {
-	node   string
-	number uint64
-}
-
-// A sponsorID differs between servers.
-type sponsorID int32
-
-type listing struct {
-	*pb.Sponsor              // It has no address, and is never changed.
-	uses        int32        // By so many holders.
-	lastSeen    lease.NodeID // It spares a search by name.
-}
-
-func (d *directory) sponsor(id sponsorID) *pb.Sponsor { return d.entries[id].Sponsor }
-
-// idOf numbers a sponsor if need be. The caller is about to use it.
-func (d *directory) idOf(node string, number uint64) sponsorID {
-	id, known := d.ids[berth{node, number}]
-	if known {
-		return id
+	l := &lists{slices.Clone(b.sponsors), slices.Clone(b.tokens), slices.Clone(b.listedAt), slices.Clone(b.ends), slices.Clone(b.places)}
+	for _, id := range b.sponsors {
+		b.placeOf[id] = 0
 	}
-	if d.ids == nil {
-		d.ids = map[berth]sponsorID{}
-	}
-	if len(d.free) == 0 {
-		d.free, d.entries = append(d.free, sponsorID(len(d.entries))), append(d.entries, listing{})
-	}
-	id, d.free = d.free[len(d.free)-1], d.free[:len(d.free)-1]
-	node = strings.Clone(node)
-	d.ids[berth{node, number}], d.entries[id] = id, listing{Sponsor: &pb.Sponsor{Node: node, Berth: number}}
-	return id
-}
-
-func (d *directory) use(l *lists, by int32) {
-	if l == nil {
-		return
-	}
-	for _, id := range l.sponsors {
-		e := &d.entries[id]
-		if e.uses += by; e.uses == 0 {
-			delete(d.ids, berth{e.Node, e.Berth})
-			*e, d.free = listing{}, append(d.free, id)
-		}
-	}
+	b.lists = lists{b.sponsors[:0], b.tokens[:0], b.listedAt[:0], b.ends[:0], b.places[:0]}
+	return l
 }

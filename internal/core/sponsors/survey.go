@@ -71,7 +71,7 @@ func (o *Office) surveyNode(now mono.Instant, n *lease.Node, count *pb.Failsafe)
 	}
 	if outdated != nil {
 		slices.Sort(outdated)
-		o.noticeTo(n).Outdated = &pb.Outdated{Tokens: outdated, AsOf: o.table.Revision()}
+		o.post.Notify(n.ID, &pb.Notice{Outdated: &pb.Outdated{Tokens: outdated, AsOf: o.table.Revision()}})
 	}
 	return len(n.Held)
 }
@@ -96,13 +96,13 @@ func (o *Office) outdated(now mono.Instant, holder *lease.Node, s *lease.Shard) 
 		return unlisted > 0
 	}
 	for _, place := range l.placesAt(i) {
-		switch n := o.table.onBerth(l.sponsors[place]); {
-		case n == holder:
-		case n == nil, s.Candidate(n.ID) == nil, n.Incarnation > l.listedAt[i]:
+		switch n, seat := o.table.directory.onBerth(l.sponsors[place]); {
+		case n == holder.ID:
+		case s.Candidate(n) == nil, seat.incarnation > l.listedAt[i]:
 			return true
-		case n.Expected():
+		case seat.expected:
 			unlisted--
-		case now.Sub(n.LastHeard()) > lease.OneReturn:
+		case now.Sub(o.table.Node(n).LastHeard()) > lease.OneReturn:
 			return true
 		}
 	}
@@ -112,7 +112,7 @@ func (o *Office) outdated(now mono.Instant, holder *lease.Node, s *lease.Shard) 
 // standbys counts the other nodes that a new list would have.
 func (o *Office) standbys(holder *lease.Node, s *lease.Shard) (count int) {
 	for _, c := range s.Candidates {
-		if c.Node != holder.ID && maySponsor(o.table.Node(c.Node)) {
+		if c.Node != holder.ID && o.table.directory.seatOf(c.Node).expected {
 			count++
 		}
 	}
@@ -128,8 +128,8 @@ func (o *Office) exposure(holder *lease.Node, s *lease.Shard) exposure {
 	l := o.table.listsOf(holder)
 	places := l.placesFor(s.Token)
 	gone := func(place uint32) bool {
-		n := o.table.onBerth(l.sponsors[place])
-		return n == nil || !n.Expected()
+		_, seat := o.table.directory.onBerth(l.sponsors[place])
+		return !seat.expected
 	}
 	switch {
 	case !o.table.Renewable(s):
@@ -154,7 +154,7 @@ func (o *Office) stuck(now mono.Instant, n *lease.Node, s *lease.Shard) bool {
 func (o *Office) whyStuck(n *lease.Node, s *lease.Shard) string {
 	var names []string
 	for _, id := range o.table.listsOf(n).find(uint64(s.Token)).sponsors {
-		names = append(names, o.table.directory.sponsor(id).Node)
+		names = append(names, o.table.directory.stored(id).Node)
 	}
 	return fmt.Sprintf("node %s may still be leading on its sponsors' promises, and none of those (%s) has retracted; "+
 		"start one of them with its state file, or make sure that %[1]s is stopped and run `tenure lease revoke --holder-is-stopped`", n.Name, strings.Join(names, ", "))
@@ -181,14 +181,18 @@ func (o *Office) Explain(now mono.Instant, l *pb.Lease) {
 	holder := o.table.Node(s.Holder)
 	l.Cover = &pb.Cover{WhyExposed: string(o.exposure(holder, s)), Stuck: o.stuck(now, holder, s)}
 	for _, id := range o.table.listsOf(holder).find(l.Token).sponsors {
-		n := o.table.onBerth(id)
 		l.Cover.Sponsors = append(l.Cover.Sponsors, &pb.Cover_Sponsor{
-			Node: o.table.directory.sponsor(id).Node, Live: n != nil && o.leases.Live(now, n), Retracted: o.retracted(holder, s, id),
+			Node: o.table.directory.stored(id).Node, Live: o.live(now, id), Retracted: o.retracted(holder, s, id),
 		})
 	}
 	if l.Cover.Stuck {
 		l.WhyUnled = o.whyStuck(holder, s)
 	}
+}
+
+func (o *Office) live(now mono.Instant, id sponsorID) bool {
+	n, _ := o.table.directory.onBerth(id)
+	return n != 0 && o.leases.Live(now, o.table.Node(n))
 }
 
 func (o *Office) retracted(holder *lease.Node, s *lease.Shard, id sponsorID) bool {
@@ -207,8 +211,9 @@ func (o *Office) RefuseWord(now mono.Instant, r *pb.RevokeRequest) *pb.Refusal {
 		return nil
 	}
 	for _, id := range o.table.listsOf(o.table.Node(s.Holder)).find(r.Token).sponsors {
-		if n := o.table.onBerth(id); n != nil && o.leases.Live(now, n) {
-			return pb.Refuse(pb.Reason_RESERVED, "node %s is a sponsor of shard %s, and is running. It can retract, so revoke the lease without that word", n.Name, r.Shard)
+		if o.live(now, id) {
+			return pb.Refuse(pb.Reason_RESERVED, "node %s is a sponsor of shard %s, and is running. It can retract, so revoke the lease without that word",
+				o.table.directory.stored(id).Node, r.Shard)
 		}
 	}
 	return nil

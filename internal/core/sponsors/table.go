@@ -25,6 +25,7 @@ type Table struct {
 	lists     []*lists // By the holder's NodeID, as far as any has some.
 	directory directory
 
+	builder builder
 	toStore []*wire.Sponsored
 }
 
@@ -44,8 +45,12 @@ func (t *Table) setLists(n *lease.Node, next *lists) {
 	for len(t.lists) <= int(n.ID) {
 		t.lists = append(t.lists, nil)
 	}
-	t.directory.use(next, +1)
-	t.directory.use(t.lists[n.ID], -1)
+	if next != nil {
+		t.directory.use(+1, next.sponsors...)
+	}
+	if old := t.lists[n.ID]; old != nil {
+		t.directory.use(-1, old.sponsors...)
+	}
 	t.lists[n.ID] = next
 }
 
@@ -55,11 +60,14 @@ func (t *Table) LoadSponsored(record *wire.Sponsored) bool {
 	if n == nil || stored == nil || !stored.Whole() || !slices.IsSorted(stored.Tokens) {
 		return false
 	}
-	var b builder
+	ids, b := make([]sponsorID, len(stored.Sponsors)), &t.builder
+	for i, s := range stored.Sponsors {
+		ids[i] = t.directory.idOf(s.Node, s.Berth)
+	}
 	for i, places := range stored.Each() {
 		e := entry{token: stored.Tokens[i], listedAt: stored.ListedAt[i]}
 		for _, place := range places {
-			e.sponsors = append(e.sponsors, t.directory.idOf(stored.Sponsors[place].Node, stored.Sponsors[place].Berth))
+			e.sponsors = append(e.sponsors, ids[place])
 		}
 		b.add(e)
 	}
@@ -81,13 +89,13 @@ func (t *Table) replace(n *lease.Node, entries []entry) {
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.token, b.token) })
-	var b builder
+	b := &t.builder
 	for _, e := range slices.CompactFunc(entries, func(a, b entry) bool { return a.token == b.token }) {
 		b.add(e)
 	}
 	next := b.done()
 	t.setLists(n, next)
-	t.toStore = append(t.toStore, &wire.Sponsored{Node: n.Name, Lists: next.encode(t.directory.sponsor)})
+	t.toStore = append(t.toStore, &wire.Sponsored{Node: n.Name, Lists: next.encode(t.directory.stored)})
 }
 
 // SweepOut takes a node that has lost a lease. Its record goes with its last, so a node that can be forgotten has none.
@@ -108,9 +116,11 @@ func (t *Table) Sponsor(r *pb.SponsorRequest) *pb.Answer {
 		return pb.Refuse(pb.Reason_INVALID, "node %s has registered no berth, and so can have no sponsors", n.Name).Answer()
 	}
 	var changed []entry
-	var told builder
+	told, shards := &t.builder, t.ShardsOf(r.Tokens)
+	t.NoteEdited()
+	t.Prefetch(shards)
 	for i, token := range r.Tokens {
-		s := t.ShardOf(lease.Token(token))
+		s := t.Shard(shards[i])
 		if s.Token == 0 || !s.GrantedTo(n) {
 			continue
 		}
@@ -121,56 +131,30 @@ func (t *Table) Sponsor(r *pb.SponsorRequest) *pb.Answer {
 		}
 		told.add(e)
 	}
-	response := &pb.SponsorResponse{Lists: told.done().encode(t.reachable)}
+	response := &pb.SponsorResponse{Lists: told.done().encode(t.directory.told)}
 	if changed != nil {
 		t.replace(n, changed)
 	}
 	return &pb.Answer{Response: &pb.Answer_Sponsor{Sponsor: response}}
 }
 
-// choose returns a new list. It is in order of name, since the candidates are in another order on a server that has restarted.
-func (t *Table) choose(holder *lease.Node, s *lease.Shard) (list []sponsorID) {
-	nodes := append(make([]*lease.Node, 0, 4), holder)
+// choose returns a new list. It is in order of incarnation, since the candidates are in another order on a server that has restarted.
+func (t *Table) choose(holder *lease.Node, s *lease.Shard) []sponsorID {
+	seats := append(make([]seat, 0, 4), t.directory.seatOf(holder.ID))
 	for _, c := range s.Candidates {
-		if n := t.Node(c.Node); n != holder && maySponsor(n) {
-			nodes = append(nodes, n)
+		if standby := t.directory.seatOf(c.Node); c.Node != holder.ID && standby.expected {
+			seats = append(seats, standby)
 		}
 	}
-	if len(nodes) == 1 {
+	if len(seats) == 1 {
 		return nil
 	}
-	slices.SortFunc(nodes, func(a, b *lease.Node) int { return cmp.Compare(a.Name, b.Name) })
-	for _, n := range nodes {
-		list = append(list, t.directory.idOf(n.Name, n.Berth))
+	slices.SortFunc(seats, func(a, b seat) int { return cmp.Compare(a.incarnation, b.incarnation) })
+	list := make([]sponsorID, len(seats))
+	for i := range seats {
+		list[i] = seats[i].sponsor
 	}
 	return list
-}
-
-func maySponsor(n *lease.Node) bool { return n.Berth != 0 && n.Expected() }
-
-// onBerth returns the node whose present process is a sponsor, or nil.
-func (t *Table) onBerth(id sponsorID) *lease.Node {
-	known := &t.directory.entries[id]
-	if t.NameOf(known.lastSeen) != known.Node {
-		n := t.NodeNamed(known.Node)
-		if n == nil {
-			return nil
-		}
-		known.lastSeen = n.ID
-	}
-	if n := t.Node(known.lastSeen); n.Berth == known.Berth {
-		return n
-	}
-	return nil
-}
-
-// reachable describes a sponsor to a holder.
-func (t *Table) reachable(id sponsorID) *pb.Sponsor {
-	s := t.directory.sponsor(id)
-	if n := t.onBerth(id); n != nil {
-		return &pb.Sponsor{Node: s.Node, Berth: s.Berth, Address: n.PeerAddress}
-	}
-	return s
 }
 
 // HolderStopped is line 12, for leases that the command has just revoked.

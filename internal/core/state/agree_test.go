@@ -25,6 +25,9 @@ type scribbler struct {
 	stood    map[string][]*pb.Candidacy // Each node's last stand by name.
 	requests uint64
 	pausedAt uint64 // The revision of the last pause or resumption, which may have been refused.
+
+	sponsoring *pb.SponsorRequest // The last that replaces no list, and its revision.
+	listedAt   uint64
 }
 
 func (s *scribbler) sometimes() bool { return s.IntN(4) == 0 }
@@ -89,9 +92,9 @@ func (s *scribbler) call() proto.Message {
 	s.requests++
 	node, l, some := s.node(), s.table.Lease(s.shard()), s.shards()
 	incarnation, ttl := s.incarnation(node), durationpb.New(pb.MinTTL)
-	switch s.IntN(28) {
+	switch s.IntN(31) {
 	case 0, 1, 2:
-		return &pb.RegisterRequest{Node: node, Zone: s.prefix(), Address: s.shard(), Generation: s.Uint64N(3), RequestId: s.requests, IfNoneSince: s.date()}
+		return &pb.RegisterRequest{Node: node, Zone: s.prefix(), Address: s.shard(), Generation: s.Uint64N(3), Berth: s.Uint64N(4), RequestId: s.requests, IfNoneSince: s.date()}
 	case 3:
 		return &pb.DeregisterRequest{Node: node, Incarnation: incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: s.sometimes()}}
 	case 4, 5:
@@ -134,6 +137,15 @@ func (s *scribbler) call() proto.Message {
 		return &pb.PolicyRequest{Policy: &pb.Policy{Prefix: s.prefix(), Ordered: true}, Remove: s.sometimes(), IfNoneSince: s.date()}
 	case 27:
 		return &pb.AcceptShardLossRequest{Shards: []string{l.Shard}, Heirs: []string{node}, IfNoneSince: s.date()}
+	case 28, 29, 30:
+		if s.sponsoring == nil || s.IntN(2) == 0 {
+			s.sponsoring = &pb.SponsorRequest{Node: l.Holder, Incarnation: s.incarnation(l.Holder), Tokens: append(s.tokens(some), l.Token), ListedAt: make([]uint64, len(some)+1)}
+			s.listedAt = s.table.Revision() + 1
+			return s.sponsoring
+		}
+		again := proto.CloneOf(s.sponsoring)
+		again.ListedAt[len(again.ListedAt)-1] = s.listedAt
+		return again
 	}
 	return s.stand(node)
 }
@@ -148,7 +160,7 @@ func (s *scribbler) command() *wire.Command {
 	case 3, 4:
 		return &wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: l.Holder, Tokens: []uint64{l.Token}}}}
 	case 5:
-		return &wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: l.Holder, Tokens: []uint64{l.Token}, Late: s.sometimes()}}}
+		return &wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: l.Holder, Tokens: []uint64{l.Token}, Late: s.sometimes(), HolderStopped: s.sometimes()}}}
 	case 6:
 		return &wire.Command{Kind: &wire.Command_Evict{Evict: &wire.Evict{Nodes: []string{node}, Forget: s.sometimes(), OnlyKept: s.sometimes()}}}
 	case 8:

@@ -79,7 +79,7 @@ func (d *desk) tick(slowLog bool) {
 	d.remind()
 	d.settleContests()
 	d.office.Sweep(d.now(), slowLog)
-	d.office.Failsafe.Tick(d.now(), d.office.Backlog().Weight > sponsors.SurveyedInTick, d.hasSession, d.notifySession)
+	d.office.Failsafe.Tick(d.now(), d.office.Backlog().Weight > sponsors.SurveyedInTick, sessions{d})
 	d.office.LiftEmbargo(d.now())
 	d.office.SetParted(d.Peers.PartedSince(d.office.LossAcceptedAt()))
 	d.office.EndOverdue(d.now())

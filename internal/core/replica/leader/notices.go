@@ -49,15 +49,17 @@ func (d *desk) reachable(n lease.NodeID) bool {
 	return known
 }
 
-func (d *desk) hasSession(n lease.NodeID) bool {
-	r, known := d.routes[n]
+// sessions carries the notices that no mailbox takes.
+type sessions struct{ *desk }
+
+func (s sessions) Reaches(n lease.NodeID) bool {
+	r, known := s.routes[n]
 	return known && r.mailbox == nil
 }
 
-// notifySession is for a notice that no mailbox takes.
-func (d *desk) notifySession(n lease.NodeID, notice *pb.Notice) {
-	if d.hasSession(n) {
-		d.Requests.Notify(d.routes[n].session, notice)
+func (s sessions) Notify(n lease.NodeID, notice *pb.Notice) {
+	if s.Reaches(n) {
+		s.Requests.Notify(s.routes[n].session, notice)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 // To choose a holder, a leader needs to know how the last lease ended, and which nodes have just come back. Every server notes
@@ -69,6 +70,13 @@ func (t *Table) Outage() Absence { return t.returns.outage }
 
 // CrowdReturnedAt is when a node last came back as one of a crowd.
 func (t *Table) CrowdReturnedAt() mono.Instant { return t.returns.crowdedAt }
+
+// Returning reports whether nodes are still coming back from an outage of the servers that was longer than any election.
+// Those that are back within a second have not been missed, so it is true for that long in any case.
+func (t *Table) Returning(now mono.Instant) bool {
+	r := &t.returns
+	return r.outage.Length > timing.Promise && now.Sub(r.outage.Ended) < OneReturn && now.Sub(max(r.outage.Ended.Add(crowdGap), r.latest)) < crowdGap
+}
 
 // So many nodes, each coming back within crowdGap of the last, may be holding up others by their handshakes.
 const crowdSize, crowdGap = 32, time.Second

@@ -44,7 +44,7 @@ func (s *Shard) Incarnation() uint64 { return uint64(s.incarnation) }
 func (t *Table) ShardOf(token Token) *Shard { return t.Shard(t.tokens.Shard(uint64(token))) }
 
 // ShardsOf returns the ids of those.
-func (t *Table) ShardsOf(tokens []uint64) []ShardID { return t.tokens.shards(tokens) }
+func (t *Table) ShardsOf(tokens []uint64) []ShardID { return t.tokens.Shards(tokens, nil) }
 
 // PrefetchLeases fetches what says when the node's leases end.
 func (t *Table) PrefetchLeases(n *Node) { t.prefetchGrants(n.Held) }

@@ -66,6 +66,7 @@ func (t *Table) forget(n *lease.Node, record *wire.Forgotten) {
 	t.CountSpellings(n.Name, n.Zone, -1)
 	t.ForgetCompany(n)
 	t.RemoveNode(n)
+	t.NoteSeat(n)
 }
 
 func (t *Table) forgetNode(now mono.Instant, r *pb.ForgetRequest) *pb.Refusal {

@@ -137,7 +137,7 @@ func BenchmarkSponsoredFleet(b *testing.B) {
 			for b.Loop() {
 				f := newZonedFleet(nodes, shards, uint64(berth))
 				before := heapMB()
-				b.ReportMetric(f.until(f.after(11*time.Second)), "ms-to-list")
+				b.ReportMetric(f.until(f.after(13*time.Second)), "ms-to-list")
 				b.ReportMetric(heapMB()-before, "MB-more")
 				b.ReportMetric(f.until(f.after(10*time.Second)), "ms-in-10s-idle")
 				if berth != 0 && f.Failsafe.Status().Covered != shards {
@@ -160,7 +160,7 @@ func TestALostZonesLeasesEndAsSoonWithSponsorsAsWithout(t *testing.T) {
 	var took [2]time.Duration
 	for berth := range took {
 		f := newZonedFleet(30, shards, uint64(berth))
-		f.until(f.after(time.Second))
+		f.until(f.after(3 * time.Second))
 		if status := f.Failsafe.Status(); int(status.GetCovered()) != berth*shards {
 			t.Fatalf("the status is {%v}", status)
 		}

@@ -100,9 +100,8 @@ func (t *Table) NoteSeat(n *lease.Node) {
 		return
 	}
 	if s.incarnation, s.sponsor = n.Incarnation, 0; old.sponsor != 0 {
-		if e := &d.entries[old.sponsor]; e.node == n.ID { // Otherwise it was forgotten, and has returned under another id.
-			e.node, e.told = 0, e.stored
-		}
+		e := &d.entries[old.sponsor]
+		e.node, e.told = 0, e.stored
 		d.use(-1, old.sponsor)
 	}
 	if n.Berth != 0 {

@@ -157,6 +157,9 @@ func (o *Office) Tick(now mono.Instant, busy bool, post Post) {
 	if !o.table.HadSponsors() {
 		return
 	}
+	if o.table.Returning(now) { // A sponsor that is back before its holder would stop it.
+		return
+	}
 	o.post = post
 	o.lookAtRounds(now)
 	o.sendRosters(now)

@@ -1,6 +1,7 @@
 package outages
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -297,5 +298,33 @@ func TestAfterALostHistoryNothingIsGrantedUntilTheOldNodesAreStopped(t *testing.
 	r.loseHistory(before, 1, pb.MaxTTL+5*time.Second)
 	if r.err() != nil || r.tally.Promised == 0 {
 		t.Errorf("after %d extensions by promises: %v", r.tally.Promised, r.err())
+	}
+}
+
+// The servers cannot take a large fleet's handshakes all at once, so a sponsor may be back long before its holder.
+func TestAFleetThatReturnsSlowlyLosesNoLease(t *testing.T) {
+	t.Parallel()
+	const shards, gap = 40, 60 * ms
+	f := newFleet(1, nil)
+	f.terms.Margin = ttl / 2
+	for i := range 3 * shards {
+		f.add(f.newBerth(), fmt.Sprint("shard", i/3))
+	}
+	if !f.await(10*time.Second, func() bool { return f.status().GetFailsafe().GetCovered() == shards }) {
+		t.Fatalf("the status is {%v}: %v", f.status(), f.err())
+	}
+	f.Run(time.Second)
+	f.stopServers()
+	f.Run(2 * ttl)
+	dead, token := f.holderOf("shard0")
+	crash(dead.Node)
+	for turn, i := range f.Rand.Perm(len(f.nodes)) {
+		f.link(f.nodes[i].Node, cut, cut)
+		f.After(time.Duration(turn)*gap, func() { f.link(f.nodes[i].Node, sound, sound) })
+	}
+	f.startServers()
+	f.Run(3*shards*gap + ttl)
+	if _, next := f.holderOf("shard0"); f.err() != nil || f.lapses > 0 || len(f.holders) != shards+1 || next <= token {
+		t.Errorf("there were %d lapses and %d grants, and the dead holder's token %d is now %d: %v", f.lapses, len(f.holders), token, next, f.err())
 	}
 }

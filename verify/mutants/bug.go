@@ -107,8 +107,8 @@ func (b *bug) plant(root string) (sources map[string]string, err error) {
 	return sources, nil
 }
 
-// withProgram makes a program of a package with the bug in it, by the given go command, and deletes it after use.
-func (b *bug) withProgram(pkg string, command []string, use func(program string) error) error {
+// withProgram makes a program of a package with the bug in it, by the given go command on so many cores, and deletes it after use.
+func (b *bug) withProgram(pkg string, command []string, cores int, use func(program string) error) error {
 	dir, err := os.MkdirTemp("", "mutant")
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func (b *bug) withProgram(pkg string, command []string, use func(program string)
 	}
 	program := filepath.Join(dir, "program")
 	build := exec.Command("go", append(command, "-ldflags=-s", "-overlay", overlay, "-o", program, "./"+pkg)...)
-	build.Env = append(build.Environ(), "GOGC=400") // The compiler and the linker are most of a hunt's cost.
+	build.Env = append(onCores(build, cores), "GOGC=400") // The compiler and the linker are most of a hunt's cost.
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build: %w\n%s", err, out)
 	}

@@ -17,17 +17,30 @@ import (
 	"tenure/verify/sim/squeeze"
 )
 
-// A hunt by power cuts plays four seeds at a time on each of these.
-const powercutCores = 4
+const (
+	// A hunt by power cuts plays four seeds at a time on each of these.
+	powercutCores = 4
+	// A test on the real clock must not fail for want of CPU, or it would seem to find any bug.
+	timedCores = 2
+)
+
+// onCores returns a command's environment with a limit. Without one, each of the hunts that run side by side would try to fill the machine.
+func onCores(cmd *exec.Cmd, cores int) []string {
+	return append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+}
+
+func testHunters(cores int) []hunter {
+	return []hunter{{func(b *bug) (string, error) { return failNamedTests(b, cores) }, cores}}
+}
 
 // failNamedTests requires that each test fails by itself.
-func failNamedTests(b *bug) (how string, err error) {
+func failNamedTests(b *bug, cores int) (how string, err error) {
 	how = "fails"
 	for pkg, tests := range b.tests {
 		how += " " + strings.ReplaceAll(strings.Join(tests, " "), storyTest, "")
-		err = errors.Join(err, b.withProgram(pkg, []string{"test", "-c", "-vet=off"}, func(program string) (err error) {
+		err = errors.Join(err, b.withProgram(pkg, []string{"test", "-c", "-vet=off"}, cores, func(program string) (err error) {
 			for _, test := range tests {
-				err = errors.Join(err, fail(program, pkg, test))
+				err = errors.Join(err, fail(program, pkg, test, cores))
 			}
 			return err
 		}))
@@ -36,9 +49,9 @@ func failNamedTests(b *bug) (how string, err error) {
 }
 
 // fail does not take a timeout for a failure, since a busy machine could cause one.
-func fail(program, pkg, test string) error {
+func fail(program, pkg, test string, cores int) error {
 	cmd := exec.Command(program, "-test.timeout=2m", "-test.run=^"+strings.ReplaceAll(test, "/", "$/^")+"$")
-	cmd.Dir = pkg
+	cmd.Dir, cmd.Env = pkg, onCores(cmd, cores)
 	if out, _ := cmd.Output(); !bytes.Contains(out, []byte("--- FAIL: "+test+" ")) {
 		return fmt.Errorf("%s does not fail", test)
 	}
@@ -53,7 +66,7 @@ var errNoSeed = errors.New("no seed broke a promise")
 func firstFailure(program string, cores int, args ...string) (seed uint64, promise string, err error) {
 	cmd := exec.Command(program, args...)
 	cmd.Dir = filepath.Dir(program) // Whatever it leaves is deleted with it.
-	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+	cmd.Env = onCores(cmd, cores)
 	out, err := cmd.Output()
 	found := failure.FindSubmatch(out)
 	if found == nil {
@@ -138,7 +151,7 @@ func (s search) hunters(lucky *seeds) []hunter {
 }
 
 func (s search) hunt(b *bug, lucky *seeds, cores int, spans ...span) (how string, err error) {
-	err = b.withProgram("cmd/tenure-lab", []string{"build"}, func(program string) error {
+	err = b.withProgram("cmd/tenure-lab", []string{"build"}, cores, func(program string) error {
 		for _, tried := range slices.DeleteFunc(spans, func(s span) bool { return s.runs == 0 }) {
 			seed, promise, err := firstFailure(program, cores, slices.Concat(s.command, tried.flags())...)
 			if errors.Is(err, errNoSeed) {
@@ -161,7 +174,7 @@ func (s search) hunt(b *bug, lucky *seeds, cores int, spans ...span) (how string
 // cutPower cannot replay the seed without the bug. That the same search passes without it is for `make powercut` to show.
 func cutPower(b *bug) (how string, err error) {
 	parallel := 4 * min(powercutCores, runtime.GOMAXPROCS(0))
-	err = b.withProgram("verify/powercut/search", []string{"build"}, func(program string) error {
+	err = b.withProgram("verify/powercut/search", []string{"build"}, powercutCores, func(program string) error {
 		seed, promise, err := firstFailure(program, runtime.GOMAXPROCS(0), fmt.Sprint("-runs=", *powercutSeeds), fmt.Sprint("-parallel=", parallel))
 		how = fmt.Sprintf("power cuts of seed %d break %q", seed, promise)
 		return err

@@ -68,8 +68,8 @@ func packs(lucky *seeds) []pack {
 		return []pack{{[]string{"cuts"}, (*bug).isOfTheHost, []hunter{{cutPower, powercutCores}}}}
 	}
 	return []pack{
-		{[]string{"timed", "tests"}, (*bug).namesTimedTests, []hunter{{failNamedTests, 1}}},
-		{[]string{"simulated", "tests"}, (*bug).namesOnlySimulatedTests, []hunter{{failNamedTests, 1}}},
+		{[]string{"timed", "tests"}, (*bug).namesTimedTests, testHunters(timedCores)},
+		{[]string{"simulated", "tests"}, (*bug).namesOnlySimulatedTests, testHunters(1)},
 		{[]string{"simulated", "searches"}, (*bug).isForSimulator, simulator.hunters(lucky)},
 		{[]string{"simulated", "searches"}, (*bug).isForSqueezes, squeezer.hunters(lucky)},
 	}

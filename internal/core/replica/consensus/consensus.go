@@ -69,6 +69,8 @@ type Node struct {
 	applied   uint64
 	applyAcks []*raftpb.Message // Held back to pause applying.
 
+	outlook membership.Outlook // The last that had to be worked out. It is asked for many times in each turn.
+
 	ballots     []*raftpb.Message // Our requests for votes, once they may be sent.
 	census      membership.Census // One that has closed; see seats.go.
 	vouched     map[uint64]bool   // Whose answers to it an operator has vouched for.

@@ -81,9 +81,15 @@ func (n *Node) Outlook() membership.Outlook {
 	for unapplied > 0 && n.log.steps[unapplied-1].at.Index > applied.Entry.GetIndex() {
 		unapplied--
 	}
-	logged := applied
-	for _, s := range n.log.steps[unapplied:] {
-		logged = logged.After(s.Step, s.at)
+	if unapplied == len(n.log.steps) {
+		return membership.Outlook{Applied: applied, Logged: applied}
 	}
-	return membership.Outlook{Applied: applied, Logged: logged}
+	last := n.log.steps[len(n.log.steps)-1].at
+	if n.outlook.Applied != applied || n.outlook.Logged.Entry != last {
+		n.outlook = membership.Outlook{Applied: applied, Logged: applied}
+		for _, s := range n.log.steps[unapplied:] {
+			n.outlook.Logged = n.outlook.Logged.After(s.Step, s.at)
+		}
+	}
+	return n.outlook
 }

@@ -98,6 +98,11 @@ func New(env *effects.Env, known *pb.Configuration, applied *membership.State, t
 
 // Get never returns nil.
 func (t *Table) Get(id uint64) *Peer {
+	for _, p := range t.others { // They are few, and each turn asks for them hundreds of times.
+		if p.ID == id {
+			return p
+		}
+	}
 	p := t.peers[id]
 	if p != nil {
 		return p

@@ -11,6 +11,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"tenure/client"
+	"tenure/internal/lookup"
 )
 
 // WAIT counts every replica that answers, so the primary's users say which may. Each standby has one of its own:
@@ -69,12 +70,12 @@ func (d *driver) admit(v *visit, token uint64, quorum client.Quorum) error {
 func (d *driver) enrol(ctx context.Context, address string, token uint64) {
 	ctx, cancel := context.WithTimeout(ctx, followTime)
 	defer cancel()
-	conn, err := redis.DialContext(ctx, "tcp", address)
+	conn, err := lookup.System.Dial(ctx, address)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
-	v := &visit{conn: conn}
+	v := &visit{conn: redis.NewConn(conn, 0, 0)}
 	_ = v.until(ctx, func() error {
 		// The two go apart, since a server with no password would take the second from its default user.
 		if _, err := v.do(command{"AUTH", enroller(token), d.standbyPassword()}); err != nil {

@@ -40,14 +40,14 @@ finish() {
 	done
 }
 
-# compute NAME... runs lanes together on all the cores, and waits for them and for what they wrote. No lane that is held to the
+# compute NAME... runs lanes together on all the cores, and waits for every lane and for what it wrote. No lane that is held to the
 # real clock may run meanwhile: even in the idle class they hold its servers up, and it fails by chance.
 compute() {
 	local name
 	for name; do
 		start "$name" 0 31
 	done
-	finish "$@"
+	finish "${running[@]}"
 	sync
 	echo "finished computing after $SECONDS s"
 }

@@ -239,3 +239,14 @@ for nothing in another setting, nor in its own if that setting's checksum is the
 | `TestAMajorityThatIsPutBackWithNoRebootIsNoticed` | It was expected to fail. [Tests of the real witness](bug-evidence-goes-unread.md) have taken its place |
 | `TestOnlyATestimonyOfThisIDAndSettingIsRecalled` | A file of another setting must now give its count, and vouch for nothing. A flipped bit in the numbers must still void it, but one in either checksum no longer does |
 | "a rollback, and a return to the disk before it" in `datadir` | The newer disk has no write more, since the older would now be refused before it could promise anything |
+
+## A second reading of four later changes
+
+A model that had written none of them read each beside the code that it tests.
+
+| change | verdict |
+|---|---|
+| `TestEachMachinePlaysItsPart` has 45 s to load, and not 15 | As strict. The time is only an appointment between processes, and nothing is judged before it. On crowded cores under the race detector, loading took 20 s. It costs each run 30 s |
+| the simulator's judge takes an equal release for a retry | **Weaker,** and mended. A retry may take the place of a release that is still in the log, so the change was needed. But it dated every later equal release from the first, even after the process had been told of a success, so a stale token could have been accepted unseen. A success now ends the excuse |
+| `nodes` is exempt in `TestNoCallReachesOutsideItsPrefixes` | **Weaker,** and mended. The exemption is right, since the leader fences those names, but no test showed that, and it covered any later field of that name. It now names `Stop.nodes` alone, and `TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam` asks to stop another team's node and its zone |
+| the databases' rig waits before it wipes a primary | Right, and narrower. Until a restarted standby has been read again, the rule must wait for an operator, so the old fault asked for a loss. The new wait is bounded, and fails the run if it is not over. Real databases no longer meet a wipe in that moment. `TestAMemberThatHasRestartedCountsOnceTheHolderHasBeenReadAgain` has the wait, in simulated time |

@@ -56,7 +56,7 @@ func TestMain(m *testing.M) {
 	if signal.Ignored(syscall.SIGHUP) { // Under nohup, which the processes that we hang up on must not inherit.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	}
-	flag.Set("test.parallel", fmt.Sprint(min(max(4, runtime.NumCPU()*3/4), 6))) // These tests mostly wait, and share one disk.
+	flag.Set("test.parallel", fmt.Sprint(min(max(4, runtime.NumCPU()*7/8), 10))) // Each keeps half of a core busy, or a whole one under the race detector.
 	os.Exit(m.Run())
 }
 

@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -105,14 +106,30 @@ func (a *application) confirmations(sh *shard) []confirmation {
 // awaitWrites returns once each shard has confirmed a new write through HAProxy.
 func (a *application) awaitWrites(ctx context.Context) error {
 	since := time.Now()
-	return eventually(ctx, func() error {
-		for _, sh := range a.site.shards {
-			if !slices.ContainsFunc(a.confirmations(sh), func(c confirmation) bool { return c.by == nil && c.sent.After(since) }) {
-				return fmt.Errorf("%s confirms no write through HAProxy", sh.name)
+	return eventually(ctx, func() error { return a.writesSince(since) })
+}
+
+// awaitRecovery is awaitWrites after a fault has been mended. A primary whose lease has lapsed just before that still looks whole, and may
+// then be killed. So the supervisor works on for a ttl. A server that ends any later stays down.
+func (a *application) awaitRecovery(ctx context.Context) error {
+	since := time.Now()
+	return eventually(ctx, func() (err error) {
+		for _, m := range a.site.all() {
+			if time.Since(since) < a.site.TTL {
+				err = errors.Join(err, m.boot())
 			}
 		}
-		return nil
+		return errors.Join(err, a.writesSince(since))
 	})
+}
+
+func (a *application) writesSince(since time.Time) error {
+	for _, sh := range a.site.shards {
+		if !slices.ContainsFunc(a.confirmations(sh), func(c confirmation) bool { return c.by == nil && c.sent.After(since) }) {
+			return fmt.Errorf("%s confirms no write through HAProxy", sh.name)
+		}
+	}
+	return nil
 }
 
 // longestGap is the longest time between two confirmations of one shard through HAProxy, of which the second came after a moment.

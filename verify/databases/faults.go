@@ -101,6 +101,14 @@ func (b blow) endOutageButForPrimary() error {
 	return err
 }
 
+// namedFaults are drawn only if --only names them. After this one a Redis shard may rightly wait for an operator.
+var namedFaults = map[string]func(blow) error{
+	"wipe-primary-and-kill-its-standby": func(b blow) error {
+		return inOrder(b.awaitReading, func() error { return faults["kill-confirming-pair"](b) }, b.primary.wipe,
+			func() error { return b.engine.rebuild(b.ctx, b.primary) })
+	},
+}
+
 // kill returns once all have ended. They are stopped first, so that none outlives another.
 func (b blow) kill(replicas ...*replica) (err error) {
 	var processes []*process.Process
@@ -166,9 +174,11 @@ func (c *faultsCommand) Run(ctx context.Context) (err error) {
 		maps.Copy(faults, outages)
 	}
 	kinds := slices.Sorted(maps.Keys(faults))
+	all := maps.Clone(faults)
+	maps.Copy(all, namedFaults)
 	for _, kind := range c.Only {
-		if faults[kind] == nil {
-			return fmt.Errorf("%q is none of %v", kind, kinds)
+		if all[kind] == nil {
+			return fmt.Errorf("%q is none of %v", kind, slices.Sorted(maps.Keys(all)))
 		}
 	}
 	if len(c.Only) > 0 {
@@ -193,7 +203,7 @@ func (c *faultsCommand) Run(ctx context.Context) (err error) {
 	random, ran := rand.New(rand.NewPCG(c.Seed, 0)), map[string]int{}
 	for i := range c.Count {
 		kind := kinds[random.IntN(len(kinds))]
-		lost, err := app.suffer(ctx, fmt.Sprint(i+1, " ", kind), faults[kind], random)
+		lost, err := app.suffer(ctx, fmt.Sprint(i+1, " ", kind), all[kind], random)
 		switch ran[kind]++; {
 		case err != nil:
 			s.manager.(*tenure).explain(ctx)
@@ -227,7 +237,7 @@ func (a *application) suffer(ctx context.Context, title string, fault func(blow)
 	err = inOrder(
 		func() error { return fault(blow{s, ctx, primary, primary.others()[first], primary.others()[1-first]}) },
 		func() error { time.Sleep(lasts); return s.mend(ctx) },
-		func() error { return a.awaitWrites(ctx) },
+		func() error { return a.awaitRecovery(ctx) },
 		func() error { lost, err = a.countLost(ctx); return err },
 	)
 	return lost, err

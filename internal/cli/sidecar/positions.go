@@ -56,11 +56,12 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 	default:
 		if position, err = k.standbysPosition(ctx); err != nil && k.answersAsBlank(ctx) {
 			return client.Position{}, nil
-		} else if err != nil {
-			k.db.log().Warn("declining", "because", err)
 		}
 		if err != nil && last { // A database that could not lead again, such as one that is stopped, may still tell where its writes end.
 			position, err = k.db.askPosition(ctx, math.MaxInt64)
+		}
+		if err != nil {
+			k.db.log().Warn("declining", "because", err)
 		}
 	}
 	if err == nil && !k.db.hasPosition() {

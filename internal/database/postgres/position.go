@@ -15,8 +15,12 @@ import (
 )
 
 // Position waits for a server that is starting, since it may have been demoted and have the last writes. It does not for a vacancy,
-// when the other replicas would have to wait too.
+// when the other replicas would have to wait too, nor if its shutdown has shown where those writes end.
 func (d *driver) Position(ctx context.Context, vacant bool) (position client.Position, err error) {
+	if final := d.final.Load(); final != nil && !vacant && d.server.isStarting() {
+		return *final, nil
+	}
+	d.final.Store(nil)
 	gaveUp := until(ctx, func() (bool, error) {
 		if err := d.server.start(); err != nil {
 			return false, err
@@ -214,6 +218,7 @@ func (d *driver) takeOver(ctx context.Context, conn session, p database.Promotio
 	if err := p.Admit(present); err != nil {
 		return err
 	}
+	d.final.Store(nil)
 	if err := d.signNextTimeline(ctx, p.Token); err != nil {
 		return err
 	}
@@ -229,6 +234,9 @@ func (d *driver) takeOver(ctx context.Context, conn session, p database.Promotio
 		create table if not exists tenure.epoch (token bigint not null, shard text not null) with (vacuum_truncate = off);
 		delete from tenure.epoch;
 		insert into tenure.epoch values ($1, $2)`, p.Token, d.shard)
+	if err == nil {
+		d.reign.Store(&reign{p.Token, d.server.postmaster()})
+	}
 	return err
 }
 

@@ -38,6 +38,14 @@ type driver struct {
 	quorum   atomic.Pointer[client.Quorum]
 	changing sync.Mutex
 	pausing  chan struct{} // It is full while a reading may pause recovery, which another would resume.
+	// reign is that of the last promotion. final is where an orderly demotion has ended it, until the server has been read again.
+	reign atomic.Pointer[reign]
+	final atomic.Pointer[client.Position]
+}
+
+type reign struct {
+	token      uint64
+	postmaster int
 }
 
 // Open takes a URL such as postgres:///postgres?host=/run/postgresql&data-dir=DIR&start=COMMAND.
@@ -193,8 +201,14 @@ func (d *driver) Check(ctx context.Context) error {
 
 // Demote restarts a primary, since PostgreSQL has no other way back to being a standby.
 func (d *driver) Demote(ctx context.Context) error {
+	reign, postmaster := d.reign.Swap(nil), d.server.postmaster()
 	if err := d.server.stopUnlessStandby(ctx); err != nil {
 		return err
+	}
+	// A shutdown's last record is its checkpoint. A replica is always at the end of a record, so one that is past its start has all of it.
+	const shutDown = 1
+	if c, err := d.server.control(); err == nil && c.State == shutDown && reign != nil && reign.postmaster == postmaster {
+		d.final.Store(&client.Position{Epoch: reign.token, Offset: c.Checkpoint + 1})
 	}
 	if d.server.postmaster() == 0 {
 		var standby bool

@@ -111,7 +111,8 @@ func (s *server) killAll() (found int) {
 type control struct {
 	System           uint64
 	Version, Catalog uint32
-	State            uint32
+	State, _         uint32
+	Time, Checkpoint uint64
 }
 
 func (s *server) control() (c control, err error) {
@@ -201,6 +202,13 @@ func (s *server) start() error {
 	s.starting = true
 	go s.runStartCommand()
 	return nil
+}
+
+// isStarting reports whether the start command still runs, and the server has yet to take sessions.
+func (s *server) isStarting() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.starting && s.failure == nil && !strings.Contains(s.lockFile(), "\nready")
 }
 
 func (s *server) runStartCommand() {

@@ -24,10 +24,17 @@ func TestAcceptanceADemotedPrimaryGivesItsFinalPositionAndFollowsWithNoRebuild(t
 	a, b, c := trio(t)
 	a.exec("insert into t values (1)")
 	before := a.position(false)
+	a.server.startCommand = fmt.Sprintf("until [ -e %s/gate ]; do sleep 0.01; done; %s", a.home, a.server.startCommand)
 	a.demote()
-	final := a.position(false)
+	early := a.position(false) // It need not wait for the start.
+	a.write("gate", "")
+	final := a.position(true)
 	if final.Epoch != 1 || final.Offset <= before.Offset || b.position(true) != final {
 		t.Fatalf("a led at %v and stopped at %v, and b is at %v", before, final, b.position(true))
+	}
+	const checkpointSize = 120 // It may cross into another page, which has a header.
+	if early.Epoch != 1 || early.Offset > final.Offset || early.Offset+2*checkpointSize < final.Offset || early.Offset%8 != 1 {
+		t.Fatalf("its shutdown gave %v, which is not within the last record before %v", early, final)
 	}
 	if stored := must(b.Shard(b.ctx)); stored != "orders" {
 		t.Errorf("b has the data of %q", stored)

@@ -17,4 +17,6 @@
 | Delete a stranger's login | It could not follow again when the quorum is removed. Its login is turned off instead, and it goes on trying. |
 | Take `PSYNC` and `SYNC` from other users | That would also stop `redis-cli --rdb`. |
 
-**Tests.** `TestOnlyAMemberConfirmsAWrite` and `TestAnyNodeFollowsWhileThereIsNoQuorum` in `internal/database/redis`.
+MariaDB had the same fault, since its driver turned semi-synchronous replication on in any standby. It now has an account for each standby too. A replica that is attached to it by hand confirms nothing unless it is set up to.
+
+**Tests.** `TestOnlyAMemberConfirmsAWrite` and `TestAnyNodeFollowsWhileThereIsNoQuorum` in `internal/database/redis`, and the story "only a member confirms a write" of `TestMariaDB`.

@@ -27,7 +27,7 @@ const (
 		"--slave-parallel-threads=4 --sync-binlog=1 --sync-relay-log=1 --innodb-flush-log-at-trx-commit=3"
 	mariadbSmall = "--innodb-log-file-size=8M --innodb-buffer-pool-size=16M --skip-name-resolve"
 	mariadbUsers = `FLUSH PRIVILEGES;
-CREATE USER tenure IDENTIFIED BY 'secret'; GRANT ALL ON *.* TO tenure;
+CREATE USER tenure IDENTIFIED BY 'secret'; GRANT ALL ON *.* TO tenure WITH GRANT OPTION;
 CREATE USER app IDENTIFIED BY 'secret'; GRANT SELECT, INSERT ON *.* TO app;
 CREATE DATABASE app; CREATE TABLE app.written (n BIGINT PRIMARY KEY);
 `

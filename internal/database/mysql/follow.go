@@ -29,7 +29,7 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 		}
 		defer primary.Close()
 		if !follows {
-			if err := cmp.Or(v.err, primary.awaitPromotion(ctx, holder.Token)); err != nil {
+			if err := cmp.Or(v.err, primary.awaitWelcome(ctx, holder.Token, d.node)); err != nil {
 				return err
 			}
 			if err := d.pointAt(v, host, port); err != nil {
@@ -71,7 +71,7 @@ func (d *driver) pointAt(v *visit, host, port string) error {
 	}
 	change := func() {
 		v.do("CHANGE MASTER TO master_host = ?, master_port = ?, master_user = ?, master_password = ?, master_use_gtid = slave_pos, "+
-			"master_connect_retry = 1", host, number, d.config.User, d.config.Passwd)
+			"master_connect_retry = 1", host, number, userPrefix+d.node, d.config.Passwd)
 	}
 	if change(); isError(v.err, errMasterInfo) { // A crash in a promotion can leave the name of a relay log that has been deleted.
 		v.err = nil

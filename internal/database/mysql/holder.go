@@ -3,7 +3,6 @@ package mysql
 import (
 	"cmp"
 	"context"
-	sqldriver "database/sql/driver"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,15 +33,15 @@ func (d *driver) holderAt(address string) (p *primary, err error) {
 
 func (v *visit) leadsUnder(token uint64) bool { return v.epoch() == token && v.isWritable() }
 
-// awaitPromotion is needed because a standby that connected sooner would never answer for the holder's commits.
-func (p *primary) awaitPromotion(ctx context.Context, token uint64) error {
+// awaitWelcome returns once a node may connect. One that did so before the promotion would never answer for the holder's commits.
+func (p *primary) awaitWelcome(ctx context.Context, token uint64, node string) error {
 	err := p.visit(ctx, func(v *visit) error {
 		for began := time.Now(); !v.leadsUnder(token) && v.err == nil; {
 			if err := local.Pause(ctx, began); err != nil {
 				return err
 			}
 		}
-		return nil
+		return v.enrol(node, p.config.Passwd)
 	})
 	if err != nil { // It is not wrapped, since it says nothing of our own server's settings.
 		return fmt.Errorf("ask the holder, which must have the same user and password: %v", err)
@@ -84,6 +83,6 @@ func (p *primary) answer(v *visit, file, place string) error {
 	}
 	body := append(binary.LittleEndian.AppendUint32([]byte{0x12}, uint32(offset)), "\x01\x00\x00\x00\x00\x00"+file...)
 	_, err = p.wire.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
-	_ = v.conn.Raw(func(any) error { return sqldriver.ErrBadConn }) // That closes the connection.
+	v.hangUp()
 	return err
 }

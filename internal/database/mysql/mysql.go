@@ -1,12 +1,13 @@
 // Package mysql is the driver for MariaDB, with GTIDs and semi-synchronous replication. It refuses Oracle's MySQL, which has other GTIDs
 // and other statements. journal/mariadb.md has the options that were not chosen.
 //
-// Four rules keep every confirmed write:
+// Five rules keep every confirmed write:
 //
 //   - A server starts read-only, and only a promotion changes that. It first stores the token in the table tenure.epoch.
 //   - Under a quorum, a primary waits for a standby before it commits, and never gives up. A demotion leaves that so: a commit that no
 //     standby answers makes the demotion late, the server is killed, and its recovery rolls the commit back.
 //   - A standby is read for a vacancy only once it has stopped receiving, and has applied all that it has, even from before a restart.
+//   - Under a quorum, only a member has an account on the primary. See logins.go.
 //   - A server takes a new server_id whenever it is promoted or follows. No two transactions then have one GTID, even after a rollback,
 //     and a server on an old disk does not skip what it once wrote itself.
 package mysql
@@ -33,7 +34,7 @@ import (
 
 type driver struct {
 	*server
-	shard string
+	node, shard string
 	// followed is the token of the holder that the standby was last pointed at.
 	followed atomic.Uint64
 	// place is how far Follow last saw the standby to have read, and released is where it last looked for commits that wait in vain.
@@ -49,7 +50,7 @@ func Open(c database.Config) (database.Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &driver{server: s, shard: c.Shard, channel: semaphore.NewWeighted(1)}, nil
+	return &driver{server: s, node: c.Node, shard: c.Shard, channel: semaphore.NewWeighted(1)}, nil
 }
 
 // A bad start is noted in init_slave. That does nothing, lasts until the server restarts, and is seen by the next `tenure hold` too.
@@ -64,6 +65,7 @@ func (v *visit) verify(quorum client.Quorum) error {
 	set := v.row(`SELECT @@log_bin AND @@log_slave_updates AND @@gtid_strict_mode AS logs, @@init_slave AS init_slave,
 		@@sync_binlog = 1 AND @@sync_relay_log = 1 AS syncs, @@innodb_flush_log_at_trx_commit AS flush`)
 	rollsBack := v.status("Rpl_status") != "AUTH_MASTER"
+	mayGrant := v.mayGrant()
 	var change string
 	switch {
 	case v.err != nil:
@@ -72,6 +74,8 @@ func (v *visit) verify(quorum client.Quorum) error {
 		change = "set `read_only` in its configuration and restart it, or it takes writes whenever it starts"
 	case set["logs"] != "1":
 		change = "set `log_bin`, `log_slave_updates` and `gtid_strict_mode`, or its replicas cannot be compared"
+	case !mayGrant:
+		change = "grant the URL's user all privileges `WITH GRANT OPTION`, since it creates the standbys' accounts"
 	case quorum.Copies > 2:
 		change = "give the shard copies=2, since MariaDB waits for only one standby"
 	case quorum.Copies == 0:
@@ -195,6 +199,9 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 			v.storeToken(d.shard, p.Token, present.Epoch == 0)
 		}
 		v.setQuorum(p.Quorum)
+		if err := d.admit(v, p.Quorum); err != nil {
+			return err
+		}
 		v.do("SET GLOBAL read_only = 0")
 		return nil
 	})
@@ -249,6 +256,9 @@ func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
 		}
 		// A primary that has given up on its standbys waits again only once one has answered its latest write.
 		v.setQuorum(quorum)
+		if err := d.admit(v, quorum); err != nil {
+			return err
+		}
 		for began := time.Now(); quorum.Copies > 1 && v.status("Rpl_semi_sync_master_status") != "ON" && v.err == nil; {
 			v.confirmedPosition()
 			if err := local.Pause(ctx, began); err != nil {

@@ -29,9 +29,9 @@ var twoOfThree = client.Quorum{Members: []string{"a", "b", "c"}, Copies: 2}
 // A replica is a real server with its driver.
 type replica struct {
 	*driver
-	t         *testing.T
-	host, dir string
-	process   *process.Process
+	t               *testing.T
+	name, host, dir string
+	process         *process.Process
 }
 
 func flags(dir string) []string {
@@ -46,7 +46,7 @@ func TestMariaDB(t *testing.T) {
 	}
 	empty := t.TempDir()
 	users := exec.Command("mariadbd", append(flags(empty), "--bootstrap")...)
-	users.Stdin = strings.NewReader(fmt.Sprintf("FLUSH PRIVILEGES;\nCREATE USER tenure IDENTIFIED BY %q;\nGRANT ALL ON *.* TO tenure;\n"+
+	users.Stdin = strings.NewReader(fmt.Sprintf("FLUSH PRIVILEGES;\nCREATE USER tenure IDENTIFIED BY %q;\nGRANT ALL ON *.* TO tenure WITH GRANT OPTION;\n"+
 		"CREATE USER app;\nGRANT ALL ON app.* TO app;\nCREATE DATABASE app;\nCREATE TABLE app.written (n INT PRIMARY KEY);\n", password))
 	if err := errors.Join(rig.Run(exec.Command("mariadb-install-db", append(flags(empty), "--skip-test-db")...)), rig.Run(users)); err != nil {
 		t.Fatal(err)
@@ -57,6 +57,7 @@ func TestMariaDB(t *testing.T) {
 		"a standby that starts by itself is refused":      selfStarterIsRefused,
 		"a standby answers for what it already has":       standbyAnswersForWhatItHas,
 		"a promotion that is killed needs no rebuild":     killedPromotionNeedsNoRebuild,
+		"only a member confirms a write":                  onlyAMemberConfirms,
 		"a commit that nobody answers is rolled back":     unansweredCommitIsRolledBack,
 		"a primary that crashes keeps what it confirmed":  crashKeepsWhatWasConfirmed,
 		"a crash in a promotion does not bar following":   crashInAPromotionBarsNoFollowing,
@@ -69,7 +70,7 @@ func TestMariaDB(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, b, c := newReplica(t, empty), newReplica(t, empty), newReplica(t, empty)
+			a, b, c := newReplica(t, "a", empty), newReplica(t, "b", empty), newReplica(t, "c", empty)
 			b.isOf("")
 			a.lead(5, b, c)
 			a.write(1)
@@ -81,8 +82,8 @@ func TestMariaDB(t *testing.T) {
 	}
 }
 
-func newReplica(t *testing.T, from string) *replica {
-	r := &replica{t: t, host: rig.Subnet() + "1", dir: t.TempDir()}
+func newReplica(t *testing.T, name, from string) *replica {
+	r := &replica{t: t, name: name, host: rig.Subnet() + "1", dir: t.TempDir()}
 	r.driver = r.open(password)
 	r.must(os.CopyFS(r.dir, os.DirFS(from)))
 	t.Cleanup(func() {
@@ -96,7 +97,7 @@ func newReplica(t *testing.T, from string) *replica {
 }
 
 func (r *replica) open(password string) *driver {
-	db, err := Open(database.Config{URL: &url.URL{Scheme: "mysql", Host: r.address(), User: url.UserPassword("tenure", password)}, Shard: shard})
+	db, err := Open(database.Config{URL: &url.URL{Scheme: "mysql", Host: r.address(), User: url.UserPassword("tenure", password)}, Node: r.name, Shard: shard})
 	r.must(err)
 	r.t.Cleanup(db.Close)
 	return db.(*driver)
@@ -254,6 +255,26 @@ func crashedStandbyKeepsWhatItConfirmed(a, b, c *replica) {
 	b.lead(6, c)
 	b.write(8)
 	c.awaitRows(8)
+}
+
+func onlyAMemberConfirms(a, b, c *replica) {
+	withoutC := client.Quorum{Members: []string{"a", "b"}, Copies: 2}
+	a.must(a.SetQuorum(a.ctx(), withoutC))
+	if err := c.follow(a, 5); err == nil || !strings.Contains(err.Error(), "members") {
+		c.t.Fatalf("a stranger that was told to follow gave %v", err)
+	}
+	b.position(true)
+	confirmed := make(chan error, 1)
+	go func() { confirmed <- a.exec("INSERT INTO app.written VALUES (2)") }()
+	a.await("count(*) > 0 FROM information_schema.processlist WHERE time_ms > 1500 AND state LIKE '%semi-sync%'") // c tries each second.
+	c.awaitRows(1)
+	b.must(b.follow(a, 5))
+	a.must(<-confirmed)
+
+	a.must(a.SetQuorum(a.ctx(), client.Quorum{}))
+	c.must(c.follow(a, 5))
+	c.awaitRows(2)
+	b.await("count(*) = 0 FROM mysql.user WHERE user LIKE 'tenure-standby-%'")
 }
 
 func selfStarterIsRefused(a, b, _ *replica) {
@@ -445,6 +466,8 @@ func unsuitableServerIsRefused(a, b, _ *replica) {
 		refused(a.Verify(a.ctx(), twoOfThree), c.name)
 		a.must(a.exec("SET GLOBAL " + c.name + " = " + c.good))
 	}
+	a.must(a.exec("SET STATEMENT sql_log_bin = 0 FOR REVOKE GRANT OPTION ON *.* FROM tenure"))
+	refused(a.Verify(a.ctx(), client.Quorum{}), "GRANT OPTION")
 	b.kill()
 	b.start("--read-only=0")
 	b.must(b.Demote(b.ctx()))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	sqldriver "database/sql/driver"
 	"errors"
 	"fmt"
 	"iter"
@@ -92,6 +93,9 @@ func (v *visit) do(statement string, args ...any) {
 		_, v.err = v.conn.ExecContext(v.ctx, statement, args...)
 	}
 }
+
+// hangUp keeps the connection from being used again.
+func (v *visit) hangUp() { _ = v.conn.Raw(func(any) error { return sqldriver.ErrBadConn }) }
 
 // rows gives each value as text, by its column's name. NULL is empty. No other statement can be sent until the last has been taken.
 func (v *visit) rows(query string, args ...any) iter.Seq[map[string]string] {

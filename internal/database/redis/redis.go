@@ -118,6 +118,11 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 		if err := v.forgetStandbys(p.Token); err != nil {
 			return err
 		}
+		if p.Quorum.Copies > 1 { // Nobody is let in yet, but a replica that was attached by hand is shut out.
+			if err := d.admit(v, p.Token, client.Quorum{Copies: p.Quorum.Copies}); err != nil {
+				return err
+			}
+		}
 		if p.Quorum.Copies > 0 {
 			v.config["min-replicas-to-write"] = strconv.Itoa(p.Quorum.Copies - 1)
 		}

@@ -1,0 +1,90 @@
+package mysql
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/database/local"
+)
+
+// A primary takes any standby's answer, so its accounts say which may connect. Each standby has one of its own, which is not replicated.
+// Under a quorum the primary has only its members'. Otherwise any node creates its own.
+const userPrefix = "tenure-standby-"
+
+// withAccounts keeps a standby from creating its account while the quorum changes.
+func (v *visit) withAccounts(do func()) {
+	if !v.is("get_lock('tenure accounts', 3600)") && v.err == nil {
+		v.err = errors.New("another session has the lock `tenure accounts`")
+	}
+	do()
+	if v.do("DO release_lock('tenure accounts')"); v.err != nil {
+		v.hangUp()
+	}
+}
+
+// allow gives a node an account with our own password and hosts, unless it has that.
+func (v *visit) allow(node, password string) {
+	for _, missing := range slices.Collect(v.rows(`SELECT host AS host FROM mysql.user WHERE user = substring_index(user(), '@', 1) AND host NOT IN
+		(SELECT host FROM mysql.user WHERE user = ? AND authentication_string = password(?))`, userPrefix+node, password)) {
+		v.do("SET STATEMENT sql_log_bin = 0 FOR GRANT REPLICATION SLAVE ON *.* TO ?@? IDENTIFIED BY ?", userPrefix+node, missing["host"], password)
+	}
+}
+
+// admit returns once no standby that the quorum leaves out is connected, or can connect. It comes after setQuorum.
+func (d *driver) admit(v *visit, quorum client.Quorum) error {
+	if quorum.Copies < 2 {
+		return v.err
+	}
+	strangers := func(table string) []map[string]string {
+		return slices.DeleteFunc(slices.Collect(v.rows("SELECT user AS user, host AS host FROM "+table+" WHERE user LIKE ?", userPrefix+"%")),
+			func(row map[string]string) bool {
+				return slices.Contains(quorum.Members, strings.TrimPrefix(row["user"], userPrefix))
+			})
+	}
+	v.withAccounts(func() {
+		for _, member := range quorum.Members {
+			v.allow(member, d.config.Passwd)
+		}
+		for _, account := range strangers("mysql.user") {
+			v.do("SET STATEMENT sql_log_bin = 0 FOR DROP USER ?@?", account["user"], account["host"])
+		}
+	})
+	for began := time.Now(); ; {
+		connected := strangers("information_schema.processlist")
+		if len(connected) == 0 {
+			return v.err
+		}
+		v.do("KILL CONNECTION USER ?", connected[0]["user"])
+		if err := local.Pause(v.ctx, began); err != nil {
+			return err
+		}
+	}
+}
+
+// enrol fails unless the holder has an account for a node, or has no quorum and has now been given one.
+func (v *visit) enrol(node, password string) error {
+	v.withAccounts(func() {
+		if v.is("@@rpl_semi_sync_master_timeout = 0") {
+			v.allow(node, password)
+		}
+	})
+	if v.row("SELECT 1 FROM mysql.user WHERE user = ?", userPrefix+node) == nil && v.err == nil {
+		return errors.New("this node is not among the holder's members")
+	}
+	return v.err
+}
+
+// mayGrant reports whether we may create those accounts.
+func (v *visit) mayGrant() bool {
+	for grant := range v.rows("SHOW GRANTS") {
+		for _, text := range grant {
+			if strings.Contains(text, " ON *.* ") && strings.Contains(text, " WITH GRANT OPTION") {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -17,3 +17,5 @@ These runs had no writers, so they do not prove that no two primaries confirmed.
 
 On two cores and with the data in memory, that line was logged 1,091 times. With the databases at the lowest priority it was logged once, but 1,363 reigns ended for a late check, and that run did not settle either.
 So a higher priority for `hold` is no cure by itself. A limit on the standbys that copy at once has not been tried.
+
+**Test.** `TestHundredsOfDatabasesSettleOnTwoCores` in `verify/databases`, by `make known`.

@@ -244,7 +244,7 @@ func secondsDocument(r *judge.Result) []object {
 		all = append(all, object{
 			"writes": s.Served[history.Write], "write_p99_ms": finite(ms(s.Write.P99)),
 			"writes_offered": s.Offered[history.Write], "renewals": s.Served[history.Renew],
-			"renew_p99_ms": finite(ms(s.Renew.P99)), "renew_max_ms": finite(ms(s.Renew.Max)),
+			"renew_p50_ms": finite(ms(s.Renew.P50)), "renew_p99_ms": finite(ms(s.Renew.P99)), "renew_max_ms": finite(ms(s.Renew.Max)),
 			"tool_late": s.ToolLate, "tool_cores": finite(s.ToolCores),
 		})
 	}

@@ -18,7 +18,7 @@ const minGarbage = 256 << 20
 // paceCollector sets how much garbage may gather between two collections, unless the operator has.
 //
 // Go allows as much as is live, so that the work of marking stays in proportion to what is allocated. But most of
-// a server's heap is Pebble's memory tables and cache, which have no pointers and cost nothing to mark. Allowing for
+// a server's heap is its shards, and Pebble's memory tables and cache, which cost nothing to mark. Allowing for
 // those only wastes memory, so we allow for the rest.
 func paceCollector(ctx context.Context) {
 	// GOGC gains the operator Go's own pacing, and no gain from that was measured: at 2000 a server grew to 3.1 GB, the servers took 5.1
@@ -36,8 +36,9 @@ func paceCollector(ctx context.Context) {
 	}
 }
 
-// garbagePercent is a multiple of ten, and never above Go's own.
+// garbagePercent is a multiple of five, and never above Go's own. Pointers count by half: they are many only in a leader's mass of
+// vacancies, which is when its memory is at its peak.
 func garbagePercent(live, withPointers uint64) int {
-	tenths := 10*max(withPointers, minGarbage)/max(live, 1) + 1
-	return 10 * int(min(tenths, 10))
+	twentieths := 20*max(withPointers/2, minGarbage)/max(live, 1) + 1
+	return 5 * int(min(twentieths, 20))
 }

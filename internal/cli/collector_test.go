@@ -11,8 +11,8 @@ func TestGarbageIsAllowedForWhatMustBeMarked(t *testing.T) {
 		{0, 0, 100},
 		{50 * mb, 10 * mb, 100},
 		{300 * mb, 60 * mb, 90},
-		{900 * mb, 600 * mb, 70},
-		{4000 * mb, 60 * mb, 10},
+		{1900 * mb, 900 * mb, 25},
+		{8000 * mb, 60 * mb, 5},
 	} {
 		if got := garbagePercent(c.live, c.withPointers); got != c.want {
 			t.Errorf("%+v: got %d", c, got)

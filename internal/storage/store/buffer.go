@@ -20,6 +20,10 @@ func (c change) weight() int {
 	return len(c)
 }
 
+// keyWeight is about what each key takes beside its changes: its slots in the index, its items in the sort, and its place in Pebble's batch.
+// That is as much again as a shard's record, so a first start would otherwise take twice the buffer's size.
+const keyWeight = 48
+
 // A buffer combines the latest updates on their way to Pebble.
 //
 // Each write to a memory table is a search of a skip list, at a cache miss for every step, and most are soon overwritten:
@@ -53,7 +57,7 @@ func (b *buffer) add(update *changes) error {
 		b.stems.open = b.stems.open.with(c.key())
 	})
 	b.open.index()
-	weight, err := b.weight, b.err
+	weight, err := b.weight+keyWeight*b.open.keys, b.err
 	b.mu.Unlock()
 	switch {
 	case weight < b.size:

@@ -38,7 +38,7 @@ const (
 // Use -benchtime 1x. A profile has a label for each phase.
 func BenchmarkLargeFleet(b *testing.B) {
 	hugepages.Use(3 << 30)                           // As a server does.
-	defer debug.SetGCPercent(debug.SetGCPercent(25)) // About as a server does at this size.
+	defer debug.SetGCPercent(debug.SetGCPercent(10)) // The heap has the whole log, so this is about a server's room for garbage.
 	f := newLargeFleet(fleetShards, zoneNodes)
 	var phases []*phase
 	b.Run("leader", func(b *testing.B) {
@@ -223,6 +223,7 @@ type timedServer struct {
 	storer     *state.Storer
 	phases     []*phase
 	liveBefore [2]float64
+	mostLive   float64
 }
 
 func newTimedServer(b testing.TB, role string) *timedServer {
@@ -291,6 +292,7 @@ func (s *timedServer) apply(e *raftpb.Entry, batch *wire.Batch) {
 	})
 	disktest.Must(s.b, err)
 	if batch == nil {
+		s.mostLive = max(s.mostLive, lastMarked()[0])
 		s.timed(&s.phase().storer, func() {
 			disktest.Must(s.b, s.store.Update(func(w state.Writer) error {
 				_, err := s.storer.Store(w, u)
@@ -313,6 +315,7 @@ func (s *timedServer) report(b *testing.B) {
 	}
 	if after := heapBytes(); s.role == "follower" { // The leader's heap has the log too.
 		b.ReportMetric((after[0]-s.liveBefore[0])/fleetShards, "live-B")
+		b.ReportMetric((s.mostLive-s.liveBefore[0])/fleetShards, "most-live-B")
 		b.ReportMetric((after[1]-s.liveBefore[1])/fleetShards, "scanned-B")
 	}
 	runtime.KeepAlive(s)
@@ -321,6 +324,10 @@ func (s *timedServer) report(b *testing.B) {
 // heapBytes returns what is live, and how much of that the collector scans.
 func heapBytes() [2]float64 {
 	runtime.GC()
+	return lastMarked()
+}
+
+func lastMarked() [2]float64 {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(heap)
 	return [2]float64{float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64())}

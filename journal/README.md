@@ -41,7 +41,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
 | [five-rules-of-choosing](five-rules-of-choosing.md) | a live replica that may be further is waited for, and planned work loses nothing | in part; see epochs-and-quorums |  |
 | [floors-and-doubts](floors-and-doubts.md) | the log has a holder's last position, and the replicas that a grant may have passed | replaced by epochs-and-quorums |  |
-| [failsafe](failsafe.md) | a holder leads on through an outage by its standbys' promises, until one has retracted | modelled, and not built |  |
+| [failsafe](failsafe.md) | a holder leads on through an outage by its standbys' promises, until one has retracted | stands |  |
 | [peers](peers.md) | promises go over one kept connection to each sponsor, and a berth is a digest of its file and its place | stands |  |
 | [epochs-and-quorums](epochs-and-quorums.md) | a replica tells its history by the last token in its data, and a quorum makes a failover lossless | stands | floors and doubts, `f716d47a` |
 | [choosing](choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |

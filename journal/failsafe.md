@@ -1,6 +1,7 @@
 # The failsafe: a holder leads on through an outage of Tenure
 
-**This is a design and a model. The product has none of it yet.** The model is `verify/models/failsafe`, and its comments cite the lines below by number.
+**A holder leads on by its standbys' promises, and the log keeps its lease until one of them has retracted.** It is built in `internal/core/sponsors` and `internal/core/holder/failsafe`, and [peers](peers.md) says what carries it.
+The model is `verify/models/failsafe`. Both cite the lines below by number, and [the product departs from them](#where-the-product-departs-from-the-lines) in a few places.
 
 ## The problem
 
@@ -49,15 +50,15 @@ A *berth* is a random number in a file that a node keeps locked. A lease's *spon
 
 None of the last two names a shard, so their cost goes by pairs of nodes. Today's rosters are sent only once a lease has ended. A retraction must come before that, so this one is sent at the suspicion, and its answer can ride on the sponsor's next heartbeat.
 
-### What the builder must see to
+### What the model leaves out
 
-The model has one shard and no interim, so these were reasoned, and not searched.
+The model has one shard and no interim, so these were reasoned, and then searched in the simulator.
 
 - **A renewal's revision is the one at which the leader renewed,** and not the one at which it answers. A revocation may be applied while the majority confirms it.
 - **A leader that is not in office** may renew as today. Its revision is then either before the warning or after a committed clearing, so it is never one that a round lets through wrongly.
-- **The sweep must make a sponsored lease unrenewable before it can expire it.** Today it skips the suspicion on a slow log, and expires the forgotten lease of a live node directly. The second needs a revocation.
+- **The sweep must make a sponsored lease unrenewable before it can expire it.** On a slow log it suspects the holder once the deadline has passed, which costs one more commit. It revokes the forgotten lease of a live node.
 - **Only the process that has the berth's lock asks or promises.** `hold`'s watchdog does neither.
-- **A backup may be older than the first berth.** `restore` then needs to be told that the cluster had sponsors. A node that is told of lost history should also stop asking and promising, which shortens the harm and is not needed for line 13.
+- **A backup may be older than the first berth.** `restore` then needs to be told that the cluster had sponsors. A node that is told of lost history also stops promising, to itself too, which shortens the harm and is not needed for line 13.
 
 ### What it assumes
 
@@ -104,6 +105,42 @@ A first model, which was not kept, had twelve lines and no elections with lost e
 
 It also found that a lapsed lease must not come back by promises. The first model had that for a convenience. But a list can be set just ahead of an expiry that was decided without one.
 
+## Where the product departs from the lines
+
+| line | the product | why |
+|---|---|---|
+| 1 | A sponsor is a name and a berth together | No node can retract for another by giving its number, and a disk that is copied to another name is harmless |
+| 2 | The holder calls only when the leader's survey tells it to, and only just after a renewal | One way serves new leases and old lists, and a lost zone's 667,000 calls come after its grants. A new lease is exposed for under a second in a small cluster, and for up to 15 s among two million |
+| 2 | A silent sponsor is dropped after 10 s, and one that has restarted is listed again | No promise counts during a change, and suspicions are likeliest just before an outage. A restart may change the address, which is not stored |
+| 4 | Asking begins when half of a lease's usable time is gone, and repeats at each fifth | An unanswered heartbeat is too common, and leaning keeps a list from changing |
+| 4 | An ask has the lowest revision of the overdue leases that are not withheld, and a list's own revision counts as a renewal's | With the highest, a node that renews by name could use a promise only for its last lease. The model has one lease, and did not show that |
+| 7 | A round begins whenever a lease becomes unrenewable, and a clearing ends nothing | A renewable lease never expires, so the next suspicion is early enough |
+| 7 | No round is sent while a fleet is returning from an outage, for at most 10 s | A sponsor that was back before its holder stopped it. With 120 nodes that returned over 7 s, 11 of 39 healthy leases lapsed and 8 moved. Now none does |
+| 8 | A retraction is a call of its own, at most one in a heartbeat's interval | The heartbeat's path stays as it was |
+
+## What it costs the leader
+
+The lists are kept by holder, flat, and in one record for each. A lease that ends leaves its list in place, since no token is given twice. So no shard has a field for it, a grant does nothing more, and an expiry only asks whether it was its node's last.
+Without a berth the simulator's 200 seeds had the same digests before and after the servers' part.
+
+`BenchmarkSponsoredFleet` in `internal/core/registry` has 20,000 nodes and 2 million shards in three zones, placed at random, and loses a zone. It counts the table's and the office's time, and no network or disk.
+Each row adds to the one above. They ran on one core of a machine with four times as much work as cores, so compare them with the first row, and not with other pages.
+
+| design | to list all, s | idle, in 10 s | while the ttl runs down, s | to expire, s | rosters |
+|---|--:|--:|--:|--:|--:|
+| no berths, five runs | 0.11 to 0.21 | 0.12 to 0.22 | 0.13 to 0.29 | 0.19 to 0.46 | 0 |
+| look at each sponsor's node, ask every sponsor, and send rosters in every tick | 19.4 | 6.1 | 7.4 | 0.60 | 843,000 |
+| keep 16 bytes for each node apart, gather rosters, and match an answer against its own sponsor's questions | 3.5 | 1.4 | 3.5 | 0.86 | 48,000 |
+| **ask one sponsor first if there is time for two tries, and rest the survey in a storm;** three runs | 1.6 to 1.9 | 0.8 to 1.2 | 1.2 to 1.6 | 0.27 to 0.34 | 43,000 |
+
+The last lease expires at 3.035 s of the benchmark's clock in every row, and the lists take 88 MB. That clock does not wait for the leader, so it shows only that the protocol adds no step.
+The work while the ttl runs down is five times that of the expiry, and must fit in about two seconds beside 27,000 retractions. Whether it does on real servers at this size has not been measured here.
+
+## What the simulator shows
+
+`verify/sim/outages` broke nothing in 3,000 seeds, which had 32,000 grants, 199,000 extensions that only promises allowed, 276 needed words and 305 accepted losses.
+Each of 30 planted bugs is caught by a story or by a test of the holder's rule. The first 40 seeds of the search catch 15 of them. They miss all that concern a change of sponsors or a revocation's revision, which need two messages to pass each other.
+
 ## Rejected
 
 Those that give two holders were run, as was the second. The rest were reasoned.
@@ -124,3 +161,5 @@ Those that give two holders were run, as was the second. The rest were reasoned.
 - The first search rarely left a lease alive for long enough to meet a fault, and missed two flaws in 100,000 runs. Counting the steps in which a holder led by promises showed that.
 - The model's asks at first carried the highest revision that the holder had heard of. That is safe, but the answer with the sponsors then voided every promise until the next renewal. Line 4 takes only renewals.
 - The timed stories first repeated a roster at every tick, which hid the cost of an election.
+- A survey of the leases was expected to take 3% of the loop. A look at a node is three misses of the cache, and it took 60%.
+- The design said that a slow holder has until its suspicion and then its last promise, and took that for enough. It is for three nodes, and the search starts with at most four.

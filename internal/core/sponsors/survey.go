@@ -15,7 +15,7 @@ import (
 // had no list is found in the same way, so a new holder's call waits until a failover is over. None of this bears on safety.
 
 const (
-	// SurveyedInTick makes a round of two million leases take 10 s, for about 3% of the leader's loop.
+	// SurveyedInTick makes a round of two million leases take 10 s. journal/failsafe.md has what that costs.
 	SurveyedInTick = 1024
 	// A retraction may be on its way for this long after a lease has run out, as when the leader is new.
 	stuckAfter = time.Second

@@ -24,11 +24,7 @@ func Reader(c net.Conn) io.Reader {
 	r.socket, _ = tcp.SyscallConn() // It fails only for nil.
 	r.try = func(fd uintptr) (done bool) {
 		r.n, r.err = Read(int(fd), r.into)
-		if TryLater(r.err) {
-			DelayAcks(int(fd))
-			return false
-		}
-		return true
+		return !TryLater(r.err)
 	}
 	return r
 }

@@ -33,7 +33,7 @@ var (
 		"log":           {"New"},
 		"io":            {"Discard"},
 		"crypto/sha256": {"Size", "Sum256"},
-		"unsafe":        {"String", "Slice", "SliceData", "Pointer", "Sizeof"},
+		"unsafe":        {"String", "Slice", "Pointer", "Sizeof"},
 		// The exception: it draws, as every Go map does, for a hash table whose order nothing can see.
 		"hash/maphash": {"Seed", "MakeSeed", "String"},
 	}

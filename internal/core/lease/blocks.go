@@ -1,9 +1,9 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"tenure/internal/core/index"
 )
@@ -12,17 +12,9 @@ import (
 // Candidates. Only this file makes them point anywhere new, and it keeps what they point to alive.
 
 type blocks struct {
-	pairs   [][]pair // Not pointers to arrays: to check one of those for nil, Go reads the block's first byte, which is a cache miss.
+	shards  [][]Shard // Not pointers to arrays: to check one of those for nil, Go reads the block's first byte, which is a cache miss.
 	texts   []*strings.Builder
 	spilled index.Column[[]Candidate] // Of the shards that have more than their own room holds.
-}
-
-// A pair of shards share a cache line for their names, which is then in the same page. To reach a page costs more than to read three lines of it.
-// The line is never written over, since a name may be kept for ever. So it serves only the first shards with those ids.
-type pair struct {
-	shards [2]Shard
-	used   uint8
-	names  [63]byte
 }
 
 func newBlocks() (b blocks) {
@@ -31,44 +23,39 @@ func newBlocks() (b blocks) {
 }
 
 func (b *blocks) addBlock() {
-	b.pairs = append(b.pairs, index.Unscanned[pair](index.ShardsInBlock/2))
+	b.shards = append(b.shards, index.Unscanned[Shard](index.ShardsInBlock))
 	b.texts = append(b.texts, new(strings.Builder))
 }
 
 // Shard is good until the next command. The shard with id zero is vacant and has no candidates.
-func (b *blocks) Shard(id ShardID) *Shard { return &b.pairOf(id).shards[id&1] }
-
-func (b *blocks) pairOf(id ShardID) *pair {
-	return &b.pairs[uint32(id)/index.ShardsInBlock][uint32(id)%index.ShardsInBlock/2]
+func (b *blocks) Shard(id ShardID) *Shard {
+	return &b.shards[uint32(id)/index.ShardsInBlock][uint32(id)%index.ShardsInBlock]
 }
 
-// open gives an empty shard a copy of its name. Those that do not fit their pair lie end to end in the block's text, which is never written over either.
+// open gives an empty shard a copy of its name. A block's names lie end to end in one text, which is never written over.
 func (b *blocks) open(id ShardID, name string) {
-	s, p, block := b.Shard(id), b.pairOf(id), id/index.ShardsInBlock
-	s.Init()
-	if room := p.names[p.used:]; len(name) <= len(room) {
-		p.used += uint8(copy(room, name))
-		s.Name = unsafe.String(unsafe.SliceData(room), len(name))
-		return
-	}
+	block := id / index.ShardsInBlock
 	if text := b.texts[block]; text.Cap()-text.Len() < len(name) {
-		b.texts[block] = rewriteText(b.pairs[block], len(name))
+		b.texts[block] = rewriteNames(b.shards[block], len(name))
 	}
-	s.Name, s.inText = appendName(b.texts[block], name), true
+	s := b.Shard(id)
+	s.Name = appendName(b.texts[block], name)
+	s.Init()
 }
 
-// rewriteText moves the names to a new text, and leaves behind those of removed shards. That has room for one more of the given size, and for half as much again.
-func rewriteText(block []pair, room int) *strings.Builder {
-	var moved []*Shard
-	for i := range 2 * len(block) {
-		if s := &block[i/2].shards[i%2]; s.inText {
-			moved, room = append(moved, s), room+len(s.Name)
-		}
+// rewriteNames moves the names to a new text, and leaves behind those of removed shards. That has room for a name of
+// the given size in each empty shard, and for an eighth more.
+func rewriteNames(block []Shard, size int) *strings.Builder {
+	room := 0
+	for i := range block {
+		room += cmp.Or(len(block[i].Name), size)
 	}
 	text := new(strings.Builder)
-	text.Grow(room + room/2)
-	for _, s := range moved {
-		s.Name = appendName(text, s.Name)
+	text.Grow(room + room/8)
+	for i := range block {
+		if s := &block[i]; s.Name != "" {
+			s.Name = appendName(text, s.Name)
+		}
 	}
 	return text
 }

@@ -59,7 +59,7 @@ func TestNamesAndCandidatesOutliveCollections(t *testing.T) {
 		}
 	}
 	for block, text := range table.texts {
-		if longest := len(nameOf(1439)); text.Cap() > 2*longest*2*len(table.pairs[block]) {
+		if longest := len(nameOf(1439)); text.Cap() > 2*longest*len(table.shards[block]) {
 			t.Errorf("the names of block %d take %d bytes", block, text.Cap())
 		}
 	}

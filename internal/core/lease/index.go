@@ -204,7 +204,8 @@ func (x *shardIndex) find(hash uint32, name string) ShardID {
 // ShardsNamed is ShardNamed for each name, and leaves the shards in the processor's cache.
 func (x *shardIndex) ShardsNamed(all []string) []ShardID {
 	ids := x.LikelyShards(all)
-	x.prefetchNamed(ids)
+	x.Prefetch(ids)
+	x.PrefetchNames(ids)
 	for i, name := range all {
 		if ids[i] != 0 && x.Shard(ids[i]).Name != name {
 			ids[i] = x.ShardNamed(name)

@@ -40,17 +40,6 @@ func (x *shardIndex) Prefetch(ids []ShardID) {
 	x.prefetched = sum
 }
 
-// prefetchNamed fetches them with their names.
-func (x *shardIndex) prefetchNamed(ids []ShardID) {
-	sum := 0
-	for _, id := range ids {
-		s := x.Shard(id)
-		sum += len(s.Name) + int(s.request) + int(s.LastHolder) + int(x.pairOf(id).used)
-	}
-	x.prefetched = sum
-	x.PrefetchNames(ids)
-}
-
 // prefetchGrants fetches only what says when the leases end.
 func (x *shardIndex) prefetchGrants(ids []ShardID) {
 	sum := 0

@@ -132,7 +132,6 @@ type bookkeeping struct {
 	slot        int32 // Its place in the holder's Held.
 	touched     int32 // Its place among the shards that have changed in any way, from one.
 	dirty       bool  // Its record has changed.
-	inText      bool  // Its name is in its block's text.
 }
 
 // A vacancy is what this server remembers of a vacant shard's last lease. It is not replicated.

@@ -202,12 +202,24 @@ func (x *shardIndex) find(hash uint32, name string) ShardID {
 }
 
 // ShardsNamed is ShardNamed for each name, and leaves the shards in the processor's cache.
-func (x *shardIndex) ShardsNamed(all []string) []ShardID {
-	ids := x.LikelyShards(all)
+func (x *shardIndex) ShardsNamed(all []string) []ShardID { return x.confirm(x.LikelyShards(all), all) }
+
+// ShardsAccepted is ShardsNamed for a node's accept. What the leader has foreseen spares it a search, and cannot change the result.
+func (x *shardIndex) ShardsAccepted(n *Node, all []string) []ShardID {
+	ids := n.Foreseen
+	if len(ids) != len(all) || slices.Contains(ids, 0) {
+		return x.ShardsNamed(all)
+	}
+	n.Foreseen = nil
+	return x.confirm(ids, all)
+}
+
+// confirm corrects each guess but a zero.
+func (x *shardIndex) confirm(ids []ShardID, all []string) []ShardID {
 	x.Prefetch(ids)
 	x.PrefetchNames(ids)
 	for i, name := range all {
-		if ids[i] != 0 && x.Shard(ids[i]).Name != name {
+		if ids[i] != 0 && (x.Shard(ids[i]).Name != name || name == "") {
 			ids[i] = x.ShardNamed(name)
 		}
 	}

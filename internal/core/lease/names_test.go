@@ -3,6 +3,7 @@ package lease
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -51,5 +52,17 @@ func TestNamesWithOneHashAreToldApart(t *testing.T) {
 	b := table.AddShard(second)
 	if got := table.ShardsNamed([]string{first, second}); got[0] != a || got[1] != b || a == b {
 		t.Fatalf("the two names are of shards %d and %d, and find %v", a, b, got)
+	}
+}
+
+func TestWhatIsForeseenOfAnAcceptCannotChangeItsShards(t *testing.T) {
+	table := New(0, nil)
+	a, b, gone := table.AddShard("a"), table.AddShard("b"), table.AddShard("gone")
+	table.RemoveShard(gone)
+	for _, foreseen := range [][]ShardID{nil, {a}, {a, b, a, gone}, {b, a, gone, a}, {0, b, 0, 0}} {
+		got := table.ShardsAccepted(&Node{observed: observed{Foreseen: slices.Clone(foreseen)}}, []string{"a", "b", "gone", ""})
+		if want := []ShardID{a, b, 0, 0}; !slices.Equal(got, want) {
+			t.Errorf("with %v foreseen the shards are %v, want %v", foreseen, got, want)
+		}
 	}
 }

@@ -100,6 +100,7 @@ type observed struct {
 	missedSince mono.Instant // When it was last heard, if the log has given it up.
 	Restart     Restart      // Its last.
 	GrantedAt   mono.Instant // When it was last granted a lease.
+	Foreseen    []ShardID    // Those of the last accept that this leader has made for it.
 }
 
 // A Shard is in the Table while it has a holder or a claim. It is just three cache lines, and the first has all that says when its lease ends.

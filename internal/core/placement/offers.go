@@ -340,7 +340,8 @@ func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []
 		return nil, nil
 	}
 	c.Drop(o)
-	if n := c.office.Node(o.node.id); !c.tally(o.id).won || !c.office.Live(now, n) || c.office.Draining(n) {
+	n := c.office.Node(o.node.id)
+	if !c.tally(o.id).won || !c.office.Live(now, n) || c.office.Draining(n) {
 		return nil, nil
 	}
 	count := 0
@@ -348,6 +349,7 @@ func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []
 		count += int(o.roster.lots[place].state / winning)
 	}
 	shards, o.awarded = make([]string, 0, count), make([]uint16, 0, count)
+	n.Foreseen = make([]lease.ShardID, 0, count)
 	c.prefetchNoted(o)
 	for i, place := range o.places {
 		l := &o.roster.lots[place]
@@ -367,6 +369,7 @@ func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []
 			choices = append(choices, choice)
 		}
 		shards, o.awarded = append(shards, name), append(o.awarded, uint16(i))
+		n.Foreseen = append(n.Foreseen, l.shard)
 	}
 	c.offers.inLog += o.weight()
 	return shards, choices

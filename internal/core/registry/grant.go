@@ -85,7 +85,7 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest, chosen records.Cho
 	t.EndUnconfirmed(n)
 	tokens := make([]uint64, len(r.Shards))
 	terms := lease.TermsOf(r)
-	ids := t.ShardsNamed(r.Shards)
+	ids := t.ShardsAccepted(n, r.Shards)
 	t.prefetchFailovers(ids)
 	t.PrefetchTokens(len(ids))
 	if len(chosen) > 0 {

@@ -13,7 +13,7 @@ import (
 // of shards is worked on, short loops read a word of every cache line that the work will need. None of them changes anything that matters.
 
 // Cached is about how many shards the processor's own cache holds, with what goes with each.
-const Cached = 4 * Batch
+const Cached = 8 * Batch
 
 // fetching spares each entry its allocations.
 type fetching struct {

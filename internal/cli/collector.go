@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"tenure/internal/hugepages"
 )
 
 // hugeHeap is the heap of a server with 2 million shards. A failover touches those in no order, and with small pages most of
@@ -20,18 +22,23 @@ const minGarbage = 256 << 20
 // Go allows as much as is live, so that the work of marking stays in proportion to what is allocated. But most of
 // a server's heap is its shards, and Pebble's memory tables and cache, which cost nothing to mark. Allowing for
 // those only wastes memory, so we allow for the rest.
-func paceCollector(ctx context.Context) {
+//
+// A large heap is sure to grow to its goal, so that memory is touched here, before the loop comes to it.
+func paceCollector(ctx context.Context, covered hugepages.Heap) {
 	// GOGC gains the operator Go's own pacing, and no gain from that was measured: at 2000 a server grew to 3.1 GB, the servers took 5.1
 	// cores against 3.7, and the p99 was 37 ms against 13. So it is unset. Set it to experiment. See journal/cheaper-server.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	for current := 100; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
+	for current := 100; ctx.Err() == nil; {
 		metrics.Read(heap)
 		if next := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64()); next != current {
 			debug.SetGCPercent(next) // It stops the world for a moment, so it is not called for nothing.
 			current = next
+		}
+		if goal := heap[0].Value.Uint64() * uint64(100+current) / 100; !covered.Touch(minGarbage, int(min(goal, hugeHeap))) {
+			time.Sleep(250 * time.Millisecond)
 		}
 	}
 }

@@ -139,8 +139,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	if p.adjust != nil {
 		p.adjust(&options)
 	}
-	hugepages.Use(hugeHeap)
-	go paceCollector(ctx)
+	go paceCollector(ctx, hugepages.Use(hugeHeap))
 	punctual.Slacken()
 	return server.Run(ctx, options)
 }

@@ -4,4 +4,10 @@
 package hugepages
 
 // Use does nothing on other systems. Nor does it under the race detector, which would touch a shadow of every block: that takes a second.
-func Use(int) {}
+func Use(int) Heap { return Heap{} }
+
+// A Heap is nothing here.
+type Heap struct{}
+
+// Touch has nothing to do.
+func (*Heap) Touch(from, to int) bool { return false }

@@ -140,7 +140,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [blind-bugs](blind-bugs.md) | bugs chosen without a look at the tests | a record |  |
 | [hunts-by-chance](hunts-by-chance.md) | a planted bug that power cuts seldom find names a test | extended by gate |  |
 | [gate](gate.md) | CI runs lanes side by side, and leaves the planted bugs to a release | amended by gate-in-two-phases | one serial lane, `6f57596` |
-| [gate-in-two-phases](gate-in-two-phases.md) | CI computes first, and then gives the timed lanes the machine; `make test` skips a list of slow tests | stands | all lanes at once, `f716d47` |
+| [gate-in-two-phases](gate-in-two-phases.md) | CI computes first, and then gives the timed lanes the machine; `make test` skips a list of slow tests | amended by gate-in-three-queues | all lanes at once, `f716d47` |
+| [gate-in-three-queues](gate-in-three-queues.md) | the race detector has half of the cores, and the other timed lanes wait in two queues; each test has a directory of its own | stands |  |
 | [outside-the-core](outside-the-core.md) | tests that walk a list, for the host, the commands and the client | stands |  |
 | [linearizability](linearizability.md) | judging a busy shard | stands |  |
 | [record](record.md) | a record that survives its writer | stands |  |

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
 	"tenure/verify/known"
 	"tenure/verify/sim/world"
 )
@@ -139,5 +140,37 @@ func TestMostRelayedWritesSucceedWithRoundTripsNearASecond(t *testing.T) {
 	}
 	if refused > 5 {
 		bug.Errorf("%d writes of 10 are refused, though each needs only 1.9 s", refused)
+	}
+}
+
+// The server in the middle is the only one that can ask all three. Any of them may have led, and so have the longest log.
+func TestThreeServersServeAfterAPowerCutThoughTwoHaveNoLink(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		c := serving(t, seed, 3)
+		order := shuffled(c, c.Servers)
+		join(order[:1], order[1:2], world.Link{Cut: true})
+		c.Run(time.Second + c.draw(world.Range{Max: writeEvery}))
+		if leader := c.Leader(); seed%2 == 1 { // Its last entries reach nobody.
+			c.Intercept = func(m *world.Message) world.Fate {
+				if m.From == leader && m.Lane == wire.Entries {
+					return world.Drop
+				}
+				return world.Pass
+			}
+			c.Run(2 * writeEvery)
+		}
+		rebooted := order[:2+seed/2%2]
+		for _, s := range rebooted {
+			s.PowerOff()
+		}
+		c.Run(time.Second)
+		c.Intercept = nil
+		for _, s := range rebooted {
+			s.Start()
+		}
+		if outage := c.outageWithin(5 * time.Second); outage > world.Promptly {
+			t.Errorf("seed %d: %v have rebooted, %v have no link, and there was no write for %v", seed, rebooted, order[:2], outage)
+		}
 	}
 }

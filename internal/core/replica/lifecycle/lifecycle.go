@@ -254,14 +254,20 @@ func (l *Life) Verify() {
 	by := func(c *pb.Configuration) bool {
 		return membership.Verified(c, l.env.ID, confirmed, settles) || membership.MeetEveryMajority(c, l.hasSpoken)
 	}
-	// A new run counts for nothing until it is seated, so a leader that can do that is enough. The rest may have no link to it.
-	leads := func(p *peers.Peer) bool {
-		return confirmed(p.ID) && l.peers.Live(p.ID) && p.Gossip.GetLeaderTerm() != 0
-	}
-	sponsored := !l.seated() && waited >= timing.RestartGrace && slices.ContainsFunc(l.peers.All(), leads)
+	sponsored := !l.seated() && waited >= timing.RestartGrace && slices.ContainsFunc(l.peers.All(), l.sponsors)
 	if by(l.peers.Known()) || sponsored || risked && (l.witnessed || by(l.peers.Applied())) {
 		l.takePart()
 	}
+}
+
+// sponsors reports whether a server has confirmed our disk, and could get us a seat: it leads, or it can ask every voter in a census.
+// A new run counts for nothing until it is seated, so such a server is enough. The rest may have no link to us.
+func (l *Life) sponsors(p *peers.Peer) bool {
+	if !l.confirmers[p.ID] || !l.peers.Live(p.ID) {
+		return false
+	}
+	unheard := l.voters(func(id uint64) bool { return id != p.ID && !slices.Contains(p.Gossip.GetHears(), id) && !l.excused(id) })
+	return p.Gossip.GetLeaderTerm() != 0 || l.peers.HearsUs(p.ID) && len(unheard) == 0
 }
 
 // hasSpoken reports whether another server has confirmed our disk, or has no data by which it could.

@@ -29,10 +29,10 @@ func (l *Life) passOnLog(p *peers.Peer) (can bool) {
 	return can
 }
 
-// takesTail includes a seated server that has had no leader yet, so that it is not left behind beside one that cannot be elected.
+// takesTail includes a seated server that has had no leader yet, or wants a census, so that it is not left behind beside one that cannot be elected.
 // It leaves out a disk that is known to be old, which would look sound at its next start.
 func (l *Life) takesTail() bool {
-	return (!l.led || !l.seated()) && (!l.standing.old || l.risk.accepted())
+	return (!l.led || !l.seated() || l.opening.wanted) && (!l.standing.old || l.risk.accepted())
 }
 
 // TakeTail takes entries from a server with a longer log.

@@ -281,6 +281,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) (applied int) {
 	}
 	update := r.state.Store()
 	r.comparer.Mark(update)
+	r.peers.Changed(len(update.Touched))
 	r.requests.Storing(writes)
 	if r.lead.InOffice() {
 		r.lead.Changed(update.Changes)

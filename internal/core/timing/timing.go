@@ -62,6 +62,9 @@ const (
 	RetrySpread  = 200 * time.Millisecond
 )
 
+// SameRegion is more than any round trip within a region. Distances that differ by less are alike.
+const SameRegion = 30 * time.Millisecond
+
 // A router that has no news is told this often that its map is current, or as seldom as the second if it asks.
 const RouterPulse, SlowRouterPulse = 250 * time.Millisecond, time.Second
 

@@ -122,3 +122,45 @@ func TestANewLeaderNamesTheDeadFromItsFirstView(t *testing.T) {
 		t.Errorf("it names %x as silent, and %x are dead", silent, dead)
 	}
 }
+
+// East and far are still a majority. The nodes of west reach only far's server and their own, which hear no leader until far's leads.
+func TestCallsWaitLittleWhenTwoRegionsLoseOnlyTheirLink(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			w := threeRegions(seed+1, 24)
+			w.Leader().Call(pb.CallOf(&pb.TransferRequest{Name: "s1"}), func(*pb.Answer) {})
+			w.Run(4 * time.Second)
+			w.OnFlush = func(n *Node, fx *holder.Effects) {
+				for _, op := range fx.Finished {
+					waited, served := op.Ended.Sub(op.Due), op.Answer != nil && !op.Answer.GetRefusal().GetReason().Transient()
+					if op.Call != nil && (waited > Promptly || !served) {
+						t.Errorf("%s waited %v for %v, in %d copies: %v", n, waited, op.Call, op.Copies, op.Err)
+					}
+				}
+			}
+			machines := [3][]*Machine{}
+			for i, s := range w.Servers {
+				machines[serverRegions[i]] = append(machines[serverRegions[i]], &s.Machine)
+			}
+			for i, n := range w.Nodes {
+				machines[i%3] = append(machines[i%3], &n.Machine)
+				keepBusy(w, n)
+			}
+			w.Run(3 * time.Second)
+			term := w.Leader().Term()
+			for _, a := range machines[east] {
+				for _, b := range machines[west] {
+					w.Cut(a, b)
+					w.Cut(b, a)
+				}
+			}
+			if w.Run(8 * time.Second); w.Err() != nil {
+				t.Fatal(w.Err())
+			}
+			if leader := w.Leader(); leader.Name != "s5" || leader.Term() != term+1 {
+				t.Errorf("%v leads, %d terms later", leader, leader.Term()-term)
+			}
+		})
+	}
+}

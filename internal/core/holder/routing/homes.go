@@ -11,6 +11,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 // A node's homes are the two voters to which it keeps sessions. They are chosen by rendezvous hashing, so every server has
@@ -19,9 +20,6 @@ import (
 // The first is among the nearest voters, so a node that outlives the loss of a region still has a session. A voter that has never
 // been dialed counts as near. A node whose homes prove to be far therefore tries the others, one by one.
 const homes = 2
-
-// Distances that differ by less than this are alike. It is more than any within a region.
-const sameRegion = 30 * time.Millisecond
 
 // affinity is how much the node with a lot likes an address. It is not by id, so that the first dial, before any configuration, goes home too.
 func affinity(lot uint64, address string) uint64 {
@@ -38,7 +36,7 @@ func (r *Router) chooseHomes() {
 	for _, server := range voters {
 		nearest = min(nearest, r.distance(server))
 	}
-	if i := slices.IndexFunc(voters, func(s *pb.Server) bool { return r.distance(s)-nearest < sameRegion }); i > 0 {
+	if i := slices.IndexFunc(voters, func(s *pb.Server) bool { return r.distance(s)-nearest < timing.SameRegion }); i > 0 {
 		voters = slices.Concat(voters[i:i+1], voters[:i], voters[i+1:])
 	}
 	r.homes = [homes]uint64{}
@@ -56,7 +54,7 @@ func (r *Router) distance(server *pb.Server) time.Duration {
 
 // measure takes any round trip to a session's server. The least counts, since load only adds to them. Each session starts afresh.
 func (r *Router) measure(s *session, roundTrip time.Duration) {
-	roundTrip = roundTrip.Truncate(sameRegion / 6)
+	roundTrip = roundTrip.Truncate(timing.SameRegion / 6)
 	if p := s.place; roundTrip < p.distance || roundTrip > p.distance && !s.measured {
 		p.distance = roundTrip
 		r.chooseHomes()

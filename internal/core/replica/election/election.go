@@ -65,7 +65,7 @@ type Health struct {
 	Frozen time.Duration
 	// Its disk keeps it waiting for far longer than it usually does.
 	Faltering bool
-	// How much longer its work may wait, because its process is saturated.
+	// How much longer its work may wait, because its process is saturated, or the log has a mass event.
 	Saturation time.Duration
 	// Its links to a majority lose large packets.
 	Choked bool
@@ -397,6 +397,13 @@ func (j *Judge) doublings() int {
 
 func (j *Judge) patience(v View) time.Duration { return v.Stall << j.idleness.doublings() }
 
+// bare reports whether every server that is left is needed. Those that are away are then all the minority that may be ill. So a leader
+// that is late is most likely sound, and has only its predecessor's backlog, on links that may be longer.
+func (v View) bare() bool {
+	there := func(id uint64) bool { return v.health(id).there() }
+	return !slices.ContainsFunc(membership.Deciders(v.Applied), func(set []*pb.Server) bool { return membership.Margin(there, set) > 0 })
+}
+
 // limit is for how long a server may finish nothing.
 func (j *Judge) limit(v View, h Health) time.Duration {
 	disks := j.disksFor(v, h)
@@ -405,6 +412,8 @@ func (j *Judge) limit(v View, h Health) time.Duration {
 		return membership.Forever
 	case v.toBlame(h, disks):
 		return v.Stall + disks
+	case v.bare():
+		return max(j.patience(v), 2*v.Stall) + disks
 	}
 	return j.patience(v) + disks
 }

@@ -76,7 +76,8 @@ func (e *Elector) noteAccusation(v View, h Health) {
 	case h.Choked:
 		why = "its links lose large packets"
 	}
-	e.env.Note(slog.LevelInfo, "accused a server", "server", e.peers.Name(h.ID), "because", why, "timeout", h.Timeout, "patience", e.judge.patience(v))
+	e.env.Note(slog.LevelInfo, "accused a server", "server", e.peers.Name(h.ID), "because", why, "timeout", h.Timeout, "patience", e.judge.patience(v)+h.Saturation,
+		"silence", min(h.Silence, peers.Memory), "admits", h.Admits, "disk", h.Delay)
 }
 
 // forgetLostLeader keeps calls from being relayed to a server that has ceased to lead. If that is a mistake, its next
@@ -108,7 +109,7 @@ func (e *Elector) own(wait time.Duration) Health {
 	able := e.life.MayStand() && !e.disks.Stuck() && !e.disks.Stopping()
 	return Health{
 		ID: id, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
-		Delay: e.disks.Delay(id), Saturation: e.peers.Saturation(id), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
+		Delay: e.disks.Delay(id), Saturation: e.peers.Saturation(id) + e.peers.Burden(), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
 		DoneAsOf: e.env.Now.Add(-wait), Choked: e.peers.Choked(id), Refuses: e.disks.Stuck(), StoreDelay: e.disks.StoreDelay(id),
 		Unseated: !e.raft.Counts(id), ShutsOut: e.peers.ShutOut(id) != 0, Frozen: e.disks.Frozen(id), Faltering: e.disks.Faltering(id),
 	}
@@ -131,7 +132,7 @@ func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 	h := Health{
 		ID: p.ID, Boot: p.Boot, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
 		Willing: counts && !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
-		Saturation: e.peers.Saturation(p.ID), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
+		Saturation: e.peers.Saturation(p.ID) + e.peers.Burden(), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
 		Admits: time.Duration(g.GetWaitNanos()), InOffice: g.GetLeaderTerm() != 0, Choked: e.peers.Choked(p.ID), Refuses: g.GetRefuses(),
 		StoreDelay: e.disks.StoreDelay(p.ID), Unseated: !counts, Hears: g.GetHears(), ShutsOut: e.peers.ShutOut(p.ID) != 0,
 		Frozen: e.disks.Frozen(p.ID), Faltering: e.disks.Faltering(p.ID),

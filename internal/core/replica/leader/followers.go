@@ -34,12 +34,13 @@ type followers struct {
 	deafSince map[uint64]mono.Instant
 	reseated  map[uint64]int        // How many seats each server has been given since it last ran for a minute.
 	uselessAt map[link]mono.Instant // For the links that have been so within the probation.
+	heardFrom map[link]mono.Instant // Since when the first server has said, without a break, that it hears the second.
 	// Since when we could have expected to hear from every server of the configuration.
 	expectedSince mono.Instant
 	returnedAt    mono.Instant // When a server last restarted, or began to keep up.
 }
 
-// A link is between two servers, the lower id first.
+// A link is between two servers. Where the direction does not matter, the lower id is first.
 type link [2]uint64
 
 type commitAt struct {
@@ -80,11 +81,40 @@ func (f *followers) trackLinks() {
 	servers := f.State.Members.Config().Servers
 	for _, a := range servers {
 		for _, b := range servers {
+			f.trackHearing(link{a.Id, b.Id})
 			if a.Id < b.Id && f.useless(a.Id, b.Id) {
 				f.uselessAt[link{a.Id, b.Id}] = f.Env.Now
 			}
 		}
 	}
+}
+
+// trackHearing takes a gap in gossip for a break. A server that has been frozen still names those that it heard before.
+func (f *followers) trackHearing(l link) {
+	p := f.Peers.Get(l[0])
+	hears := f.Env.Since(p.GossipAt) < timing.Live/2 && !f.Peers.Thawing() && slices.Contains(p.Gossip.GetHears(), l[1])
+	if _, did := f.heardFrom[l]; !hears {
+		delete(f.heardFrom, l)
+	} else if !did {
+		f.heardFrom[l] = f.Env.Now
+	}
+}
+
+// hearsMore reports whether a server has long heard every voter that we do, and one that we do not. A voter that loses packets
+// on all its links is heard by each server only now and then, and moves no leader.
+func (f *followers) hearsMore(id uint64) (more bool) {
+	for _, s := range f.State.Members.Config().Servers {
+		since, hears := f.heardFrom[link{id, s.Id}]
+		steadily := hears && f.Env.Since(since) > membership.ProbationTime
+		switch {
+		case s.Role != pb.Voter || s.Id == id:
+		case !f.Peers.Live(s.Id) && f.Peers.Silence(s.Id) > timing.Live: // A long turn of its loop is not enough.
+			more = more || steadily && !f.Peers.Parted(s.Id)
+		case !steadily:
+			return false
+		}
+	}
+	return more
 }
 
 // unproved reports whether a link has yet to pass its probation. One that loses large packets looks well until a probe has been

@@ -103,7 +103,7 @@ func (p *Post) Begin(term uint64) *Term {
 	t := &Term{Post: p, number: term, began: p.Env.Now, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
 	t.readIndex = readIndex{Post: p}
 	t.proposals = proposals{Post: p, term: term}
-	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}, deafSince: map[uint64]mono.Instant{}, uselessAt: map[link]mono.Instant{}, reseated: map[uint64]int{}}
+	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}, deafSince: map[uint64]mono.Instant{}, uselessAt: map[link]mono.Instant{}, heardFrom: map[link]mono.Instant{}, reseated: map[uint64]int{}}
 	t.transfer = transferrer{Post: p, followers: &t.followers, proposals: &t.proposals}
 	t.healer = healer{Post: p, heardAt: map[uint64]time.Duration{}, looks: map[string]*look{}, headway: map[uint64]headway{}}
 	t.reshape = reshaper{Post: p, healer: &t.healer, followers: &t.followers, proposals: &t.proposals, transfer: &t.transfer}

@@ -60,6 +60,8 @@ func (t *transferrer) tick() {
 		if to := t.successor(raft.None); t.proven(to) {
 			t.start(to, "its disk is much slower than the others'")
 		}
+	case t.Requests.RoundTrip() >= timing.SameRegion: // The callers of a voter that is cut off from us would be slow to dial a far one.
+		t.start(t.bridge(), "another server reaches more voters")
 	}
 	t.advance()
 }
@@ -69,6 +71,16 @@ func (t *transferrer) tick() {
 func (t *transferrer) proven(id uint64) bool {
 	since, keepsUp := t.followers.keepingUp[id]
 	return keepsUp && t.Env.Since(since) > t.followers.maxLag(id)+t.Disks.UsualCommit() && !t.Election.Failed(id)
+}
+
+// bridge returns a server that could lead all the voters that we do, and one that we have lost, or raft.None.
+func (t *transferrer) bridge() uint64 {
+	for _, s := range t.State.Members.Config().Servers {
+		if t.followers.hearsMore(s.Id) && t.proven(s.Id) && !s.Leaving && t.successor(s.Id) == s.Id {
+			return s.Id
+		}
+	}
+	return raft.None
 }
 
 // successor chooses who should lead instead, or returns raft.None. An operator may allow only one.

@@ -35,12 +35,13 @@ type Table struct {
 
 	checkup *wire.Checkup // This server's latest.
 
-	timeout    time.Duration
-	doublings  int
-	lateness   time.Duration
-	ran        time.Duration
-	thawsUntil mono.Instant
-	tickedAt   mono.Instant
+	timeout       time.Duration
+	doublings     int
+	lateness      time.Duration
+	burdenedUntil mono.Instant
+	ran           time.Duration
+	thawsUntil    mono.Instant
+	tickedAt      mono.Instant
 
 	outgoing  []*Peer // Those with an envelope begun.
 	gossipDue bool

@@ -16,6 +16,9 @@ import (
 // read. It counts for something, so that a server which runs in slices notices a death in a few of them.
 const maxTickGap = 4 * timing.Tick
 
+// A mass event is one that changes shards more often than this.
+const perShard = 250 * time.Microsecond
+
 // Woke takes the time since the last tick.
 func (t *Table) Woke(gap time.Duration) {
 	t.ran += min(gap, maxTickGap)
@@ -39,7 +42,7 @@ func (t *Table) JustWoken() bool { return t.env.Since(t.tickedAt) > maxTickGap }
 // Pulsed takes a sign of life from a server's links, which wait for no loop. So a long turn is not a death. But a loop that
 // has said nothing for as long as a leader may stall is of no use, however well the rest of its process runs.
 func (t *Table) Pulsed(id uint64) {
-	if p := t.peers[id]; p != nil && t.ran-p.spokeAt < t.Stall()<<t.doublings {
+	if p := t.peers[id]; p != nil && t.ran-p.spokeAt < t.Stall()<<t.doublings+t.Burden() {
 		p.signAt = t.ran
 	}
 }
@@ -80,6 +83,17 @@ func (t *Table) SetLateness(late time.Duration) { t.lateness = late }
 // to replace it. The next pulse may well be later than the last, and we may be as late in reading it.
 func (t *Table) Saturation(id uint64) time.Duration {
 	return min(3*max(t.lateness, time.Duration(t.Get(id).Gossip.GetLatenessNanos())), timing.Stall)
+}
+
+// Changed takes how many shards the entries that have just been applied have changed.
+func (t *Table) Changed(shards int) {
+	t.burdenedUntil = min(max(t.burdenedUntil, t.env.Now).Add(time.Duration(shards)*perShard), t.env.Now.Add(timing.Promise))
+}
+
+// Burden is the time to allow every server for a mass event, such as a drain or a lost zone. That makes turns long and fills the log's
+// queues, and a successor would have to begin the same work again. It goes by the log, so all agree, and no ill server can claim it.
+func (t *Table) Burden() time.Duration {
+	return min(max(0, t.burdenedUntil.Sub(t.env.Now)), timing.Stall)
 }
 
 // Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them, and may gossip only once in a slice.

@@ -72,8 +72,11 @@ func (t *Table) UnqueuedCommit() time.Duration {
 	if t.local == nil {
 		return t.disks.UsualCommit()
 	}
-	return t.disks.UsualCommit() + t.load.governor.RoundTrip()
+	return t.disks.UsualCommit() + t.RoundTrip()
 }
+
+// RoundTrip is the least time that a majority has lately taken to confirm this leader.
+func (t *Table) RoundTrip() time.Duration { return t.load.governor.RoundTrip() }
 
 // StillWanted refuses a call whose turn has come too late to be of use, and reports whether it is still open.
 func (t *Table) StillWanted(c *Call) bool {

@@ -18,3 +18,7 @@ A model that tested 671975ec saw each of these once.
 ## From reading
 
 If `--pids` names only a wrapper, as after `flock FILE mydb & echo $! >pid`, `hold` takes that for the database, and the kernel would kill only the wrapper. That breaks an assumption, but `hold` might refuse it.
+
+## Censuses
+
+With accepted risk, and two servers that cannot hear each other, [one wait of 5 to 8 s](bug-rival-censuses-race.md) has no known cause. See [census-waits](bug-census-waits.md).

@@ -41,6 +41,14 @@ func Assumption(t testing.TB, name string) *Mark {
 // SometimesAssumption is Assumption for a test that depends on chance or on real time.
 func SometimesAssumption(t testing.TB, name string) *Mark { return Sometimes(t, name) }
 
+// Limit marks a test that goes beyond a limit which the manual states, to show what that costs. The test fails if it costs nothing.
+func Limit(t testing.TB, name string) *Mark {
+	return mark(t, name, t.Errorf, "%s is no limit any more: remove this mark, and what the manual says of it")
+}
+
+// SometimesLimit is Limit for a test that depends on chance or on real time.
+func SometimesLimit(t testing.TB, name string) *Mark { return Sometimes(t, name) }
+
 // Sometimes marks a test that depends on chance or on real time, so that a run without the bug proves nothing.
 func Sometimes(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Logf, "%s did not show in this run")

@@ -9,28 +9,36 @@ import (
 )
 
 func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
-	eachMarkIsListed(t, "Bug|Sometimes|ByHand", "README.md", "\n- **[NAME](journal/bug-NAME.md)")
+	eachMarkIsListed(t, "Bug|Sometimes|ByHand", "\n- **[NAME](journal/bug-NAME.md)", "README.md")
 }
 
 func TestEachBrokenAssumptionHasAProof(t *testing.T) {
-	eachMarkIsListed(t, "Assumption|SometimesAssumption", "journal/assumptions.md", "\n## NAME\n")
+	eachMarkIsListed(t, "Assumption|SometimesAssumption", "\n## NAME\n", "journal/assumptions.md")
 }
 
-func eachMarkIsListed(t *testing.T, marks, page, entry string) {
+func TestEachLimitIsInTheManual(t *testing.T) {
+	eachMarkIsListed(t, "Limit|SometimesLimit", "/journal/bug-NAME.md)", "docs/operate/sizing.md", "docs/design/restarts.md", "docs/guarantees.md")
+}
+
+func eachMarkIsListed(t *testing.T, marks, entry string, pages ...string) {
 	project := os.DirFS("../..")
-	list, err := fs.ReadFile(project, page)
-	if err != nil {
-		t.Fatal(err)
+	var list []byte
+	for _, page := range pages {
+		text, err := fs.ReadFile(project, page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		list = append(list, text...)
 	}
 	mark := regexp.MustCompile(`known\.(?:` + marks + `)\(\w+, "([^"]+)"\)`)
-	err = fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
+	err := fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err
 		}
 		source, err := fs.ReadFile(project, path)
 		for _, match := range mark.FindAllSubmatch(source, -1) {
 			if name := string(match[1]); !strings.Contains(string(list), strings.ReplaceAll(entry, "NAME", name)) {
-				t.Errorf("%s expects %s, which %s does not list", path, name, page)
+				t.Errorf("%s expects %s, which is not listed in %s", path, name, pages)
 			}
 		}
 		return err

@@ -22,6 +22,7 @@ type Governor struct {
 	window float64 // Zero means no limit.
 	credit *pb.Credit
 	path   Path
+	behind int // For how many intervals in a row the gap has been near its most.
 
 	began  mono.Instant // The interval.
 	lag    leastDelay
@@ -147,7 +148,7 @@ func (g *Governor) Tick(now mono.Instant, usualCommit time.Duration) {
 	}
 	g.adjustGap()
 	g.adjustWindow(usualCommit)
-	*g = Governor{gap: g.gap, window: g.window, path: g.path, credit: pb.NewCredit(int(g.window), g.gap), began: now}
+	*g = Governor{gap: g.gap, window: g.window, path: g.path, behind: g.behind, credit: pb.NewCredit(int(g.window), g.gap), began: now}
 }
 
 func (g *Governor) adjustGap() {
@@ -156,7 +157,13 @@ func (g *Governor) adjustGap() {
 	} else if g.gap = scale(g.gap, gapFalls); g.gap < minGap/2 {
 		g.gap = 0
 	}
+	if g.behind++; g.gap < maxGap/2 {
+		g.behind = 0
+	}
 }
+
+// Starved reports whether the server has been far behind for longer than a burst or a pause explains.
+func (g *Governor) Starved() bool { return time.Duration(g.behind)*interval >= pathStretch }
 
 func (g *Governor) adjustWindow(usualCommit time.Duration) {
 	load := 0.0 // One is just enough.

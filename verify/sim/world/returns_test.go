@@ -191,7 +191,7 @@ func TestAServerThatMissedAnEpochHearsOfItFromRetiredOnes(t *testing.T) {
 
 func TestARetiredServerOfALostHistoryStopsNothingBeforeTheLossIsAccepted(t *testing.T) {
 	s := newForkStory(t, 1)
-	bug, retired, id := known.Bug(t, "lost-history-is-remembered"), s.lose(losses["a retirement"])[0], s.Server("s1").ID()
+	bug, retired, id := known.Limit(t, "lost-history-is-remembered"), s.lose(losses["a retirement"])[0], s.Server("s1").ID()
 	retired.PowerOff()
 	retired.Start()
 	if s.Run(2 * Promptly); s.Server("s1").ID() != id || s.Leader() == nil {

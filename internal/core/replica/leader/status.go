@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 )
 
 // aboutCluster answers an operator's call, or returns nil if that must wait.
@@ -96,7 +97,26 @@ func (d *desk) warnings(s *pb.Server) (all []string) {
 	if mismatch := d.Peers.Checkup(s.Id).GetMismatch(); mismatch != "" {
 		all = append(all, s.Name+" "+mismatch)
 	}
+	if trouble := d.undersized(s.Id); trouble != "" {
+		all = append(all, s.Name+" "+trouble+"; see the manual's page on sizing")
+	}
 	return all
+}
+
+// undersized says how a server is outside docs/operate/sizing.md, or returns "". It goes only by figures that have lasted.
+func (d *desk) undersized(id uint64) string {
+	slow, leads := d.Disks.UsualSync(id) >= timing.Stall, id == d.Env.ID
+	switch {
+	case slow && d.Disks.Frozen(id) >= timing.Stall:
+		return "keeps being frozen, as by a CPU quota with a long period"
+	case slow:
+		return "usually takes half a second or more to sync its disk"
+	case leads && d.Requests.Starved():
+		return "gets more messages than its cores or its link can take"
+	case leads && d.Requests.RoundTrip() >= timing.Stall:
+		return "needs half a second or more for a round trip to a majority"
+	}
+	return ""
 }
 
 // listNodes costs a step for each node on the page, and a far smaller one for each that the caller may not see.

@@ -78,6 +78,9 @@ func (t *Table) UnqueuedCommit() time.Duration {
 // RoundTrip is the least time that a majority has lately taken to confirm this leader.
 func (t *Table) RoundTrip() time.Duration { return t.load.governor.RoundTrip() }
 
+// Starved reports whether this server has long had more messages than it can take.
+func (t *Table) Starved() bool { return t.load.governor.Starved() }
+
 // StillWanted refuses a call whose turn has come too late to be of use, and reports whether it is still open.
 func (t *Table) StillWanted(c *Call) bool {
 	if !c.Answered() && !c.retried() && t.tooOld(c) {

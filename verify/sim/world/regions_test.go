@@ -9,6 +9,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
 const east, west, far = 0, 1, 2
@@ -162,5 +163,35 @@ func TestCallsWaitLittleWhenTwoRegionsLoseOnlyTheirLink(t *testing.T) {
 				t.Errorf("%v leads, %d terms later", leader, leader.Term()-term)
 			}
 		})
+	}
+}
+
+// The far server is late to hear of a new leader, and later still to get its entries. It must not ask the new leader for an index,
+// wait for that, and only then pass the read on.
+func TestAReadThatWaitedForAnElectionWaitsForNoFollowerToCatchUp(t *testing.T) {
+	t.Parallel()
+	w := threeRegions(1, 0)
+	w.Leader().Call(pb.CallOf(&pb.TransferRequest{Name: "s1"}), func(*pb.Answer) {})
+	w.Run(4 * time.Second)
+	reader, hearsAt := w.Server("s5"), w.Now()+800*time.Millisecond
+	w.Intercept = func(m *Message) Fate {
+		if m.To == reader && (m.Lane == wire.Entries || w.Now() < hearsAt) {
+			return Drop
+		}
+		return Pass
+	}
+	w.Server("s1").PowerOff()
+	answered := 0
+	for _, after := range []time.Duration{0, 150 * time.Millisecond} { // Before it has missed the leader, and after.
+		w.After(after, func() {
+			reader.Relay(pb.CallOf(&pb.GetLeaseRequest{Shard: "orders"}), func(a *pb.Answer) {
+				if a != nil && !a.GetRefusal().GetReason().Transient() {
+					answered++
+				}
+			})
+		})
+	}
+	if w.RunUntil(Promptly, func() bool { return answered == 2 }); w.Now()-hearsAt > 300*time.Millisecond {
+		t.Errorf("%d reads of 2 were answered, %v after it could hear of a leader", answered, w.Now()-hearsAt)
 	}
 }

@@ -158,6 +158,13 @@ func (t *Table) leaveToLeader(c *Call) {
 	t.route(c)
 }
 
+// hurry is for a call that has waited for a leader. After a long election we may well lag, and a read has no time left to find that out.
+func (t *Table) hurry(c *Call) {
+	if c.Kind.Is(pb.AnyServer) && !c.Unary && t.env.Since(c.Arrived) > maxLag {
+		c.forLeader = true
+	}
+}
+
 // tickReads gives up on the reads that we have kept waiting. A confirmation stays until it is reached, to show that we lag.
 func (t *Table) tickReads() {
 	r := &t.reads
@@ -177,7 +184,12 @@ func (t *Table) tickReads() {
 }
 
 // forgetConfirmations is for a change of leader. We might never come to have the last one's history, and would seem to lag for good.
+// The reads that we have asked about begin again too, so that each is judged by how long it has waited.
 func (t *Table) forgetConfirmations() {
+	for _, q := range t.reads.asked {
+		t.parked = append(t.parked, q.calls...)
+	}
+	t.reads.asked = nil
 	for s, batches := range t.reads.confirmed {
 		for _, batch := range batches {
 			t.parked = append(t.parked, batch.calls...)

@@ -303,6 +303,7 @@ func (t *Table) TakeParked() []*Call {
 // Reroute tries again all that was waiting for a leader, or was with the last one.
 func (t *Table) Reroute() {
 	for _, c := range append(t.recall(), t.TakeParked()...) {
+		t.hurry(c)
 		t.route(c)
 	}
 }

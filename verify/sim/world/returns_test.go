@@ -190,12 +190,15 @@ func TestAServerThatMissedAnEpochHearsOfItFromRetiredOnes(t *testing.T) {
 }
 
 func TestARetiredServerOfALostHistoryStopsNothingBeforeTheLossIsAccepted(t *testing.T) {
-	s := newForkStory(t, 1)
-	bug, retired, id := known.Limit(t, "lost-history-is-remembered"), s.lose(losses["a retirement"])[0], s.Server("s1").ID()
-	retired.PowerOff()
-	retired.Start()
-	if s.Run(2 * Promptly); s.Server("s1").ID() != id || s.Leader() == nil {
-		bug.Errorf("nothing is served, and s1 is %v", s.Server("s1").Status().Description.Stage)
+	bug := known.Limit(t, "lost-history-is-remembered")
+	for seed := uint64(1); seed <= 20 && !bug.Shown(); seed++ { // The evidence tells only while the new history is the shorter.
+		s := newForkStory(t, seed)
+		retired, id := s.lose(losses["a retirement"])[0], s.Server("s1").ID()
+		retired.PowerOff()
+		retired.Start()
+		if s.Run(2 * Promptly); s.Server("s1").ID() != id || s.Leader() == nil {
+			bug.Errorf("nothing is served, and s1 is %v", s.Server("s1").Status().Description.Stage)
+		}
 	}
 }
 

@@ -81,6 +81,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | see topology | spreading by load, `c8e4653` |
 | [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | replaced by routing | gathering, alternating and a plain split, `3771ac5` |
 | [hedging](hedging.md) | when a node gives up on a server | see routing |  |
+| [sound-leaders](sound-leaders.md) | a leader has longer in a mass event and in a bare majority, and hands over to a server that bridges two regions | stands | "Try judging leaders by their rivals' trials" |
 | [regions](regions.md) | a first home that is near, lanes that are open before an election, and no refusal for the time that one took | stands | |
 | [routing](routing.md) | two homes by hashing, every call by a follower, and one rule for what is late | stands | renewing at the leader, "Route a node's calls by one rule for delay, and try renewing straight at the leader" |
 | [rediscovery](rediscovery.md) | finding a wholly new cluster | stands |  |

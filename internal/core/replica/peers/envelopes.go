@@ -80,6 +80,7 @@ func (t *Table) Gossip(member bool, tell func(*Peer, *wire.Gossip)) bool {
 		t.Envelope(p.ID, wire.Control, 0).Gossip = g
 		if g.Probes {
 			t.probe(p)
+			t.try(p)
 		}
 	}
 	return true
@@ -106,6 +107,7 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 		CommitHint:  t.hint,
 		Build:       t.env.Build,
 		Checkup:     t.checkup,
+		TrialEcho:   p.trialClock,
 
 		LatenessNanos: int64(t.lateness),
 	}

@@ -561,9 +561,6 @@ func (x *RaftEntry) GetData() []byte {
 // Gossip is what servers tell each other beside Raft, many times a second.
 type Gossip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the receiver's clock read when it sent the last trial that has come, and how long the sender's own trials take.
-	TrialEcho  int64 `protobuf:"varint,500,opt,name=trial_echo,json=trialEcho,proto3" json:"trial_echo,omitempty"`
-	TrialNanos int64 `protobuf:"varint,501,opt,name=trial_nanos,json=trialNanos,proto3" json:"trial_nanos,omitempty"`
 	// Where to answer, for a receiver that does not know the sender.
 	RaftAddress string `protobuf:"bytes,1,opt,name=raft_address,json=raftAddress,proto3" json:"raft_address,omitempty"`
 	// Only if the receiver may not have it.
@@ -694,20 +691,6 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
 	return file_wire_peer_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Gossip) GetTrialEcho() int64 {
-	if x != nil {
-		return x.TrialEcho
-	}
-	return 0
-}
-
-func (x *Gossip) GetTrialNanos() int64 {
-	if x != nil {
-		return x.TrialNanos
-	}
-	return 0
 }
 
 func (x *Gossip) GetRaftAddress() string {
@@ -2235,12 +2218,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x8b\x13\n" +
-	"\x06Gossip\x12\x1e\n" +
-	"\n" +
-	"trial_echo\x18\xf4\x03 \x01(\x03R\ttrialEcho\x12 \n" +
-	"\vtrial_nanos\x18\xf5\x03 \x01(\x03R\n" +
-	"trialNanos\x12!\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xc9\x12\n" +
+	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x125\n" +

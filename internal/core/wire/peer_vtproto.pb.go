@@ -435,20 +435,6 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TrialNanos != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrialNanos))
-		i--
-		dAtA[i] = 0x1f
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.TrialEcho != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrialEcho))
-		i--
-		dAtA[i] = 0x1f
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.DigestOrder != nil {
 		size, err := m.DigestOrder.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2489,12 +2475,6 @@ func (m *Gossip) SizeVT() (n int) {
 	if m.DigestOrder != nil {
 		l = m.DigestOrder.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.TrialEcho != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrialEcho))
-	}
-	if m.TrialNanos != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrialNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5528,44 +5508,6 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 500:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrialEcho", wireType)
-			}
-			m.TrialEcho = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TrialEcho |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 501:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrialNanos", wireType)
-			}
-			m.TrialNanos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TrialNanos |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

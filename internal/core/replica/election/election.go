@@ -31,6 +31,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
@@ -62,8 +63,6 @@ type Health struct {
 	Delay, StoreDelay time.Duration
 	// How much of a delay its pauses could explain.
 	Frozen time.Duration
-	// How long it would take to commit a write, by its trials.
-	Trial time.Duration
 	// Its disk keeps it waiting for far longer than it usually does.
 	Faltering bool
 	// How much longer its work may wait, because its process is saturated, or the log has a mass event.
@@ -245,7 +244,7 @@ func (j *Judge) benched(v View, h Health) bool {
 }
 
 func (j *Judge) badlyLinked(v View, h Health) bool {
-	return h.ShutsOut || v.quickestRival(h) != membership.Forever && h.Trial > v.Stall/2+TrialFactor*v.quickestRival(h)
+	return h.Choked || h.ShutsOut || j.lapses.singleOut(v, h.ID)
 }
 
 // compare puts first the server that we would rather back.
@@ -312,9 +311,11 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	if v.self().Claim != wire.Gossip_LEADER || v.majority(func(Health) bool { return true }) {
 		j.alone = 0
 	}
+	j.noteAbsent(v)
 	if j.sight.regained(v) && v.wantsLongerTimeout() {
 		j.silence.strike(Health{}, v.Applied)
 	}
+	j.lapses.note(v)
 	backed := v.health(j.backed.ID)
 	limit := j.limit(v, backed)
 	if j.backed.ID != nobody && limit != membership.Forever {
@@ -332,13 +333,28 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	case backed.Silence == membership.Forever: // A closed connection is no sign that a limit was too short.
 	case !backed.there():
 		j.silence.strike(j.backed, v.Applied)
+	case j.sitting(backed) && j.turnsWorkAway(v, backed):
 	case resigned, j.overdue(v, backed, limit):
+		if !v.toBlame(backed, j.disksFor(v, backed)) {
+			j.idleness.strike(j.backed, v.Applied)
+		}
 	default:
 		j.relax(v, backed, ran)
 		return nobody
 	}
 	j.accuse(v, backed)
 	return backed.ID
+}
+
+func (j *Judge) noteAbsent(v View) {
+	if j.awayAt == nil {
+		j.awayAt = map[uint64]mono.Instant{}
+	}
+	for _, h := range v.Servers {
+		if !h.InTouch || h.Unseated {
+			j.awayAt[h.ID] = v.Now
+		}
+	}
 }
 
 func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }
@@ -352,7 +368,7 @@ func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
 	// But the disk that it was waiting for must have had its time.
 	watch := v.Stall
 	if j.sitting(h) && h.Admits > limit+h.Saturation {
-		watch = min(watch, watch/4+limit-v.Stall)
+		watch = min(watch, watch/4+j.disksFor(v, h))
 	}
 	if a := j.accounts[h.ID]; a.owed <= limit+h.Saturation || a.watched <= watch {
 		return false
@@ -362,14 +378,24 @@ func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
 	return j.sitting(h) || slices.ContainsFunc(v.Servers, func(rival Health) bool { return rival.ID != h.ID && rival.available() })
 }
 
-// doublings is for the limit on silence, which follows the other a little. A candidate may be failing only because a voter seems to come and go.
-func (j *Judge) doublings() int {
-	return j.silence.doublings()
+// turnsWorkAway reports whether a leader has no work waiting only because none that is large can reach it. Nothing bounds how
+// often that would be held against it, so there must be a better server that has yet to fail.
+func (j *Judge) turnsWorkAway(v View, h Health) bool {
+	return h.InOffice && h.Choked && v.hasWideVoter(func(id uint64) bool { return j.accounts[id].accusedIn == 0 })
 }
 
-func (j *Judge) patience(v View) time.Duration {
-	return v.Stall + TrialFactor*min(v.quickestRival(Health{}), time.Minute)
+func (v View) hasWideVoter(test func(id uint64) bool) bool {
+	return slices.ContainsFunc(v.Servers, func(h Health) bool {
+		return h.InTouch && !h.Choked && v.Applied.Server(h.ID).GetRole() == pb.Voter && test(h.ID)
+	})
 }
+
+// doublings is for the limit on silence, which follows the other a little. A candidate may be failing only because a voter seems to come and go.
+func (j *Judge) doublings() int {
+	return max(j.silence.doublings(), min(j.idleness.doublings(), maxFollowed))
+}
+
+func (j *Judge) patience(v View) time.Duration { return v.Stall << j.idleness.doublings() }
 
 // bare reports whether every server that is left is needed. Those that are away are then all the minority that may be ill. So a leader
 // that is late is most likely sound, and has only its predecessor's backlog, on links that may be longer.
@@ -380,21 +406,66 @@ func (v View) bare() bool {
 
 // limit is for how long a server may finish nothing.
 func (j *Judge) limit(v View, h Health) time.Duration {
-	rival := v.quickestRival(h)
-	if rival == membership.Forever || !v.majority(func(Health) bool { return true }) {
+	disks := j.disksFor(v, h)
+	switch {
+	case disks == membership.Forever:
 		return membership.Forever
+	case v.toBlame(h, disks):
+		return v.Stall + disks
+	case v.bare():
+		return max(j.patience(v), 2*v.Stall) + disks
 	}
-	return v.Stall + TrialFactor*rival
+	return j.patience(v) + disks
 }
 
-func (v View) quickestRival(of Health) time.Duration {
-	quickest := membership.Forever
+// toBlame reports whether a leader is plainly worse than others would be. It then gets no doublings, which are for delays that nobody
+// can explain. It must be in office, so that the argument for an election's end stands.
+func (v View) toBlame(h Health, disks time.Duration) bool {
+	return h.InOffice && (max(h.Delay, h.Silence)-v.Stall > disks || h.Choked && v.hasWideVoter(func(uint64) bool { return true }))
+}
+
+// disksFor allows for the quickest majority that we know of, so when all disks are slow alike, nobody is accused for that. A quick disk
+// that no entry reaches is of no use to a sound leader. That may be so of one that has just failed to lead, or has only just come into
+// touch, and so those count as no quicker than the slowest follower's log. One that has hung would earn a leader time without end.
+func (j *Judge) disksFor(v View, leader Health) time.Duration {
+	var slowest time.Duration
 	for _, h := range v.Servers {
-		if h.ID != of.ID && h.InTouch && v.Applied.Server(h.ID).GetRole() == pb.Voter {
-			quickest = min(quickest, h.Trial)
+		if h.InTouch && !h.Refuses && h.Delay < hungAfter && h.ID != leader.ID && v.Known.Server(h.ID).GetRole() == pb.Voter {
+			slowest = max(slowest, h.excuses(leader)-h.StoreDelay)
 		}
 	}
-	return quickest
+	quickest := func(withChoked bool) time.Duration {
+		return membership.QuorumWait(v.Known, func(id uint64) time.Duration {
+			switch h := v.health(id); {
+			case !h.InTouch, h.Choked && !withChoked:
+				return membership.Forever
+			case id != leader.ID && (j.accounts[id].accusedIn != 0 || v.Now.Sub(j.awayAt[id]) <= v.Stall):
+				return max(h.excuses(leader), slowest)
+			default:
+				return h.excuses(leader)
+			}
+		})
+	}
+	delay := quickest(leader.Choked)
+	if delay == membership.Forever {
+		delay = quickest(true)
+	}
+	if delay == membership.Forever {
+		return membership.Forever
+	}
+	return latency.SlowerBy * delay
+}
+
+// excuses is how much of a leader's wait a server may be the cause of. Pauses are no part of its Delay until they have long recurred,
+// and are meanwhile allowed for with no margin.
+func (h Health) excuses(leader Health) time.Duration {
+	switch {
+	case leader.InOffice && leader.Faltering: // It is waiting for its own disk, and not for anybody to wake.
+		return max(0, h.Delay-h.Frozen)
+	case leader.Silence > timing.Stall, leader.InOffice && leader.Delay > timing.Stall: // It may be lost, or its disk hung.
+		return h.Delay
+	}
+	return max(h.Delay, h.Frozen/latency.SlowerBy)
 }
 
 // debit charges the server that we back for the time that has passed. To have gathered its pre-votes is progress.
@@ -420,7 +491,7 @@ func (j *Judge) credit(v View, h Health) {
 	if j.sitting(h) { // Otherwise it has answered for that wait already.
 		a.owed = waited
 	}
-	if waited < j.limit(v, h)/2 {
+	if waited < j.limit(v, h)/2 && !j.turnsWorkAway(v, h) {
 		a.accusedIn = 0
 	}
 	j.enter(h.ID, a)
@@ -428,6 +499,12 @@ func (j *Judge) credit(v View, h Health) {
 
 func (j *Judge) accuse(v View, h Health) {
 	patience := j.patience(v)
+	switch { // What other leaders have taught us must not delay this one's successor.
+	case v.toBlame(h, j.disksFor(v, h)):
+		patience = v.Stall
+	case !h.there():
+		patience = v.Stall << j.doublings()
+	}
 	j.benchedUntil = v.Now.Add(patience / benchedFor)
 	id := h.ID
 	j.enter(id, account{accusedIn: max(h.Term, 1)})
@@ -450,6 +527,9 @@ func (j *Judge) relax(v View, backed Health, ran time.Duration) {
 		silence = membership.QuorumWait(v.Applied, func(id uint64) time.Duration { return v.health(id).Silence })
 	}
 	j.silence.relax(silence, backed.Timeout, ran, v.Stall)
+	if backed.InOffice && !slices.ContainsFunc(v.Servers, func(h Health) bool { return h.Choked }) {
+		j.idleness.widen()
+	}
 	if j.idleness.relax(j.accounts[backed.ID].owed, j.patience(v), ran, v.Stall) {
 		maps.DeleteFunc(j.accounts, func(id uint64, _ account) bool { return id != backed.ID })
 	}

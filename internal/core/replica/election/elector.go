@@ -2,14 +2,11 @@ package election
 
 import (
 	"log/slog"
-	"os"
-	"strconv"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
@@ -32,8 +29,6 @@ type Elector struct {
 	decidedAt time.Duration // On the clock of peers.Table.Ran.
 	servers   []Health      // Reused for each view.
 
-	trial time.Duration
-
 	spent uint64 // A term that we lead, and have been asked to leave behind.
 }
 
@@ -43,16 +38,6 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, life *life
 
 // Decide takes how long this server's oldest work as leader has waited, if it leads, and whether it is in office. It must be a member.
 func (e *Elector) Decide(wait time.Duration, inOffice bool) {
-	now := max(e.disks.Delay(e.env.ID), membership.QuorumWait(e.peers.Applied(), func(id uint64) time.Duration {
-		if !e.peers.Get(id).Heard && id != e.env.ID {
-			return membership.Forever
-		}
-		return e.peers.Tried(id) + e.disks.Delay(id) - e.disks.StoreDelay(id)
-	}))
-	if now == membership.Forever {
-		now = 0 // The limit is for ever, for want of a majority.
-	}
-	e.trial = max(now, min(e.trial, 2*time.Second+now)-(e.peers.Ran()-e.decidedAt)*TrialDecay/4)
 	v, was := e.view(wait), e.decision
 	v.self().InOffice = inOffice
 	d := e.judge.Decide(v, e.peers.Ran()-e.decidedAt)
@@ -123,7 +108,7 @@ func (e *Elector) own(wait time.Duration) Health {
 	id, status := e.env.ID, e.raft.Status()
 	able := e.life.MayStand() && !e.disks.Stuck() && !e.disks.Stopping()
 	return Health{
-		ID: id, Trial: e.trial, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
+		ID: id, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
 		Delay: e.disks.Delay(id), Saturation: e.peers.Saturation(id) + e.peers.Burden(), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
 		DoneAsOf: e.env.Now.Add(-wait), Choked: e.peers.Choked(id), Refuses: e.disks.Stuck(), StoreDelay: e.disks.StoreDelay(id),
 		Unseated: !e.raft.Counts(id), ShutsOut: e.peers.ShutOut(id) != 0, Frozen: e.disks.Frozen(id), Faltering: e.disks.Faltering(id),
@@ -145,7 +130,7 @@ func roleClaim(state raft.StateType) wire.Gossip_Claim {
 func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 	g, counts := p.Gossip, e.raft.Counts(p.ID)
 	h := Health{
-		ID: p.ID, Trial: time.Duration(g.GetTrialNanos()), Boot: p.Boot, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
+		ID: p.ID, Boot: p.Boot, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
 		Willing: counts && !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
 		Saturation: e.peers.Saturation(p.ID) + e.peers.Burden(), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
 		Admits: time.Duration(g.GetWaitNanos()), InOffice: g.GetLeaderTerm() != 0, Choked: e.peers.Choked(p.ID), Refuses: g.GetRefuses(),
@@ -201,7 +186,6 @@ func (e *Elector) Tick() {
 // Tell adds the decision to gossip.
 func (e *Elector) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Turns = e.judge.turns
-	g.TrialNanos = int64(e.trial)
 	if !e.life.Member() {
 		return
 	}
@@ -209,13 +193,4 @@ func (e *Elector) Tell(p *peers.Peer, g *wire.Gossip) {
 	if p.ID == e.decision.Backed {
 		g.PreVote = e.decision.PreVote
 	}
-}
-
-var TrialDecay, TrialFactor = knob("DECAY", 2), knob("FACTOR", 4)
-
-func knob(name string, usual time.Duration) time.Duration {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return time.Duration(n)
-	}
-	return usual
 }

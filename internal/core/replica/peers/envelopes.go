@@ -80,7 +80,6 @@ func (t *Table) Gossip(member bool, tell func(*Peer, *wire.Gossip)) bool {
 		t.Envelope(p.ID, wire.Control, 0).Gossip = g
 		if g.Probes {
 			t.probe(p)
-			t.try(p)
 		}
 	}
 	return true
@@ -107,7 +106,6 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 		CommitHint:  t.hint,
 		Build:       t.env.Build,
 		Checkup:     t.checkup,
-		TrialEcho:   p.trialClock,
 
 		LatenessNanos: int64(t.lateness),
 	}

@@ -75,10 +75,8 @@ type Peer struct {
 	doublingsThen int  // Of the limit on silence, when it last spoke.
 	misaddressed  bool // Its gossip was meant for an earlier replica of ours.
 	// When we last sent it a probe, and for how long it has gossiped since one of its own came.
-	probedAt   mono.Instant
-	triedAt    mono.Instant
-	trialClock int64
-	unprobed   time.Duration
+	probedAt mono.Instant
+	unprobed time.Duration
 
 	gossipClock int64  // What its own clock read at its last gossip.
 	address     string // From its own gossip, for when no configuration of ours has it.
@@ -172,9 +170,6 @@ func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 		t.meet(p, e.Boot)
 	}
 	p.Heard = true
-	if e.Padding != nil {
-		p.trialClock = max(p.trialClock, e.Clock)
-	}
 	p.HeardAt = t.env.Now
 	p.Knows = max(p.Knows, e.Config)
 	if t.overtaken(p, e) {
@@ -227,7 +222,6 @@ func (t *Table) meet(p *Peer, boot uint64) {
 	p.Gossip = nil
 	p.Knows = 0
 	p.unprobed = 0
-	p.trialClock = 0
 	p.owed = true
 	t.GossipNow() // It is waiting to be confirmed.
 }

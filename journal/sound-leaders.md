@@ -25,7 +25,7 @@ The allowance for saturation goes by late pulses, which a busy loop on a machine
 | Allow for the bytes in the log | Ordinary writes are 6 MB/s, so the allowance would always be in force. |
 | **Allow half a second while the log changes over 4,000 shards a second** (`Table.Burden`) | Every server sees the same log, so no gossip is needed, and an ill server cannot claim it. |
 
-A leader that hangs in a mass event now holds up writes for about 1.1 s, and not 0.6. One that dies is noticed as soon as before. The turn that *begins* an event has no allowance, since nothing is in the log yet.
+A leader that hangs in a mass event now holds up writes for up to 1.3 s, and not 0.8. One that dies is noticed as soon as before. The turn that *begins* an event has no allowance, since nothing is in the log yet.
 
 ## Two regions lose their link
 
@@ -64,7 +64,7 @@ and it falls at half the rate of time. A leader is allowed half a second and a m
 | trials, times four | 3 of 825 | 14.3 s | 0.71 s |
 | trials, times six | 9 of 2,750, all by runs of terms | 17.4 s | 0.71 s |
 
-At four it cured [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) and [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md), and broke 13 stories and 4 scripts. It was not kept. The failures were not traced, but these are likely causes:
+At four it cured [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) and [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md), and broke 14 stories and 4 scripts. It was not kept. The failures were not traced, but these are likely causes:
 
 - A trial is one step, and an election is six, each with its own chance of a slow sync or a pause. With no doubling, nothing ends a run of bad luck.
 - A trial that is remembered is a learnt timer again, and stories of past pauses failed. One that is forgotten deposes the leader that was waiting for a server which has just thawed.

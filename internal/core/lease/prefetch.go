@@ -60,13 +60,13 @@ func (x *shardIndex) PrefetchNames(ids []ShardID) {
 	x.prefetched = sum
 }
 
-// prefetchNodes fetches what a grant needs of each of some nodes, a step at a time.
+// prefetchNodes fetches what a grant or a renewal needs of each of some nodes, a step at a time.
 func (t *Table) prefetchNodes(names []string) {
 	t.fetching.ids = t.nodeIDs.Likely(names, t.fetching.ids)
 	ids, sum := slices.DeleteFunc(t.fetching.ids, func(id ShardID) bool { return id == 0 }), 0
 	for _, id := range ids {
 		n := t.nodes[id]
-		sum += int(n.ID) + n.usable + int(n.horizon.renewable) + len(n.Reach.Within) + int(n.GrantedAt) + int(t.glances[id].Held)
+		sum += int(n.ID) + n.usable + int(n.kept+n.horizon.renewable) + len(n.Reach.Within) + int(n.GrantedAt) + int(t.glances[id].Held)
 	}
 	for _, id := range ids {
 		n := t.nodes[id]
@@ -114,22 +114,17 @@ const RenewalsAtOnce = 16
 
 // PrefetchRenewals fetches the node of each call, and the first lease that a heartbeat names.
 func (t *Table) PrefetchRenewals(calls []*pb.Call) {
-	var nodes [RenewalsAtOnce]*Node
-	var shards [RenewalsAtOnce]ShardID
+	var nodes [RenewalsAtOnce]string
+	var tokens [RenewalsAtOnce]uint64
+	named := tokens[:0]
 	for i, c := range calls {
-		nodes[i] = t.NodeNamed(cmp.Or(c.GetHeartbeat().GetNode(), c.GetRenew().GetNode()))
-	}
-	for i, c := range calls {
-		if tokens := c.GetHeartbeat().GetTokens(); len(tokens) > 0 {
-			shards[i] = t.tokens.Shard(tokens[0])
+		nodes[i] = cmp.Or(c.GetHeartbeat().GetNode(), c.GetRenew().GetNode())
+		if all := c.GetHeartbeat().GetTokens(); len(all) > 0 {
+			named = append(named, all[0])
 		}
 	}
-	t.Prefetch(shards[:len(calls)])
-	for _, n := range nodes[:len(calls)] {
-		if n != nil {
-			t.prefetched += int(n.Incarnation) + int(n.SuspectRemainingNs) + int(n.tokenSum) + int(n.kept) + int(t.glances[n.ID].Held)
-		}
-	}
+	t.prefetchNodes(nodes[:len(calls)])
+	t.Prefetch(t.tokens.Shards(named, t.fetching.ids))
 }
 
 // PrefetchCandidates fetches the shards, and the Glance of each candidate of those that are vacant. It appends the candidates to nodes.

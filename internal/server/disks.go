@@ -126,7 +126,7 @@ func (h *host) passOn(updates []*state.Update) {
 // writeState reports as it goes. A burst that was written in one piece could not be told from a disk that has stalled.
 func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 	for len(updates) > 0 {
-		written, err := h.writeSome(storer, updates[:min(len(updates), reportUpdates)])
+		written, err := h.writeSome(storer, updates[:min(len(updates), reportUpdates)], reportEvery)
 		if err != nil {
 			return err
 		}
@@ -135,16 +135,17 @@ func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 	return nil
 }
 
-func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written int, err error) {
+// writeSome stops when its time is up, but writes at least one update: a starved thread may lose all of that time before it begins.
+func (h *host) writeSome(storer *state.Storer, updates []*state.Update, within time.Duration) (written int, err error) {
 	var answers [][]*pb.Answer
 	err = h.store.Update(func(w state.Writer) error {
-		for began := time.Now(); len(answers) < len(updates) && time.Since(began) < reportEvery; {
+		for began := time.Now(); len(answers) < len(updates); {
 			a, err := storer.Store(w, updates[len(answers)])
 			if err != nil {
 				return err
 			}
 			answers = append(answers, a)
-			if updates[len(answers)-1].Digest != nil {
+			if updates[len(answers)-1].Digest != nil || time.Since(began) >= within {
 				break
 			}
 		}

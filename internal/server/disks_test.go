@@ -88,6 +88,12 @@ func TestAServerThatIsShownToHaveForgottenGivesUpItsID(t *testing.T) {
 	}
 }
 
+func TestAWriterOfTheStateThatHasLostItsTimeStillWrites(t *testing.T) {
+	if written, err := stillVoter(t, vfs.NewMem()).writeSome(state.NewStorer(), grants(10), 0); written != 1 || err != nil {
+		t.Errorf("it wrote %d updates: %v", written, err)
+	}
+}
+
 func TestAnIdentityThatCannotBeSavedStopsTheServerAndCondemnsNothing(t *testing.T) {
 	var failing atomic.Bool
 	h := stillHost(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -17,7 +17,7 @@ func TestAcceptanceRedisConfirmsWritesThroughAnOutage(t *testing.T) {
 	for number := 1; number <= 2; number++ {
 		d := p.undriven(number)
 		d.configure("copies=2 members=db-1,db-2")
-		flags := append(p.failsafe(d.name, number), "--node", d.name, "--ttl=4s", "--address", d.host(), "--shards-file", d.name+"/shards")
+		flags := append(p.failsafe(d.name, number), "--node", d.name, "--address", d.host(), "--shards-file", d.name+"/shards")
 		d.process = p.hold(`tenure=$1; shift 7; exec "$tenure" hold "$@"`, d.name, flags...)
 		d.prints("msg=(leading|following)")
 		all = append(all, d)

@@ -13,12 +13,15 @@ import (
 	"tenure/internal/certs"
 )
 
-// outage is longer than the ttl that c.hold gives.
-const outage = 5 * time.Second
+// An outage lasts for longer than the ttl, which leaves room for a machine that stalls.
+const (
+	failsafeTTL = 6 * time.Second
+	outage      = failsafeTTL + time.Second
+)
 
 // failsafe returns the flags that give it to a node, whose number gives it an address.
 func (c *cluster) failsafe(node string, number int) []string {
-	return []string{"--peer-listen", fmt.Sprint(c.subnet, 100+number), "--state-file", node + ".json",
+	return []string{"--peer-listen", fmt.Sprint(c.subnet, 100+number), "--state-file", node + ".json", "--ttl", failsafeTTL.String(),
 		"--certs", c.issue(certs.Request{Role: certs.Node, Name: node})}
 }
 

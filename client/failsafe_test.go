@@ -102,3 +102,35 @@ func TestAFailsafeThatCannotWorkIsRefusedBeforeRegistering(t *testing.T) {
 	}
 	c.join(t, good) // None of them has kept the berth or the port.
 }
+
+// A handCarrier lets a test be the node's peers.
+type handCarrier struct{ client.Sponsor }
+
+func (h *handCarrier) Serve(node client.Sponsor) { h.Sponsor = node }
+func (*handCarrier) Keep([]client.Peer)          {}
+func (*handCarrier) Ask(client.Peer, []byte)     {}
+func (*handCarrier) Close()                      {}
+
+func TestASponsorPromisesOnlyTheNodeThatAsksAndNeverFromAnImage(t *testing.T) {
+	resume := client.Virtualize(t)
+	c, peers := loneCluster(t), &handCarrier{}
+	cfg := c.withFailsafe(t, "sponsor")
+	cfg.Failsafe, cfg.Tuning.Carrier = client.Failsafe{Advertise: "by-hand"}, peers
+	cfg.TTL, cfg.Tuning.HeartbeatInterval = time.Minute, 10*time.Second // So that an ask is the first thing that it does once resumed.
+	node := c.join(t, cfg)
+	status, err := c.Cluster.Status(patient(t), &pb.StatusRequest{})
+	check(t, err)
+	ask, err := (&pb.Ask{ClusterId: status.ClusterId, Node: "a", Incarnation: 1, Revision: node.Incarnation(), Number: 1}).MarshalVT()
+	check(t, err)
+	switch {
+	case peers.Asked("a", ask) == nil:
+		t.Error("a sound ask was refused")
+	case peers.Asked("b", ask) != nil:
+		t.Error("b was promised in a's name")
+	case peers.Asked("a", ask[:len(ask)-1]) != nil:
+		t.Error("an ask that is cut short was answered")
+	}
+	if resume(); peers.Asked("a", ask) != nil {
+		t.Error("a copy of the sponsor has promised")
+	}
+}

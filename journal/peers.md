@@ -32,3 +32,20 @@ A circle spans zones, and so processes. Promises therefore go over one connectio
 
 The judge could have worked each deadline out from recorded asks and promises. That is 200,000 entries a second, and repeats the client's rule in the judge.
 It takes the node's own claim instead: one entry when promises move a node's deadline on, and one for each lease that lapses. A node that claims too much then shows as a second holder.
+
+## What was measured
+
+All of it ran on three cores of a crowded machine, which the servers shared with the fleet. Each is one run of `workloads/fleet/outage.yaml`, scaled down to 100 shards a node, with `--style riding`.
+
+| nodes | outage | failsafe | outcome |
+|--:|--:|---|---|
+| 600, with TLS | 15 s | no | all had resumed 1.9 s after the servers' start |
+| 1,000, with TLS | 30 s | no | 3.4 s |
+| 2,000, with TLS | 60 s | no | **5.7 s,** of which 3.7 went to starting and electing |
+| 600, under quorums | 20 s | yes | no lease lapsed |
+| 2,000 | 30 s | yes | no lease lapsed, but the run was void: the fleet filled its cores |
+
+No shard moved in any. During an outage 2,000 nodes use 1.5 cores without the failsafe, much of it to dial dead servers, and 2.7 with it. A profile showed no one cause of the difference. So 20,000 nodes need about 27 cores, or many machines.
+
+Another run had 300 nodes and 20 handovers a second, through a lost zone, two cuts, a pause and an outage. Each failover took within 0.06 s of its time without the failsafe, and there were never two holders.
+Three leases lapsed in the outage. The one that the report cites had no promise at all; the likely cause is that they were granted too shortly before it to have sponsors, which was not traced.

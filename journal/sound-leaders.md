@@ -48,6 +48,9 @@ To relay through a neighbour would need no election, but tickets, seconding and 
 `half-dead-server.yaml` and `starved-beside-dead.yaml` showed nothing with 300 nodes, before or after these changes. No lease was lost in five runs, of which one was void. The longest waits were 0.26 to 1.48 s and 1.20 to 1.68 s.
 One of those runs lost 15% of its packets, and not 40. The 298 leases that a lossy server once cost may need the handshakes of a large fleet, so that remains to be run at full size.
 
+With 1,500 nodes, TLS and 30% lost, the first run **crashed the leader**. Its writer of the state looked at its limit of 50 ms before the first update, had been kept off the CPU for that long, and then took the last of no updates.
+It now always writes one. That run went on with a majority that needed the lossy server, and lost 7,497 leases, as in [stuttering-majority](bug-stuttering-majority.md). The next lost none, and its longest wait was 1.5 s. Both were void for the tool's lateness.
+
 ## A power cut and one cut link
 
 Each end of the link awaited the other's word on its disk. But a new run counts for nothing until it is seated, which is why a leader's word was already enough. The word of a member that hears every voter now is too, since that can hold a census.

@@ -32,5 +32,6 @@ With `skip_slave_start` the log outlasts the restart. The driver lists its event
 - `relay-log.info` is written only when a file ends, so it cannot give the place. The driver keeps files to 4 MB, which bounds the search.
 - A crash can tear the last event. With parallel workers, the error also dropped the whole transactions before it, so a replay uses one thread.
 - MariaDB 10.11 has no variable for `skip_slave_start`. So a server that lacks it is found only at its first restart. It then gives no position under a quorum, and the shard waits sooner than lose a write.
+- A fault of the rig that killed both and emptied the primary lost nothing in eight tries even before the fix, presumably since its standby applies at once. So it was not kept, and the test stops the applier.
 
 **Tests.** `TestAStandbyThatCrashedKeepsOutOneThatLacksItsWrite` and `TestAStandbyThatCrashedWinsByItsMark` in `internal/database/redis`, two stories of `TestMariaDB`, and `TestAMemberThatIsUnsureWinsByItsLeastAndAnswersWithItsMost` in `internal/core/placement`.

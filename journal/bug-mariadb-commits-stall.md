@@ -16,3 +16,7 @@ The restarted standby had connected by itself, without semi-synchronous replicat
 | **The standby's driver asks for the log from the standby's place, on a connection of its own, and hangs up** | The primary takes that as the answer. It is done after each connection, and once wherever the standby's log comes to rest, if commits wait and the standby has the whole log. |
 
 **Test.** The story "a standby answers for what it already has" of `TestMariaDB`. It hung before the fix, with `skip_slave_start`.
+
+**The runs.** Seeds 1 and 2 then passed 100 faults each. Two tries before that ended early, with nothing lost.
+In one, a cut was mended just after the lease had lapsed. The rig took the primary for whole, `hold` killed it a moment later, and nothing started it again. The rig's supervisor now works on for a ttl after a fault is mended.
+In the other, four rigs shared three cores, and an emptied standby had applied only 27,577 of 40,854 transactions when the rig gave up.

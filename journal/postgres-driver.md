@@ -36,6 +36,19 @@ Seeds 1 to 3 of the rig, with 67 faults each, lost none of 151,445 commits, and 
 Four earlier runs ended early, at faults 8, 87, 10 and 110, with nothing lost until then. In two the rig raced with the driver for a directory, and one found the empty lock file below.
 In the last, all three servers restarted, and half a second after the promotion the primary's disk was wiped. The shard then waited for good, as line 7 of the rule says it must until a new reading is logged. The rig now waits for that reading before it wipes.
 
+## A planned move
+
+The final position used to be read from the demoted server, once that had started again. After a clean shutdown it is now one past the start of the last checkpoint, from `pg_control`.
+In three alternating rounds of three moves, on three cores of a crowded machine, the medians went from 0.70, 0.60 and 0.44 s to 0.56, 0.54 and 0.46. The range went from 0.43 to 0.71 s, to 0.35 to 0.57. That is a small gain, near the noise, and misses the target of 0.25 s.
+
+| what is left, in one move of 0.56 s | ms |
+|---|--:|
+| the shutdown | 135 |
+| the release and the canvass | 90 |
+| the heir stops receiving, and proves twice that it has replayed all | 100 |
+| the promotion | 50 |
+| a standby fetches the present file of WAL on each of the two timelines, and takes the token | 130 |
+
 ## Wrong guesses
 
 - **That a promotion can wait for a standby for as long as it takes.** `hold` rebuilds a replica only once the holder leads, so a holder whose one live standby had forked would have waited for ever. It now waits 5 s, and the check finishes the work.

@@ -101,14 +101,6 @@ func (b blow) endOutageButForPrimary() error {
 	return err
 }
 
-// namedFaults are drawn only if --only names them. After this one a Redis shard may rightly wait for an operator.
-var namedFaults = map[string]func(blow) error{
-	"wipe-primary-and-kill-its-standby": func(b blow) error {
-		return inOrder(b.awaitReading, func() error { return faults["kill-confirming-pair"](b) }, b.primary.wipe,
-			func() error { return b.engine.rebuild(b.ctx, b.primary) })
-	},
-}
-
 // kill returns once all have ended. They are stopped first, so that none outlives another.
 func (b blow) kill(replicas ...*replica) (err error) {
 	var processes []*process.Process
@@ -174,11 +166,9 @@ func (c *faultsCommand) Run(ctx context.Context) (err error) {
 		maps.Copy(faults, outages)
 	}
 	kinds := slices.Sorted(maps.Keys(faults))
-	all := maps.Clone(faults)
-	maps.Copy(all, namedFaults)
 	for _, kind := range c.Only {
-		if all[kind] == nil {
-			return fmt.Errorf("%q is none of %v", kind, slices.Sorted(maps.Keys(all)))
+		if faults[kind] == nil {
+			return fmt.Errorf("%q is none of %v", kind, kinds)
 		}
 	}
 	if len(c.Only) > 0 {
@@ -203,7 +193,7 @@ func (c *faultsCommand) Run(ctx context.Context) (err error) {
 	random, ran := rand.New(rand.NewPCG(c.Seed, 0)), map[string]int{}
 	for i := range c.Count {
 		kind := kinds[random.IntN(len(kinds))]
-		lost, err := app.suffer(ctx, fmt.Sprint(i+1, " ", kind), all[kind], random)
+		lost, err := app.suffer(ctx, fmt.Sprint(i+1, " ", kind), faults[kind], random)
 		switch ran[kind]++; {
 		case err != nil:
 			s.manager.(*tenure).explain(ctx)

@@ -77,6 +77,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [cheaper-server](cheaper-server.md) | timers that keep time through a collection, fewer entries, and a buffer before Pebble | stands |  |
 | [hot-path](hot-path.md) | renewals travel in vectors, a relay seconds its leader, and calls are parsed in place | stands |  |
 | [turns](turns.md) | whoever brings news takes the loop's turn, unless the loop is busy | stands | a goroutine for each step, `3e8504e4` |
+| [fewer-wakings](fewer-wakings.md) | echoes ride on pulses, an idle loop dozes, nodes delay their acknowledgements, and etcd's pages are linear | stands |  |
 | [relay](relay.md) | nodes gather at the leader | see topology | kept off the leader, `2fbe009` |
 | [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | see topology | spreading by load, `c8e4653` |
 | [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | replaced by routing | gathering, alternating and a plain split, `3771ac5` |

@@ -3,8 +3,8 @@
 **A server's cost is mostly how often its threads wake, and not what they then do.** In a profile of the steady load the core's own code had under a fifth.
 The rest was the scheduler, the runtime's monitor, syncs and sends. So each change here removes occasions to wake.
 
-Figures marked *crowded* are from four cores of a VM whose load was 100 to 400, where a waking cost about twice as much as on a quiet one. Trust their counts above their cores.
-[The manual](../docs/evidence/performance.md#beside-f716d47a-and-etcd) has the quiet ones.
+Figures marked *crowded* are from four cores of a VM whose load was 100 to 400, where everything cost about twice as much as on a quiet one. Trust their counts above their cores.
+[The manual](../docs/evidence/performance.md#beside-f716d47a-and-etcd) has the runs in turn with the last release. None is from a quiet machine.
 
 ## An idle server
 
@@ -38,11 +38,14 @@ No option lets it wait longer, so a node that only sends heartbeats still costs 
 
 A gathering ends once as many writes have come as were last answered. That rule was for unary callers, and is now for all, so nodes that wait for their answers do not wait for the longer gathering.
 
+The price is the writes' wait. Riding, their p99 was 26 to 67 ms in turn with the last release's 15 to 22; by name it was no worse. [An earlier trial](flood-of-writes.md#the-tail-at-a-steady-load) on quiet cores
+found little between 2 ms and 3.5, so this choice should be timed there.
+
 **Not built.** A heartbeat that leaves early with a write would save about a tenth of the packets, by reckoning, but makes the next gap longer. UDP would save a third, and needs its own encryption.
 
 ## A lost zone's slow renewals
 
-With positions and quorums, the renewals' median over `lost-zone.yaml` was 15 to 18 ms, against 6 to 7 without. **It is the servers', and it is the reading of every quorum after the zone returns,** which takes up the second half of the run.
+With positions and quorums, the renewals' median over `lost-zone.yaml` was 15 to 18 ms, against 6 to 7 without. **It is the servers', and it is the reading of every quorum after the zone returns,** which by its pace takes up the second half of the run. That was shown at a tenth of the size.
 These crowded runs had 999 nodes and 200,000 shards.
 
 | the renewals' median, ms | before the loss | in the 4 s after the return |
@@ -64,6 +67,8 @@ The last was not kept. Until a shard has been read it cannot count on the member
 | The keys' tree counts what is under each node, so a page visits only its own keys | the first 10 of 100,000 took 0.6 ms of CPU, not 23 |
 | The door passes an answer on to gRPC undecoded | a range of 1,000 took 2.3 ms of CPU, not 5.7 to 8.0, and a get of 100 KB 0.8, not 1.2 to 2.5 |
 | The markup rises with the number of nodes, up to 2,000. A byte of an answer is charged once, not six times, and a get pays half of a request | These lift the budget's limit, which four cores could not reach. |
+
+To tell of a commit costs a lone put one more message to and from each follower.
 
 A range within a write still visits every key, since its work decides its outcome at every server. The other trees stay on the old library, which is Pebble's too.
 Twice etcd's small calls is still out of reach: the profile of a get is flat, and two fifths of it is gRPC's own.

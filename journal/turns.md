@@ -75,7 +75,7 @@ A first rule counted every unary call, and not only those that came after the la
 
 ## On a quiet machine
 
-[The results](../docs/evidence/performance.md#beside-6f57596e) are from 32 EPYC cores: 2.35 cores riding, and 3.5 to 3.8 by name. Earlier runs of 20 s there, which also lost the leader, took 2.8 and 4.0 to 4.9.
+The results were from 32 EPYC cores: 2.35 cores riding, and 3.5 to 3.8 by name. Earlier runs of 20 s there, which also lost the leader, took 2.8 and 4.0 to 4.9.
 In one profile by name, which the host disturbed, **the kernel's sends to nodes were 1.7 of 4.9 cores**, and 1.1 of that was loopback delivering the packets and waking the fleet. Only fewer messages would save that.
 
 A further writer is now woken only for each 40 replies, where every batch used to wake all three. On the Xeon, shares of 16, 40 and 200 could not be told apart: 2.19, 2.44 and 2.14 cores by name, each with a median of 2.3.

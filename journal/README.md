@@ -104,6 +104,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [retiring](retiring.md) | a retired name is remembered, and the log names the keys to delete | stands | a scan in each update; see the entry |
 | [failover-history](failover-history.md) | one record for each node's loss, and 20 bytes for each shard, on every server | stands |  |
 | [bans](bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |
+| [backup-keys](backup-keys.md) | the command encrypts a backup with age, by a key that the operator keeps | stands |  |
 | [call-kinds](call-kinds.md) | one table says what kind each call is | stands |  |
 
 ## Disks
@@ -254,7 +255,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [mariadb-commits-stall](bug-mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | fixed |
 | [mariadb-needs-a-rebuild](bug-mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |
 | [stay-costs-an-election](bug-stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
-| [backups-in-the-clear](bug-backups-in-the-clear.md) | whoever has a backup can read it, or make another | open |
 
 ### Fixed
 

@@ -27,6 +27,8 @@ spec:
             - name: backup
               image: tenure
               args: [backup, /backups, --keep=8, --timeout=1m, --certs=/certs, "--discovery=dns:tenure:7400"]
+              envFrom:
+                - configMapRef: {name: tenure-backup, optional: true} # It sets TENURE_BACKUP_KEY.
               resources:
                 requests: {cpu: 500m, memory: 256Mi}
               securityContext:

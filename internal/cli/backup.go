@@ -28,6 +28,7 @@ type backupCommand struct {
 	File   string `arg:"" help:"Where to write it. A file that is there is replaced only by a whole backup."`
 	Verify bool   `help:"Only check the file, and say what it is a backup of."`
 	Keep   *int   `placeholder:"N" help:"The path is a folder: add a dated file to it, and then delete this cluster's oldest until N are left."`
+	keyFlag
 }
 
 func (c *backupCommand) Validate() error {
@@ -47,17 +48,20 @@ func (c *backupCommand) Validate() error {
 }
 
 func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	key, err := c.readKey()
 	switch {
+	case err != nil:
+		return err
 	case c.Verify:
 		return readFile(c.File, func(f *os.File) error {
-			summary, err := backup.Verify(f)
+			summary, err := backup.Verify(f, key)
 			if err != nil {
 				return err
 			}
 			return p.print(summary, describeBackup(c.File, summary))
 		})
 	case c.Keep == nil:
-		summary, err := p.replaceBackup(c.File, func(w io.Writer) error { return o.Backup(ctx, w) })
+		summary, err := p.replaceBackup(c.File, key, func(w io.Writer) error { return o.Backup(ctx, w) })
 		if err != nil {
 			return err
 		}
@@ -68,14 +72,14 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 	if err != nil {
 		return err
 	}
-	kept := series{c.File, status.ClusterId}
+	kept := series{c.File, status.ClusterId, key}
 	release, err := reserve(kept.lock(), kept.unfinished(), "a backup of this cluster to "+c.File)
 	if err != nil {
 		return err
 	}
 	defer release() // Only after the pruning. Or two that overlapped could each delete the other.
 	path := kept.pathAt(time.Now())
-	summary, err := p.writeBackup(path, kept.unfinished(), func(w io.Writer) error { return o.Backup(ctx, w) })
+	summary, err := p.writeBackup(path, kept.unfinished(), key, func(w io.Writer) error { return o.Backup(ctx, w) })
 	if err != nil {
 		return err
 	}
@@ -91,7 +95,7 @@ func (p *program) reportBackup(ctx context.Context, o *operator.Operator, path s
 }
 
 // replaceBackup is writeBackup to a path that the operator has named.
-func (p *program) replaceBackup(path string, write func(io.Writer) error) (backup.Summary, error) {
+func (p *program) replaceBackup(path string, key backup.Key, write func(io.Writer) error) (backup.Summary, error) {
 	path, err := plainfile.Resolve(path)
 	if err != nil {
 		return backup.Summary{}, err
@@ -101,22 +105,25 @@ func (p *program) replaceBackup(path string, write func(io.Writer) error) (backu
 		return backup.Summary{}, err
 	}
 	defer release()
-	return p.writeBackup(path, path+".next", write)
+	return p.writeBackup(path, path+".next", key, write)
 }
 
 // writeBackup gives the path a backup that has been read back and found whole. It is private, like a data directory.
-func (p *program) writeBackup(path, unfinished string, write func(io.Writer) error) (summary backup.Summary, err error) {
+func (p *program) writeBackup(path, unfinished string, key backup.Key, write func(io.Writer) error) (summary backup.Summary, err error) {
 	err = p.replaceFile(path, unfinished, func(f *os.File) error {
 		w := &syncingWriter{file: f}
-		if err := errors.Join(write(w), w.syncs.Wait()); err != nil {
+		if err := errors.Join(key.Encrypt(w, write), w.syncs.Wait()); err != nil {
 			return err
 		}
 		info, err := f.Stat()
 		if err == nil {
-			summary, err = backup.Verify(io.NewSectionReader(f, 0, info.Size()))
+			summary, err = backup.Verify(io.NewSectionReader(f, 0, info.Size()), key)
 		}
 		return err
 	})
+	if err == nil && !summary.Encrypted {
+		p.say("warning: the backup is not encrypted. Make a key with `tenure certs backup-key`, and give it as --backup-key.")
+	}
 	return summary, err
 }
 
@@ -185,14 +192,19 @@ type restoreCommand struct {
 	// HadSponsors gains the wait for old nodes where the backup does not show the need. It is off because the backup usually does. Turn it
 	// on if the failsafe was first used after the backup was taken. See journal/failsafe.md.
 	HadSponsors bool `env:"-" help:"Nodes have had the failsafe since the backup, so grant nothing until 'tenure cluster lift-embargo'. Give it on every server or on none."`
+	keyFlag
 }
 
 func (c *restoreCommand) Run(p *program) error {
+	key, err := c.readKey()
+	if err != nil {
+		return err
+	}
 	return readFile(c.File, func(f *os.File) error {
 		if err := c.Disaster.confirm(p); err != nil {
 			return err
 		}
-		summary, err := backup.RestoreWith(p.disk(), f, c.Disaster.DataDir, time.Now(), c.HadSponsors)
+		summary, err := backup.RestoreWith(p.disk(), f, key, c.Disaster.DataDir, time.Now(), c.HadSponsors)
 		if err != nil {
 			return err
 		}
@@ -208,20 +220,26 @@ type recoverCommand struct {
 	File     string   `arg:"" help:"Where to write the backup."`
 	From     string   `placeholder:"NAME" help:"Which part of the directory to read: data, aside, aside-2... (default: the newest that has a state)."`
 	Disaster disaster `embed:""`
+	keyFlag
 }
 
 func (c *recoverCommand) Run(p *program) error {
+	key, err := c.readKey()
+	if err != nil {
+		return err
+	}
 	if err := c.Disaster.confirm(p); err != nil {
 		return err
 	}
 	var r backup.Recovery
-	_, err := p.replaceBackup(c.File, func(w io.Writer) (err error) {
+	written, err := p.replaceBackup(c.File, key, func(w io.Writer) (err error) {
 		r, err = backup.Recover(p.disk(), c.Disaster.DataDir, c.From, w, time.Now())
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	r.Summary = written
 	defer p.say("\nRecover every survivor. Keep to the files in which a loss was accepted last, if any was.\n" +
 		"Two files are of different histories if neither has the other's last mark, unless one ends before the other's marks begin: keep to the one that you want.\n" +
 		"Pass over any file that lacks an entry which another knows to be committed, or has it in another term.\n" +

@@ -24,6 +24,8 @@ type certsCommands struct {
 	Ban   certsBan   `cmd:"" help:"Cut off the certificates of one role and name, and end their connections."`
 	Unban certsUnban `cmd:"" help:"Lift a ban."`
 	Bans  certsBans  `cmd:"" help:"List the bans."`
+
+	BackupKey certsBackupKey `cmd:"" help:"Make the key with which backups are encrypted, as backup.key in --dir."`
 }
 
 type lifetime time.Duration

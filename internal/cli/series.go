@@ -19,7 +19,10 @@ import (
 
 // A series is one cluster's backups in a folder. It goes by the cluster's id, so that a cluster which was founded afresh after
 // a disaster never pushes out the backups of the one that was lost.
-type series struct{ dir, cluster string }
+type series struct {
+	dir, cluster string
+	key          backup.Key
+}
 
 const seriesLayout = "20060102T150405Z.backup"
 
@@ -68,8 +71,8 @@ func (s series) prune(keep int, written string, revision uint64, warn func(error
 		if date.Before(time.Now()) {
 			m.date = date
 		}
-		if err := readFile(m.name, func(f *os.File) (err error) { m.revision, err = backup.RevisionOf(f); return err }); err != nil {
-			warn(err)
+		if err := readFile(m.name, func(f *os.File) (err error) { m.revision, err = backup.RevisionOf(f, s.key); return err }); err != nil {
+			warn(fmt.Errorf("%s: %w", entry.Name(), err))
 			continue
 		}
 		reached := m.revision

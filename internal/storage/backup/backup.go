@@ -11,7 +11,7 @@
 //	frame      empty
 //	32 bytes   SHA-256 of all the above, which is also the backup's name
 //
-// The digest catches accidents. It is no signature: whoever can write the file can forge one.
+// The digest catches only accidents. With a Key, all of the above is inside an age file, which also keeps out readers and forgers.
 package backup
 
 import (
@@ -58,6 +58,7 @@ type Summary struct {
 	TakenAt   time.Time `json:"taken_at"`
 	Keys      int       `json:"keys"`
 	Digest    string    `json:"digest"`
+	Encrypted bool      `json:"encrypted,omitempty"`
 
 	// Nodes had the failsafe, so a cluster that is restored from it grants nothing until an operator says that they are stopped.
 	HadSponsors bool `json:"had_sponsors,omitempty"`
@@ -164,18 +165,27 @@ func eachRecord(records []byte, visit func(key, value []byte)) error {
 }
 
 // Verify reads a backup to its end.
-func Verify(r io.Reader) (Summary, error) {
-	return read(r, func([]*pb.Ban) {}, func([]byte) error { return nil })
+func Verify(r io.Reader, key Key) (Summary, error) {
+	return read(r, key, func([]*pb.Ban) {}, func([]byte) error { return nil })
 }
 
 // read passes on the bans, and then each frame of records. Only its success shows that they were the whole backup.
-func read(file io.Reader, useBans func([]*pb.Ban), use func(records []byte) error) (Summary, error) {
+func read(file io.Reader, key Key, useBans func([]*pb.Ban), use func(records []byte) error) (Summary, error) {
+	file, encrypted, err := key.decrypt(file)
+	if err != nil {
+		return Summary{}, err
+	}
 	r, digest := bufio.NewReader(file), sha256.New()
-	line, _ := r.ReadSlice('\n')
+	line, err := r.ReadSlice('\n')
+	if err != nil && encrypted {
+		return Summary{}, damage(err)
+	}
 	if version, ok := strings.CutPrefix(string(line), magic); !ok {
 		return Summary{}, errors.New("the file is not a Tenure backup")
 	} else if !knownFormat(line) {
 		return Summary{}, fmt.Errorf("the backup is in format %.10q, and this program knows only formats %d and %d", strings.TrimSpace(version), formatOf8, format)
+	} else if !encrypted && !key.IsZero() { // Or a forger would need only to leave the encryption out.
+		return Summary{}, ErrNotEncrypted
 	}
 	digest.Write(line)
 	hashed, header := io.TeeReader(r, digest), new(wire.BackupHeader)
@@ -187,13 +197,13 @@ func read(file io.Reader, useBans func([]*pb.Ban), use func(records []byte) erro
 	}
 	useBans(header.Bans)
 	summary := summarize(header)
-	var err error
+	summary.Encrypted = encrypted
 	if summary.Keys, err = readRecords(hashed, use); err != nil {
 		return Summary{}, err
 	}
 	// One byte more than the digest, so that anything after it is noticed.
 	if end, err := io.ReadAll(io.LimitReader(r, sha256.Size+1)); err != nil {
-		return Summary{}, err
+		return Summary{}, damage(err)
 	} else if !bytes.Equal(end, digest.Sum(nil)) {
 		return Summary{}, fmt.Errorf("%w: its digest is wrong", ErrDamaged)
 	}

@@ -195,7 +195,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add(file)
 	f.Add(appendField(appendField(nil, []byte("h")), []byte("a head")))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := Verify(bytes.NewReader(data)); err == nil && !bytes.Equal(data, file) {
+		if _, err := Verify(bytes.NewReader(data), Key{}); err == nil && !bytes.Equal(data, file) {
 			t.Errorf("%x passed for a backup", data)
 		}
 		_ = eachRecord(data, func(key, _ []byte) {

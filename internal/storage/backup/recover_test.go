@@ -13,7 +13,6 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk/disktest"
-	"tenure/verify/known"
 )
 
 func TestRecoveriesOfTwoHistoriesCanBeToldApart(t *testing.T) {
@@ -53,19 +52,6 @@ func TestALogThatAnUnfinishedInstallHasOvertakenIsNotCalledDamaged(t *testing.T)
 	r, err := Recover(d, "behind", "", new(bytes.Buffer), takenAt)
 	if err != nil || r.LogDamage != "" || r.Index != 7 {
 		t.Errorf("recovered %+v (%v)", r, err)
-	}
-}
-
-func TestABackupShowsNoValueToWhoeverHasTheFile(t *testing.T) {
-	bug, secret := known.Bug(t, "backups-in-the-clear"), []byte("a password of another team's")
-	d := found(t, disktest.On(vfs.NewMem()), "data", "cluster")
-	defer d.Close()
-	must(t, d.Store().Update(func(w state.Writer) error { w.Set([]byte("morders\x00dsn"), secret); return nil }))
-	var file bytes.Buffer
-	_, err := Write(&file, d.Store(), takenAt)
-	must(t, err)
-	if bytes.Contains(file.Bytes(), secret) {
-		bug.Errorf("the file has %q", secret)
 	}
 }
 

@@ -16,12 +16,12 @@ import (
 // file twice, so that a bad one is refused before anything is written. So is a wall clock that the new
 // cluster's leader would refuse.
 func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summary, error) {
-	return RestoreWith(d, file, dir, now, false)
+	return RestoreWith(d, file, Key{}, dir, now, false)
 }
 
-// RestoreWith also takes an operator's word that nodes have had the failsafe since the backup was taken.
-func RestoreWith(d disk.Disk, file io.ReadSeeker, dir string, now time.Time, hadSponsors bool) (Summary, error) {
-	summary, err := Verify(file)
+// RestoreWith also takes a key, and an operator's word that nodes have had the failsafe since the backup was taken.
+func RestoreWith(d disk.Disk, file io.ReadSeeker, key Key, dir string, now time.Time, hadSponsors bool) (Summary, error) {
+	summary, err := Verify(file, key)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -33,7 +33,7 @@ func RestoreWith(d disk.Disk, file io.ReadSeeker, dir string, now time.Time, had
 	}
 	err = datadir.Seed(d, dir, summary.version, func(s *store.Store) (digest string, err error) {
 		var bans []*pb.Ban
-		summary, err = read(file, func(all []*pb.Ban) { bans = all }, func(records []byte) error {
+		summary, err = read(file, key, func(all []*pb.Ban) { bans = all }, func(records []byte) error {
 			return s.Update(func(w state.Writer) error { return eachRecord(records, w.Set) })
 		})
 		if err != nil {

@@ -3,20 +3,23 @@ package backup
 import (
 	"errors"
 	"io"
-	"io/fs"
 
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
 )
 
 // RevisionOf reads only the start of a file. It returns the revision that the backup claims, or zero if it is no backup.
-func RevisionOf(file io.Reader) (uint64, error) {
+// It takes one from before there was a key. One that the key does not open is an error, since it may be whole.
+func RevisionOf(file io.Reader, key Key) (uint64, error) {
 	line, header := make([]byte, len(firstLine(format))), new(wire.BackupHeader)
-	_, err := io.ReadFull(file, line)
+	file, _, err := key.decrypt(file)
+	if err == nil {
+		_, err = io.ReadFull(file, line)
+	}
 	if err == nil && knownFormat(line) {
 		err = frame.ReadMessage(file, header)
 	}
-	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+	if unreadable(err) || errors.Is(err, ErrNoKey) || errors.Is(err, ErrWrongKey) {
 		return 0, err
 	}
 	return header.Revision, nil

@@ -17,7 +17,7 @@ func TestARestoreWaitsForTheOldNodesIfTheBackupOrTheOperatorSaysThatTheyHadSpons
 	seeds := map[string]bool{}
 	for _, c := range []struct{ told, waits bool }{{false, false}, {true, true}, {false, true}} {
 		d := disktest.On(vfs.NewMem())
-		summary, err := RestoreWith(d, bytes.NewReader(file), "new", takenAt, c.told)
+		summary, err := RestoreWith(d, bytes.NewReader(file), Key{}, "new", takenAt, c.told)
 		must(t, err)
 		spare, err := datadir.Open(d, "new")
 		must(t, err)

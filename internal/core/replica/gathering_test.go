@@ -74,6 +74,7 @@ func TestFollowersHearAtOnceOfALoneCommit(t *testing.T) {
 	s.Batching = world.Range{Min: 100 * time.Microsecond, Max: 100 * time.Microsecond}
 	s.Latency, s.Sync = s.Batching, s.Batching
 	for range 10 {
+		s.Run(17 * time.Millisecond)
 		s.wait(s.send(parse("send s1 put k v"), func(*pb.Answer) {}))
 		s.Run(time.Millisecond)
 		for _, server := range s.Servers {
@@ -81,7 +82,6 @@ func TestFollowersHearAtOnceOfALoneCommit(t *testing.T) {
 				t.Fatalf("a millisecond after entry %d was answered, %s has applied %d", s.Committed(), server.Name, applied)
 			}
 		}
-		s.Run(7 * time.Millisecond)
 	}
 }
 

@@ -28,7 +28,7 @@ func (n *Node) ProposeStep(step *wire.Step) {
 }
 
 // Announce has the followers told at once when an entry is committed, if it is then the last. Their watchers and readers would otherwise
-// wait for a heartbeat. It is not for a crowd's entry, whose successor will soon tell them.
+// wait for a heartbeat. It costs a message each way, so it is not for an entry whose successor will soon tell them.
 func (n *Node) Announce(index uint64) { n.announced = index }
 
 func (n *Node) proposed(err error) {

@@ -29,11 +29,12 @@ const (
 type proposals struct {
 	*Post
 	term         uint64
-	waiting      []proposal // Until they are in an entry. They are in the office's queue too, in this order, among its own.
-	writes, kib  int        // How many of those are writes, and what they weigh.
-	entries      []entry    // Until they are applied.
-	backlogBytes int        // Of all those.
-	encoded      []byte     // Room for the next entry.
+	waiting      []proposal   // Until they are in an entry. They are in the office's queue too, in this order, among its own.
+	writes, kib  int          // How many of those are writes, and what they weigh.
+	entries      []entry      // Until they are applied.
+	backlogBytes int          // Of all those.
+	encoded      []byte       // Room for the next entry.
+	proposedAt   mono.Instant // The last of them.
 	gathering    gathering
 }
 
@@ -124,15 +125,20 @@ func (p *proposals) flush(office *registry.Office) {
 		p.encoded = wire.Append(p.encoded[:0], batch)
 		p.checkVersion(p.encoded, batch)
 		p.Raft.Propose(p.encoded)
+		afterLull := p.Env.Since(p.proposedAt) > timing.RaftHeartbeat
+		p.proposedAt = p.Env.Now
 		p.record(batch, calls, len(p.encoded))
 		commands = commands[len(calls):]
 		if fromCrowd(calls) {
 			p.gathering.begin(p.Env.Now, gatherWrites, len(calls))
-		} else {
+		} else if afterLull || slices.ContainsFunc(calls, ofKeyspace) {
 			p.Raft.Announce(p.lastIndex())
 		}
 	}
 }
+
+// ofKeyspace reports whether a call is of etcd's API, whose caller may wait for its event at a follower before it writes again.
+func ofKeyspace(c *requests.Call) bool { return c != nil && c.GetKeyspace() != nil }
 
 // fromCrowd tells a fleet from a few callers with many calls each. Those may be waiting for their answers before
 // they send more, and would only be slowed. A session's calls come together, so it is enough to count the changes.

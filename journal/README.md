@@ -153,6 +153,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [fleet-in-a-reshape](fleet-in-a-reshape.md) | a node writes straight to its socket; the lab's large workers work in rounds, and its gate has turns of 5 ms | stands |  |
 | [lab-replicas](lab-replicas.md) | the lab's replicas are computed from a few events in shared memory, and a shard's stay on one machine | stands |  |
 | [flat-table](flat-table.md) | a record is one cache line with no pointer, and `lease` is only the proof | stands |  |
+| [unscanned-table](unscanned-table.md) | the collector does not read the shards, and the heap is touched ahead of the loop | stands |  |
 | [auctions](auctions.md) | a plain vacancy has no object, is planned while the ttl runs down, and takes one round trip | stands |  |
 | [where-the-time-goes](where-the-time-goes.md) | a lost zone with positions waits for the leader's one loop, and a handover for a timer | a measurement |  |
 | [planned-moves](planned-moves.md) | a standby says when it has the last writes, and a drain is paced for each node | stands |  |

@@ -26,7 +26,7 @@ its passes, and the loop is woken by a tick. So for as long as a collection mark
 ## Room for garbage
 
 Go lets as much garbage gather as there is live heap. Two thirds of ours is Pebble's memory tables and cache, which have no pointers and cost nothing to mark. `tenure serve` now allows
-128 MB, or as much as the heap that has pointers if that is more. `GOGC` overrides it.
+128 MB, or as much as the heap that has pointers if that is more. It [later became](unscanned-table.md) 256 MB, or half as much as that heap. `GOGC` overrides it.
 
 More room is no cure for anything. With `GOGC=2000` a server grew to 3.1 GB, the servers took 5.1 cores against 3.7, and the p99 was 37 ms against 13. We put that down to page faults, which are dear in a VM.
 

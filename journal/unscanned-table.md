@@ -12,6 +12,7 @@ The profile was flat, with write barriers, assists and page faults all over it.
 
 `BenchmarkLargeFleet` ran for the first build and the last in turn, with `GOGC` at 10, on three cores of a VM whose load was 80 to 170 on 32. One binary varies by a third there.
 It has no placement, and collects before each phase. So it shows nothing of what a leader foresees or of touching ahead, and little of the collector.
+In a further run of the last build, 0.34 of the 0.71 µs of a leader's expiry were first touches of memory, which a server leaves to another goroutine.
 
 | µs for a shard | before | after |
 |---|--:|--:|
@@ -28,7 +29,7 @@ Times are ns for a shard, from single runs under `perf`. They are of the functio
 | change | gain |
 |---|---|
 | Shards lie in blocks that are not scanned, and a block's names in one text. | The scanned heap fell from 203 bytes a shard to 11. There are 2 million fewer objects. |
-| The runs of tokens are found by the hash table that names use, and not by a Go map. | In an expiry, 59 fell to 34. A grant gained nothing that we could see. |
+| The runs of tokens are found by the hash table that names use, and not by a Go map. | In an expiry, 53 fell to 34. A grant gained nothing that we could see. |
 | Changes are gathered in one loop, with no callback, no second fetch and no copy. | An expiry's 99 fell to 59, and a grant's 106 to 52. |
 | The leader foresees the numbers of an auction's shards, and checks only their names. | In `BenchmarkFailover`, 295 fell to 185. |
 | A large stand's pages are encoded at once. | 536 fell to 389. |

@@ -112,7 +112,11 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 func (n *Node) register(now mono.Instant, r *pb.RegisterRequest, revision uint64) {
 	r = proto.CloneOf(r)
 	r.IfNoneSince = &revision
-	n.registration = calls.NewOp(calls.ToRegister, &pb.Call{Request: &pb.Call_Register{Register: r}})
+	call := &pb.Call{Request: &pb.Call_Register{Register: r}}
+	if r.Berth != 0 { // A server of an earlier build would drop the berth, and the node would run without the failsafe.
+		call.NeedsVersion = 10
+	}
+	n.registration = calls.NewOp(calls.ToRegister, call)
 	n.calls.Start(now, n.registration)
 }
 

@@ -29,6 +29,14 @@ func warmedUp(t testing.TB, seed uint64, cfg Config) *world {
 	return w
 }
 
+func TestOnlyARegistrationWithABerthSaysThatItNeedsVersion10(t *testing.T) {
+	for version, cfg := range map[uint32]Config{0: {}, 10: {Berth: 1, PeerAddress: "n1:7403"}} {
+		if call := warmedUp(t, 0, cfg).node.registration.Call; call.NeedsVersion != version {
+			t.Errorf("the registration is %v", call)
+		}
+	}
+}
+
 const fleet = 400
 
 func TestCallsAreSharedEvenlyAmongFollowers(t *testing.T) {

@@ -4,6 +4,7 @@
 The rest was the scheduler, the runtime's monitor, syncs and sends. So each change here removes occasions to wake.
 
 Figures marked *crowded* are from four cores of a VM whose load was 100 to 400, where everything cost about twice as much as on a quiet one. Trust their counts above their cores.
+**They are all of builds with cgo, which have no timer slack.** That makes each waking dearer, and so the gains larger than in a release.
 [The manual](../docs/evidence/performance.md#beside-f716d47a-and-etcd) has the runs in turn with the last release. None is from a quiet machine.
 
 ## An idle server
@@ -38,8 +39,8 @@ No option lets it wait longer, so a node that only sends heartbeats still costs 
 
 A gathering ends once as many writes have come as were last answered. That rule was for unary callers, and is now for all, so nodes that wait for their answers do not wait for the longer gathering.
 
-The price is the writes' wait. Riding, their p99 was 26 to 67 ms in turn with the last release's 15 to 22; by name it was no worse. [An earlier trial](flood-of-writes.md#the-tail-at-a-steady-load) on quiet cores
-found little between 2 ms and 3.5, so this choice should be timed there.
+In four more pairs of runs on eight cores, 2 ms took 2.8 to 3.0 cores, and 5 ms took 2.1 to 2.2. Writes' p99 was 16 to 34 ms against 22 to 56.
+[An earlier trial](flood-of-writes.md#the-tail-at-a-steady-load) on quiet cores found little between 2 ms and 3.5, so this choice should be timed there.
 
 **Not built.** A heartbeat that leaves early with a write would save about a tenth of the packets, by reckoning, but makes the next gap longer. UDP would save a third, and needs its own encryption.
 
@@ -61,14 +62,14 @@ The last was not kept. Until a shard has been read it cannot count on the member
 
 | change | what it gained by itself, crowded |
 |---|---|
-| The followers are told at once of a commit, unless its entry was a crowd's | a put reached a follower's watcher in 3.0 ms, not 14.8 |
+| The followers are told at once of a commit that follows a lull, or is of this API | a put reached a follower's watcher in 3.0 ms, not 14.8 |
 | ReadIndex rounds gather only after a crowd of sessions, and not of calls | 100 keep-alives on a stream took 4.6 ms, not 10.1 |
 | 256 of a stream's keep-alives wait together, not 64 | then 3.5 to 4.6 ms |
 | The keys' tree counts what is under each node, so a page visits only its own keys | the first 10 of 100,000 took 0.6 ms of CPU, not 23 |
 | The door passes an answer on to gRPC undecoded | a range of 1,000 took 2.3 ms of CPU, not 5.7 to 8.0, and a get of 100 KB 0.8, not 1.2 to 2.5 |
 | The markup rises with the number of nodes, up to 2,000. A byte of an answer is charged once, not six times, and a get pays half of a request | These lift the budget's limit, which four cores could not reach. |
 
-To tell of a commit costs a lone put one more message to and from each follower.
+To tell of a commit costs a lone put one more message to and from each follower. At first every commit but a crowd's was told, which at 1,000 writes a second took 2.5 to 2.6 cores against 2.4.
 
 A range within a write still visits every key, since its work decides its outcome at every server. The other trees stay on the old library, which is Pebble's too.
 Twice etcd's small calls is still out of reach: the profile of a get is flat, and two fifths of it is gRPC's own.
@@ -76,6 +77,7 @@ Twice etcd's small calls is still out of reach: the profile of a get is flat, an
 ## Wrong guesses
 
 - **That quiet system calls would save a fifth of an idle server,** which is what the monitor took. By themselves they saved nothing, since every one of Go's timers wakes it too.
+- **That a light load had become a sixth dearer.** Our builds had cgo, and the release had not. Without it the same code took 1.9 cores, not 2.4, and woke 20,000 times a second, not 33,000.
 - **That the links' acknowledgements could be delayed like the nodes'.** They were 27% of the links' packets either way.
 - **That the slow renewals were the lab's, or the count of risks at each tick.** The lab's profile was the same with and without positions, and the count took 2% of the servers' CPU.
 

@@ -204,7 +204,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stopped-database-delays-a-move](bug-stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | by design |
 | [hung-position-delays-a-stop](bug-hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | fixed |
 | [shares-add-up](bug-shares-add-up.md) | a few certificates together filled a class of calls | open |
-| [ban-limits](bug-ban-limits.md) | a server's certificate cannot be banned, and a restore has only the backup's bans | open |
 | [stranger-delays-handshakes](bug-stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
 | [narrowed-watch-is-not-told](bug-narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | fixed |
 | [evidence-goes-unread](bug-evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and were not | fixed |

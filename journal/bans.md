@@ -19,3 +19,15 @@ A backup has the bans in its header. Its format's number is unchanged, so an old
 A banned `tenure hold` tried again about five times a second, and cost each server one line of log in 10 s. A call in a session costs nothing, since the list is consulted only when a session opens or the list changes.
 
 **Backups** have a role of their own. To let every reader of all shards take them would have widened the certificates that routers already have.
+
+## Servers
+
+At first a server could not be banned, for two reasons: servers shared one certificate, so a ban could stop the cluster with no way to lift it; and a spare has no list.
+
+- **The server that takes the call asks each voter for its certificate,** by a new handshake, and refuses a ban that would leave no majority. The log cannot judge that, since certificates change without it.
+  To gossip them would have let the leader judge, at the cost of a new field. A session cannot wait for handshakes, so it may not carry such a ban.
+  The check can be overtaken, as by a failure a moment later. That is not final, since a certificate with another name is taken up within a second, and needs no majority.
+- **A link checks the list at each read and write.** Links are outside the callers' ledger, and a snapshot's connection has no pulse at which to look. One wrapper covers both directions and all three. Its cost, a read lock and a search, was not measured.
+- **A server's name is not tied to its certificate's.** That would have broken every cluster that shares one, and taken away the way out above.
+
+Nodes and spares still believe a banned server. To tell nodes, the list would have to be signed, or a banned server could lift its own ban. The manual states that limit.

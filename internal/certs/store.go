@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	pb "tenure/api/tenure/v1"
 )
 
 // The files of a directory of certificates. The names are those of a Kubernetes TLS secret.
@@ -37,6 +39,7 @@ type Store struct {
 	current   atomic.Pointer[credentials]
 	hasPeers  atomic.Bool
 	holdsBack atomic.Bool
+	banned    atomic.Pointer[func(*pb.Certificate) bool]
 
 	rereading sync.Mutex
 	readAt    time.Time
@@ -96,6 +99,17 @@ func (s *Store) HoldsBack() bool {
 	return s.holdsBack.Load()
 }
 
+// SetBans gives the store a way to tell which certificates are banned. Only a server has one.
+func (s *Store) SetBans(covers func(*pb.Certificate) bool) { s.banned.Store(&covers) }
+
+// RefuseBanned returns an error if another's certificate is known to be banned.
+func (s *Store) RefuseBanned(other Caller) error {
+	if covers := s.banned.Load(); covers != nil && (*covers)(other.Certificate) {
+		return fmt.Errorf("the certificate of %v has been banned", other)
+	}
+	return nil
+}
+
 // ServerConfig returns a new configuration that accepts callers of every role; see CallerOf.
 func (s *Store) ServerConfig() *tls.Config {
 	c := baseConfig()
@@ -122,7 +136,7 @@ func (s *Store) ServerConfigForProbes() *tls.Config {
 	return c
 }
 
-// ClientConfig returns a new configuration that accepts any server, at any address, and nobody else.
+// ClientConfig returns a new configuration that accepts any server that is not known to be banned, at any address, and nobody else.
 func (s *Store) ClientConfig() *tls.Config {
 	c := baseConfig()
 	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &s.credentials().own, nil }
@@ -133,7 +147,7 @@ func (s *Store) ClientConfig() *tls.Config {
 		if err == nil && other.Role != Server {
 			return fmt.Errorf("the certificate there is that of %v, not of a server", other)
 		}
-		return err
+		return cmp.Or(err, s.RefuseBanned(other))
 	}
 	return c
 }

@@ -11,7 +11,7 @@ import (
 )
 
 type banTarget struct {
-	Role certs.Role `arg:"" help:"One of node, reader, backup, etcd and operator."`
+	Role certs.Role `arg:"" help:"One of node, reader, backup, etcd, operator and server."`
 	Name string     `arg:"" help:"The name in the certificate."`
 }
 
@@ -42,6 +42,9 @@ func (c *certsBan) Run(ctx context.Context, p *program, o *operator.Operator) (e
 	}
 	if c.OlderThan != "" {
 		p.say("The certificate in %s still works. If that is the stolen one, issue another and ban again.", c.OlderThan)
+	}
+	if c.Role == certs.Server {
+		p.say("Any server that still has such a certificate is cut off until it is given another; `tenure health` shows that.")
 	}
 	if p.Certs == "" {
 		p.say("warning: these servers serve plain text, so the ban has no effect until they are given certificates")
@@ -76,6 +79,9 @@ func (c *certsBan) checkKnown(ctx context.Context, p *program, o *operator.Opera
 	}
 	if seen, err := o.Seen(ctx, &pb.SeenRequest{Role: string(c.Role), Name: c.Name}, surveyPatience); seen || err != nil {
 		return err
+	}
+	if c.Role == certs.Server {
+		p.say("Servers that share the certificate from `tenure certs init` are all named server.")
 	}
 	return fmt.Errorf("there is no %s %s that Tenure knows of: no running server has been called by one, and %s has no such certificate. "+
 		"Check the role and the name, or give --force to ban it anyway", c.Role, c.Name, p.Certificates.Dir)

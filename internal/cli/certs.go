@@ -82,6 +82,7 @@ func (c *certsInit) Run(p *program) error {
 		return err
 	}
 	p.say("\nPass a directory as --certs. Keep %s private: it is needed only to issue more, as with", flags.authorityDir())
+	p.say("  tenure certs issue server NAME --dir %s    (one for each, so that it can be banned alone)", flags.Dir)
 	p.say("  tenure certs issue node NAME --prefix PREFIX --dir %s", flags.Dir)
 	p.say("  tenure certs issue reader prometheus --all-shards --dir %s", flags.Dir)
 	return nil

@@ -94,6 +94,11 @@ func (s *server) hearOfBans(e *wire.Envelope) {
 }
 
 func (s clusterService) Ban(ctx context.Context, r *pb.BanRequest) (*pb.BanResponse, error) {
+	if bansAServer(r) {
+		if err := s.vetServerBan(ctx, r); err != nil {
+			return nil, err
+		}
+	}
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Ban{Ban: r}}, empty[pb.BanResponse])
 }
 

@@ -67,6 +67,8 @@ func (s *server) examine(ctx context.Context, view *pb.View) *wire.Checkup {
 	switch {
 	case s.Certs != nil && time.Now().After(s.Certs.Expires()):
 		c.ShutOut, c.Why = wire.Checkup_ALL, "its certificate has expired; renew it"
+	case s.Certs != nil && s.bans.covers(s.Certs.Owner().Certificate):
+		c.ShutOut, c.Why = wire.Checkup_ALL, "its certificate has been banned; give it another"
 	case s.Certs != nil && s.distrusted(ctx, view):
 		c.ShutOut, c.Why = wire.Checkup_ALL, "it and the other servers no longer accept each other's certificates; give it the authorities that they have, and a certificate from one"
 	case running.Address != recorded.Address && s.knock(ctx, recorded.Address) != nil:

@@ -179,7 +179,7 @@ func (s *server) knock(ctx context.Context, address string) error {
 }
 
 // sight asks whatever is at an address to describe itself.
-func (s *server) sight(ctx context.Context, address string) membership.Sighting {
+func (s *server) sight(ctx context.Context, address string, options ...grpc.CallOption) membership.Sighting {
 	ctx, cancel := context.WithTimeout(ctx, sightingTimeout)
 	defer cancel()
 	transport := insecure.NewCredentials()
@@ -190,7 +190,7 @@ func (s *server) sight(ctx context.Context, address string) membership.Sighting 
 	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transport), grpc.WithContextDialer(s.dial))
 	if err == nil {
 		defer conn.Close()
-		seen.Found, err = pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})
+		seen.Found, err = pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{}, options...)
 	}
 	seen.Trouble = status.Convert(err).Message()
 	return seen

@@ -227,6 +227,9 @@ func open(opts Options) (s *server, err error) {
 	s.disk.Budget = cmp.Or(s.disk.Budget, disk.BudgetFor(size))
 	s.disk.OpenFiles = stateFiles()
 	s.callers = callers.NewLedger(callers.Limits{Cores: runtime.GOMAXPROCS(0), Connections: maxConnections(), Bytes: maxHeldBytes, Log: s.Log})
+	if s.Certs != nil {
+		s.Certs.SetBans(s.bans.covers)
+	}
 	s.itself = ownConn(s.callers)
 	s.budget = s.newBudget()
 	s.metrics = metrics.New(s.reading)

@@ -144,6 +144,9 @@ func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
 	if c.caller != nil && c.caller.Role == certs.Server && forwardedFor != nil { // By the door of a server that has no state.
 		call.Certificate = forwardedFor
 	}
+	if refusal == nil && bansAServer(call.GetBan()) {
+		refusal = errBanInSession
+	}
 	if c.expired.Load() {
 		refusal = errExpired
 	}

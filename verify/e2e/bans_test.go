@@ -41,7 +41,6 @@ func TestABanEndsSessionsAndWatchesUntilItIsLifted(t *testing.T) {
 	c.tenure("certs", "ban", "node", "theif").fails("there is no node theif", "--force")
 	c.tenure("certs", "ban", "reader", "thief").fails("there is no reader thief")
 	c.tenure("certs", "ban", "nodes", "thief").fails("not a role")
-	c.tenure("certs", "ban", "server", "s1").fails("replace the authority")
 	c.tenure("certs", "ban", "operator", "ann").fails("the certificate that asks")
 	c.tenure("certs", "unban", "node", "thief").fails("there is no ban")
 	c.tenure("certs", "bans").succeeds(`^ROLE.*\n$`)

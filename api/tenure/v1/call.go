@@ -244,11 +244,9 @@ func (r *AcceptRequest) validate(minTTL time.Duration) *Refusal {
 
 func (r *BanRequest) validate() *Refusal {
 	switch r.GetRole() {
-	case "node", "reader", "backup", "etcd", "operator":
-	case "server":
-		return Refuse(Reason_INVALID, "a server cannot be banned; if its key is lost, replace the authority")
+	case "node", "reader", "backup", "etcd", "operator", "server":
 	default:
-		return Refuse(Reason_INVALID, "%.255q is not a role; choose node, reader, backup, etcd or operator", r.GetRole())
+		return Refuse(Reason_INVALID, "%.255q is not a role; choose node, reader, backup, etcd, operator or server", r.GetRole())
 	}
 	if r.BeforeUnix < 0 {
 		return Refuse(Reason_INVALID, "before_unix is negative, which would ban no certificate")

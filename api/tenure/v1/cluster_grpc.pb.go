@@ -70,7 +70,7 @@ type ClusterServiceClient interface {
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
-	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.
+	// the ban, and refuses them from then on. It never bans a majority of the voters, or the certificate that asks.
 	Ban(ctx context.Context, in *BanRequest, opts ...grpc.CallOption) (*BanResponse, error)
 	Bans(ctx context.Context, in *BansRequest, opts ...grpc.CallOption) (*BansResponse, error)
 	// Seen says whether the server that is asked has been shown a certificate of that role and name since it started.
@@ -327,7 +327,7 @@ type ClusterServiceServer interface {
 	// Backup streams a backup file. It holds every write acknowledged before the call. Any server that has caught up answers, so ask a follower, to spare the leader.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
-	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.
+	// the ban, and refuses them from then on. It never bans a majority of the voters, or the certificate that asks.
 	Ban(context.Context, *BanRequest) (*BanResponse, error)
 	Bans(context.Context, *BansRequest) (*BansResponse, error)
 	// Seen says whether the server that is asked has been shown a certificate of that role and name since it started.

@@ -4,12 +4,13 @@
 // key was stolen can go on under its own name with a new one. No clock is read, only the dates in the certificates.
 //
 // The list cannot lock everybody out. Only a caller that it lets in can change it, and never so that it is shut out itself, so
-// after every change some operator is left. Servers are never banned: their links have no list to go by until they have a state.
+// after every change some operator is left. Nor may the ban of a server cost the voters their majority: see KeepMajority.
 package bans
 
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
@@ -90,4 +91,43 @@ func (l List) Apply(r *pb.BanRequest, by *pb.Certificate, revision uint64) (List
 // Refusal is what a banned certificate is told.
 func Refusal(c *pb.Certificate) *pb.Refusal {
 	return pb.Refuse(pb.Reason_UNAUTHENTICATED, "the certificate of %s %s has been banned; see `tenure certs bans`", c.Role, c.Name)
+}
+
+// KeepMajority refuses a list under which the voters could not elect a leader, and so could not lift it. It takes the certificates of those
+// that answer, by id. During a change, both the old voters and the new must have a majority.
+func KeepMajority(l List, config *pb.Configuration, shown map[uint64]*pb.Certificate) *pb.Refusal {
+	old := func(s *pb.Server) bool { return s.Role == pb.Voter && !s.Joining }
+	next := func(s *pb.Server) bool { return s.Joining || s.Role == pb.Voter && !s.Leaving }
+	for _, votes := range []func(*pb.Server) bool{old, next} {
+		voters, lost := 0, []string(nil)
+		for _, s := range config.GetServers() {
+			if !votes(s) {
+				continue
+			}
+			voters++
+			if c := shown[s.Id]; c == nil {
+				lost = append(lost, s.Name+" does not answer")
+			} else if l.Covers(c) {
+				lost = append(lost, s.Name+" has that certificate")
+			}
+		}
+		if 2*len(lost) >= voters {
+			return pb.Refuse(pb.Reason_INVALID, "that would leave no majority of the %d voters: %s. Give each server a certificate of its own, "+
+				"from `tenure certs issue server NAME`, and have them running first", voters, strings.Join(lost, ", "))
+		}
+	}
+	return nil
+}
+
+// RefuseShared refuses the ban of a server's name while that server shows a certificate which it shares under another. The ban would
+// seem to have cut it off.
+func RefuseShared(r *pb.BanRequest, config *pb.Configuration, shown map[uint64]*pb.Certificate) *pb.Refusal {
+	for _, s := range config.GetServers() {
+		name := shown[s.Id].GetName()
+		shares := func(other *pb.Server) bool { return other != s && shown[other.Id].GetName() == name }
+		if s.Name == r.Name && name != "" && name != r.Name && slices.ContainsFunc(config.Servers, shares) {
+			return pb.Refuse(pb.Reason_INVALID, "that would not cut %s off, since it shares the certificate of server %s; give the others their own, and ban that one", s.Name, name)
+		}
+	}
+	return nil
 }

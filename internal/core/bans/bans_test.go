@@ -68,3 +68,29 @@ func TestAFullListCanStillBeChangedAndShortened(t *testing.T) {
 		}
 	}
 }
+
+func TestABanOfAServerMustLeaveAMajorityOfBothTheOldVotersAndTheNew(t *testing.T) {
+	l, _ := List{}.Apply(&pb.BanRequest{Role: "server", Name: "stolen"}, nil, 1)
+	stolen, own := certificate("server", "stolen", 1), certificate("server", "own", 1)
+	steady := &pb.Configuration{Servers: []*pb.Server{{Id: 1, Role: pb.Voter}, {Id: 2, Role: pb.Voter}, {Id: 3, Role: pb.Voter}}}
+	changing := &pb.Configuration{Servers: []*pb.Server{
+		{Id: 1, Role: pb.Voter, Leaving: true}, {Id: 2, Role: pb.Voter}, {Id: 3, Role: pb.Voter}, {Id: 4, Role: pb.Learner, Joining: true},
+	}}
+	for name, c := range map[string]struct {
+		config  *pb.Configuration
+		shown   map[uint64]*pb.Certificate
+		allowed bool
+	}{
+		"nobody has it":           {steady, map[uint64]*pb.Certificate{1: own, 2: own}, true},
+		"one has it":              {steady, map[uint64]*pb.Certificate{1: stolen, 2: own, 3: own}, true},
+		"two share it":            {steady, map[uint64]*pb.Certificate{1: stolen, 2: stolen, 3: own}, false},
+		"another is down":         {steady, map[uint64]*pb.Certificate{1: stolen, 2: own}, false},
+		"the leaver has it":       {changing, map[uint64]*pb.Certificate{1: stolen, 2: own, 3: own}, true},
+		"only the old would last": {changing, map[uint64]*pb.Certificate{1: own, 2: own, 3: stolen, 4: stolen}, false},
+		"only the new would last": {changing, map[uint64]*pb.Certificate{1: stolen, 2: own, 3: stolen, 4: own}, false},
+	} {
+		if refusal := KeepMajority(l, c.config, c.shown); (refusal == nil) != c.allowed {
+			t.Errorf("%s: %v", name, refusal)
+		}
+	}
+}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
@@ -106,16 +105,7 @@ func (l *Links) authenticate(socket net.Conn) (net.Conn, error) {
 	if l.opts.Certs == nil {
 		return socket, nil
 	}
-	conn := tls.Server(socket, l.opts.Certs.ServerConfig())
-	if err := conn.Handshake(); err != nil {
-		return nil, err
-	}
-	state := conn.ConnectionState()
-	caller, err := certs.CallerOf(&state)
-	if err == nil && caller.Role != certs.Server {
-		err = fmt.Errorf("%v is not a server", caller)
-	}
-	return conn, err
+	return l.secure(tls.Server(socket, l.opts.Certs.ServerConfig()))
 }
 
 // receive delivers a lane's envelopes until the connection ends, and reports an end that suggests

@@ -100,16 +100,18 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 	}
 	out := &outlet{Conn: socket, in: nonblock.Reader(socket)}
 	c := &connection{Conn: out, socket: socket, outlet: out, as: identityOf(l.opts.Describe())}
-	if l.opts.Certs != nil {
-		c.Conn = tls.Client(out, l.opts.Certs.ClientConfig())
-	}
 	g.Version = wire.Version
 	g.Oldest = wire.Oldest
 	g.ClusterId = c.as.cluster
 	g.From = c.as.id
 
 	disarm := context.AfterFunc(ctx, func() { socket.Close() })
-	err = greet(c, g)
+	if l.opts.Certs != nil {
+		c.Conn, err = l.secure(tls.Client(out, l.opts.Certs.ClientConfig()))
+	}
+	if err == nil {
+		err = greet(c, g)
+	}
 	if stranger, ok := errors.AsType[strangerError](err); ok && identityOf(stranger.found).cluster == g.ClusterId {
 		// Its disk may be so old that it knows nobody to ask. This is not in the greeting, which must fit a small packet.
 		_ = writeOne(c, introductionFrame, l.opts.Describe()) // If this fails, the next dial does it.

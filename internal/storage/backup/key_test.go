@@ -97,6 +97,7 @@ func TestABackupAndAKeyThatDoNotGoTogetherAreRefusedForThatReason(t *testing.T) 
 
 func TestAKeyFileIsReadAsPeopleSaveIt(t *testing.T) {
 	_, plain := recovered(t, survivor(t, 10))
+	//lint:ignore SA1019 People have such keys from age-keygen.
 	classic, err := age.GenerateX25519Identity()
 	must(t, err)
 	_, own := newKey(t)

@@ -1,11 +1,11 @@
-# The brief's whole story, for 13 hosts and up to 1,333 machines for the fleet. Three servers grow to five and to seven, and all are replaced
+# The brief's whole story, for 13 hosts of eight cores and up to 1,333 machines for the fleet. Three servers grow to five and to seven, and all are replaced
 # under load. The leader is lost, and a zone is. Then the whole fleet is off while all are replaced again, and must find the new ones.
 # Run it with --style riding --sample 100 --positions quorum --spread.
 name: brief
 seed: 1
-duration_s: 340
+duration_s: 370
 servers: 3
-server_cores: 4
+server_cores: 8
 nodes: 4000
 groups: {zone: [0, 1332]}
 shards: 120000
@@ -27,14 +27,14 @@ timeline:
   - {id: seven, after: five.done, delay_s: 2, do: reconfigure, add: [s6, s7]}
   - {id: move, after: seven.done, delay_s: 2, do: reconfigure, add: [s8, s9, s10], remove: [s1, s2, s3, s4, s5, s6, s7]}
   - {after: move.done, do: kill, target: [s1, s2, s3, s4, s5, s6, s7], how: power}
-  - {id: crash, at_s: 170, do: kill, target: [leader], how: power}
+  - {id: crash, at_s: 200, do: kill, target: [leader], how: power}
   - {after: crash, delay_s: 10, do: start, target: [crash]}
-  - {id: zone_off, at_s: 200, do: kill, target: [zone], how: power}
+  - {id: zone_off, at_s: 230, do: kill, target: [zone], how: power}
   - {after: zone_off, delay_s: 20, do: start, target: [zone]}
-  - {id: dark, at_s: 240, do: kill, target: [nodes], how: power}
-  - {id: again, at_s: 242, do: reconfigure, add: [s11, s12, s13], remove: [s8, s9, s10]}
+  - {id: dark, at_s: 270, do: kill, target: [nodes], how: power}
+  - {id: again, at_s: 272, do: reconfigure, add: [s11, s12, s13], remove: [s8, s9, s10]}
   - {after: again.done, do: kill, target: [s8, s9, s10], how: power}
-  - {id: dawn, at_s: 310, do: start, target: [nodes]}
+  - {id: dawn, at_s: 340, do: start, target: [nodes]}
 pass:
   renew_p999_ms: 1000
   wait_max_ms: 2000

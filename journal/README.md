@@ -163,6 +163,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [long-runs](long-runs.md) | a run of an hour, and how it is judged for creep | stands |  |
 | [many-machines](many-machines.md) | runs on many machines that anybody can repeat | stands |  |
 | [real-machines](real-machines.md) | the large fleet, and the brief's, on machines of their own | stands | earlier runs: [1 to 29](machines-runs-1-29.md), [30 to 44](machines-runs-30-44.md), [on four cores](machines-four-cores.md), [45 to 62](machines-runs-45-62.md) |
+| [thousand-machines](thousand-machines.md) | the brief's story on 1,000 machines, and the lost zone and power cuts with quorums | stands |  |
 | [etcd](etcd.md) | running etcd at its best | stands |  |
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [cost-of-version-9](cost-of-version-9.md) | what the first fixes of version 9 cost | a record |  |

@@ -1,6 +1,6 @@
 # The fleet of large-fleet.yaml, for five servers that you run, on machines whose power you can cut so that unsynced writes are lost.
 # Cut two, with the leader, at 10 s, and all five at 45 s, for 5 s each; and then three for a minute, from 95 s. A cut must empty --witness-dir too.
-# Give the fleet --servers --style riding --sample 100 --positions quorum --spread, and tell `check` of the cuts in a diary.
+# Give the fleet --servers --style riding --sample 100 --positions quorum --spread --failsafe, and tell `check` of the cuts in a diary.
 name: large-cuts
 seed: 1
 duration_s: 195

@@ -85,6 +85,20 @@ func (s shardSet) first(most int) (ids []lease.ShardID) {
 type countedSet struct {
 	shardSet
 	count int
+	word  int // The last that next has taken.
+}
+
+// next goes on round the set. It appends so many shards or a few more, or else all.
+func (s *countedSet) next(ids []lease.ShardID, least int) []lease.ShardID {
+	for len(ids) < min(least, s.count) {
+		if s.word++; s.word == len(s.shardSet) {
+			s.word = 0
+		}
+		for word := s.shardSet[s.word]; word != 0; word &= word - 1 {
+			ids = append(ids, lease.ShardID(64*s.word+bits.TrailingZeros64(word)))
+		}
+	}
+	return ids
 }
 
 func (s *countedSet) set(id lease.ShardID, in bool) {

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"math/bits"
-
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 )
@@ -15,7 +13,7 @@ type dormant struct {
 	all countedSet
 	// Those that have a live candidate, and that time alone may therefore rouse. A round looks at each in turn.
 	dozing countedSet
-	word   int // Of the set, at which that round goes on.
+	due    countedSet // Those of them that a candidate's return may have roused. They are taken in order, as they lie in memory.
 	// By shard: how many of its candidates have yet to come back. It spares a crowd all but the last look at each.
 	missing []uint8
 	// The nodes whose rosters are being put off.
@@ -54,19 +52,15 @@ func (c *Chooser) crowdReturning(now mono.Instant) bool {
 	return c.office.CrowdReturnedAt() != 0 && now.Sub(c.office.CrowdReturnedAt()) < redialTime
 }
 
-// worthALook reports whether a shard is dormant, and is to be looked at when one more of its candidates is back.
-func (c *Chooser) worthALook(now mono.Instant, id lease.ShardID) bool {
-	return c.dormant.all.has(id) && (c.dormant.missing[id] <= 1 || !c.crowdReturning(now))
-}
-
-// noteReturn takes a dormant shard of which a candidate is back. One that could do without the rest is left to the round.
+// noteReturn takes a dormant shard of which a candidate is back. In a crowd, one that could do without the rest is left to the round.
 func (c *Chooser) noteReturn(now mono.Instant, id lease.ShardID) {
-	if c.worthALook(now, id) {
-		c.rouse(now, id)
-		return
+	d := &c.dormant
+	if d.missing[id] > 1 && c.crowdReturning(now) {
+		d.missing[id]--
+	} else {
+		d.due.set(id, true)
 	}
-	c.dormant.missing[id]--
-	c.dormant.dozing.set(id, true)
+	d.dozing.set(id, true)
 }
 
 // awaitsCrowd reports whether many nodes are coming back, and a shard cannot be granted until more of its own have.
@@ -85,6 +79,7 @@ func (c *Chooser) leaveDormancy(id lease.ShardID) (was bool) {
 	if was = c.dormant.all.has(id); was {
 		c.dormant.all.set(id, false)
 		c.dormant.dozing.set(id, false)
+		c.dormant.due.set(id, false)
 	}
 	return was
 }
@@ -117,28 +112,36 @@ func (c *Chooser) allPresent(s *lease.Shard) bool {
 	return len(s.Kept()) == 0
 }
 
-// rouseDozing goes on with the round. It is quick only for as long as it finds shards to rouse.
-func (c *Chooser) rouseDozing(now mono.Instant) {
-	d := &c.dormant
-	for budget := sliceSize; budget > 0 && d.dozing.count > 0 && c.walks.len() == 0; budget-- {
-		d.word = (d.word + 1) % len(d.dozing.shardSet)
-		for word := d.dozing.shardSet[d.word]; word != 0; word &= word - 1 {
-			if budget--; !c.rouse(now, lease.ShardID(64*d.word+bits.TrailingZeros64(word))) {
-				budget -= skipsPerStep
-			}
+// rouseDue takes some of the shards that are due.
+func (c *Chooser) rouseDue(now mono.Instant) {
+	for budget := sliceSize; budget > 0 && c.dormant.due.count > 0; budget -= lease.Batch {
+		batch := c.dormant.due.next(c.scratch.shards[:0], lease.Batch)
+		c.prefetchAuctions(batch)
+		for _, id := range batch {
+			c.dormant.due.set(id, false)
+			c.rouse(now, id)
 		}
-		if d.word == 0 {
-			return
-		}
+		c.scratch.shards = batch
 	}
 }
 
-// tooEarly reports whether few shards are being auctioned beside those that wait for a crowd, or the leader is behind in looking at those.
-// The crowd's rosters would be short, and the leader would spend on their calls the time that it needs to take in the rest of the crowd.
-func (c *Chooser) tooEarly() bool {
-	waiting := c.dormant.dozing.count - sliceSize
-	return waiting > 4*c.auctions.vacant || waiting > 0 && c.walks.len() > nodesPerTick
+// rouseDozing goes on with the round. It is quick only for as long as it finds shards to rouse.
+func (c *Chooser) rouseDozing(now mono.Instant) {
+	d := &c.dormant
+	for budget := min(sliceSize, d.dozing.count); budget > 0 && c.walks.len()+d.due.count == 0; budget-- {
+		batch := d.dozing.next(c.scratch.shards[:0], 1)
+		for _, id := range batch {
+			if budget--; !c.rouse(now, id) {
+				budget -= skipsPerStep
+			}
+		}
+		c.scratch.shards = batch
+	}
 }
+
+// tooEarly reports whether fewer shards are being auctioned than wait for a crowd. The crowd's rosters would be short,
+// and the leader would spend on their calls the time that it needs to take in the rest of the crowd.
+func (c *Chooser) tooEarly() bool { return c.dormant.dozing.count > sliceSize+c.auctions.vacant }
 
 // admitEarly gives those nodes their turns once it is no longer too early.
 func (c *Chooser) admitEarly() {

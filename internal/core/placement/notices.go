@@ -159,7 +159,7 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 		n := c.nextTurn()
 		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed)
 		if message := c.takeTurn(now, n); message != nil {
-			c.pace.spend(now, message)
+			c.spendPace(now, message)
 			send(n.id, message)
 		}
 		if len(n.due)+len(n.yield) > 0 {

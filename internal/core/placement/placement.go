@@ -262,6 +262,7 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	c.endWaits(now, &c.gathering, c.canvass)
 	c.followReroutes(now)
 	c.continueWalks(now)
+	c.rouseDue(now)
 	c.prepareAhead(now)
 	c.shed(now)
 	c.admitEarly()
@@ -333,13 +334,10 @@ func (c *Chooser) continueWalks(now mono.Instant) {
 		w := c.walks.pop()
 		shards := c.office.Node(w.node.id).Stands
 		w.left = min(w.left, len(shards))
-		for w.left > 0 && budget > 0 {
-			batch := shards[max(0, w.left-lease.Batch):w.left]
-			w.left, budget = w.left-len(batch), budget-len(batch)
-			c.prefetchVacant(now, batch)
-			for _, id := range slices.Backward(batch) {
-				w.visit(c, now, w.node, id)
-			}
+		c.vacanciesOf(shards[max(0, w.left-budget):w.left])
+		for ; w.left > 0 && budget > 0; budget-- {
+			w.left--
+			w.visit(c, now, w.node, shards[w.left])
 		}
 		w.queued = w.left > 0
 		if w.queued {

@@ -5,7 +5,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
-	"tenure/internal/core/mono"
 	"tenure/internal/core/records"
 )
 
@@ -41,13 +40,6 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 	}
 	c.scratch.found, c.scratch.sum = found, sum
 	return found
-}
-
-// prefetchVacant fetches the vacancies of some shards, and what it takes to rouse those that are dormant and worth a look.
-func (c *Chooser) prefetchVacant(now mono.Instant, shards []lease.ShardID) {
-	c.vacanciesOf(shards)
-	c.scratch.shards = slices.DeleteFunc(append(c.scratch.shards[:0], shards...), func(id lease.ShardID) bool { return !c.worthALook(now, id) })
-	c.prefetchAuctions(c.scratch.shards)
 }
 
 // vacanciesNamed returns the shard of each name and its vacancy. A vacancy has its name, so it spares a look at the shard.

@@ -187,16 +187,13 @@ func (c *Chooser) awaitRoster(id lease.NodeID) {
 	line.push(c.node(id))
 }
 
-// giveRosters also counts against the window the offers that wait for room in the log.
 func (c *Chooser) giveRosters(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
-	log := c.backlog()
-	log.Weight += messageWeight * len(c.offers.ready)
-	for budget := 2 * sliceSize; budget > 0 && c.rosters.line.len() > 0 && c.pace.allows(now) && c.window.hasRoom(log); {
+	for budget := 2 * sliceSize; budget > 0 && c.rosters.line.len() > 0 && c.pace.allows(now) && c.window.hasRoom(c.backlog()); {
 		n := c.rosters.line.pop()
 		budget -= 1 + min(len(c.lots[n.id].all), maxNamed)/4
 		c.columns[n.id].rosterDue = false
 		if message := c.takeRoster(now, n); message != nil {
-			c.pace.spend(now, message)
+			c.spendPace(now, message)
 			send(n.id, message)
 		}
 	}

@@ -41,9 +41,14 @@ type pace mono.Instant
 
 func (p pace) allows(now mono.Instant) bool { return mono.Instant(p) < now.Add(callBurst) }
 
-func (p *pace) spend(now mono.Instant, n *pb.Notice) {
+// spendPace takes a notice that is being sent. While many offers wait for the log, the leader has better work than calls
+// that name a shard or two, and gives those an eighth of the time.
+func (c *Chooser) spendPace(now mono.Instant, n *pb.Notice) {
 	calls := min(len(n.Canvass), 1) + min(len(n.Invite), 1) + min(len(n.Roster.GetShards()), 1)
-	*p = pace(max(mono.Instant(*p), now).Add(time.Duration(calls) * callTime))
+	if messageWeight*len(c.offers.ready) >= busyBacklog {
+		calls *= 8
+	}
+	c.pace = pace(max(mono.Instant(c.pace), now).Add(time.Duration(calls) * callTime))
 }
 
 // A noticeID counts notices from one. Zero is none.

@@ -1379,7 +1379,7 @@ type DrainResponse struct {
 	// may be too high, since it counts every unled shard.
 	Nodes uint32 `protobuf:"varint,160,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// How many leases the node still holds, and how many of them no other live candidate can take, or
-	// would when they were last yielded. While others can take over 256, stranded may be too low, and the next two are left out.
+	// would when they were last yielded. While others can take over 256, stranded may be too low. While they can take over 16, the next two are left out.
 	Leases   uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
 	Stranded uint32 `protobuf:"varint,2,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// How many of the shards that it has yielded, or stands for, are vacant or not known to be led.

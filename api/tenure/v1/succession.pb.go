@@ -946,7 +946,9 @@ type Roster struct {
 	// A repeat has the same.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Their names, each followed by a space.
-	Shards        string `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards string `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The places, in order, of those whose holders have stopped at a final position. Such a replica must go on receiving, since it may have yet to get there.
+	Receiving     []uint32 `protobuf:"varint,3,rep,packed,name=receiving,proto3" json:"receiving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +995,13 @@ func (x *Roster) GetShards() string {
 		return x.Shards
 	}
 	return ""
+}
+
+func (x *Roster) GetReceiving() []uint32 {
+	if x != nil {
+		return x.Receiving
+	}
+	return nil
 }
 
 // An Offer gives positions for some shards of a Roster, and accepts each that they win.
@@ -1250,10 +1259,11 @@ const file_tenure_v1_succession_proto_rawDesc = "" +
 	"\x06behind\x18\b \x01(\rR\x06behind\x1a/\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why\"0\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\"N\n" +
 	"\x06Roster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\tR\x06shards\"\xbe\x01\n" +
+	"\x06shards\x18\x02 \x01(\tR\x06shards\x12\x1c\n" +
+	"\treceiving\x18\x03 \x03(\rR\treceiving\"\xbe\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\x06R\x06roster\x12\x1a\n" +
 	"\breadings\x18\x02 \x01(\fR\breadings\x12)\n" +

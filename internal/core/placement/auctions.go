@@ -152,7 +152,7 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 	}
 	c.auctions.add(id, a)
 	for i, n := range plan.asked {
-		c.addLot(n, lot{auction: a, shard: id, rank: plan.ranks[i]}, s)
+		c.addLot(n, lot{auction: a, shard: id, rank: plan.ranks[i], final: plan.final}, s)
 	}
 	return a
 }

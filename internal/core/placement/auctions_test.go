@@ -370,6 +370,17 @@ func randomMarket(t *testing.T, seed uint64, rosters bool) *market {
 	if chance(10) {
 		m.office.NoteOutage(lease.Absence{Ended: m.now, Length: time.Second})
 	}
+	if chance(25) { // The holder stops in good order, as one of a whole zone.
+		m.chooser.vacancies.count += 8 * leastOpen
+		m.send("n1", &pb.BidRequest_Bid{Position: 10 + rng.Uint64N(3), CanvassedAt: m.explain().Token, Last: true})
+		if m.commit(); chance(70) {
+			m.apply(pb.CallOf(&pb.StandRequest{Node: "n1", Incarnation: m.incarnation("n1"), WithdrawAll: true}))
+		}
+		m.silent = append(m.silent, "n1")
+		m.apply(pb.CallOf(&pb.ReleaseRequest{Shard: "a", Token: m.explain().Token, Node: "n1", Incarnation: m.incarnation("n1"), Why: pb.ReleaseRequest_PLANNED}))
+		m.suspect("n1")
+		return m
+	}
 	m.suspect("n1")
 	m.trade(2 * tick)
 	return m

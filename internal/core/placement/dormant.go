@@ -68,7 +68,7 @@ func (c *Chooser) awaitsCrowd(now mono.Instant, id lease.ShardID, s *lease.Shard
 	if !c.crowdReturning(now) {
 		return false
 	}
-	if outline, ok := c.office.Outline(id, live); ok && outline.Quorum {
+	if outline, ok := c.office.Outline(id, live); ok && outline.Quorum && !outline.Final {
 		return !outline.Elects
 	}
 	return c.tooSoonToAsk(now, id, s)

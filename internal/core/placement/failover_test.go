@@ -208,6 +208,7 @@ const finalOffset = 4
 func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
 	f.asked["canvass"] += len(notice.Canvass)
 	f.asked["roster"] += strings.Count(notice.Roster.GetShards(), " ")
+	f.asked["receiving"] += len(notice.Roster.GetReceiving())
 	if f.dead[n.ID] || f.mute {
 		return
 	}

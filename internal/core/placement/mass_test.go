@@ -156,6 +156,34 @@ func TestAFleetThatWasCutOffIsLedAgainThoughAZoneStaysAway(t *testing.T) {
 	f.within(t, 3*time.Second, "the grants", func() bool { return f.office.Leases() == shards })
 }
 
+// stop has the first so many nodes withdraw and give up their leases in good order, all at once. It returns how many those were.
+func (f *failover) stop(nodes int) (leases int) {
+	f.yieldable = map[uint64]string{}
+	for _, n := range f.office.Nodes()[:nodes] {
+		all := &pb.Notice{}
+		for _, id := range n.Held {
+			s := f.office.Shard(id)
+			f.yieldable[uint64(s.Token)], all.Yield = s.Name, append(all.Yield, uint64(s.Token))
+		}
+		f.send(&pb.StandRequest{Node: n.Name, Incarnation: n.Incarnation, WithdrawAll: true})
+		f.answer(n, all)
+	}
+	return f.kill(nodes)
+}
+
+func TestAZoneThatStopsInGoodOrderIsAuctionedAndItsStandbysGoOnReceiving(t *testing.T) {
+	const nodes, shards = 600, 120_000
+	f := newFailover(nodes, shards)
+	f.fixedTurns = true
+	f.useRosters()
+	f.wait(time.Second)
+	leases := f.stop(nodes / 3)
+	f.within(t, time.Second, "the grants", func() bool { return f.chooser.Progress(f.now).Filled == uint64(leases) })
+	if f.asked["roster"] < leases || f.asked["receiving"] != f.asked["roster"] {
+		t.Errorf("%d shards took these questions: %v", leases, f.asked)
+	}
+}
+
 func TestADrainOfAZoneSoundsOutNoFasterThanItIsAnswered(t *testing.T) {
 	const nodes, shards = 300, 60_000
 	f := newFailover(nodes, shards)
@@ -187,6 +215,17 @@ func BenchmarkMassEvents(b *testing.B) {
 					f.runUntil(func() bool { return f.office.Leases() == shards })
 				})
 				f.measure(b, "reading", shards, func() { f.runUntil(f.idle) })
+			}
+		})
+		b.Run(fmt.Sprint("stop/", nodes), func(b *testing.B) {
+			for b.Loop() {
+				f := newFailover(nodes, shards)
+				f.useRosters()
+				f.wait(time.Second)
+				leases := f.stop(nodes / 3)
+				f.measure(b, "stop", leases, func() {
+					f.runUntil(func() bool { return f.chooser.Progress(f.now).Filled >= uint64(leases) })
+				})
 			}
 		})
 		b.Run(fmt.Sprint("drain/", nodes), func(b *testing.B) {

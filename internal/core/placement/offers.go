@@ -202,7 +202,7 @@ func (c *Chooser) decide(now mono.Instant, a *auction) {
 		c.reconsider(now, a)
 	case t.closed:
 		a.awaited, a.tries = 1, a.tries+1
-		c.addLot(t.node, lot{auction: a, shard: a.shard, rank: a.rank}, c.office.Shard(a.shard))
+		c.addLot(t.node, lot{auction: a, shard: a.shard, rank: a.rank, final: a.leader.final}, c.office.Shard(a.shard))
 		c.awaitRoster(t.node)
 	default:
 		if a.stage, a.leader.state = won, winning; a.choice || a.probe {

@@ -169,7 +169,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		c.noteEnding(now, id, ended)
 	}
 	c.noteReign(now, id)
-	c.noteProbes(now, id)
+	c.noteProbesSoon(now, id)
 	if vacated && ended == 0 {
 		c.notePromotion(now, id, false)
 	}

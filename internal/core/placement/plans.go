@@ -16,6 +16,7 @@ type plan struct {
 	known   succession.Reading // With the kind of the shard's positions.
 	asked   []lease.NodeID
 	ranks   []rank // Of each of those.
+	final   bool   // The known position is.
 	quorum  bool   // The shard has one.
 	bounded bool   // The shard has a max_lag.
 	probe   bool   // Its grant must be reviewed, since the next holder may have to be probed.
@@ -41,6 +42,12 @@ func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p 
 	return plain
 }
 
+// auctionsFinals reports whether a shard with a final position may be auctioned. Its standbys usually lack the last few writes for a moment,
+// and only a canvass by name waits for those (goals.go). But when a zone stops all at once, they have caught up long before their turns come.
+func (c *Chooser) auctionsFinals(s *lease.Shard) bool {
+	return s.Token == 0 && c.vacancies.count+c.auctions.vacant > 4*leastOpen
+}
+
 // hasNotes reports whether anything is kept about a shard that the end of its lease or its next grant bears on.
 func (c *Chooser) hasNotes(id lease.ShardID) bool {
 	_, offered := c.offered[id]
@@ -56,11 +63,11 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 	switch {
 	case record.Kind == succession.Bare, len(record.Marks) > 0, record.Unmeasured != "":
 		return false
-	case record.Final: // A roster would stop the standbys from receiving, and they may have yet to reach it.
+	case record.Final && !c.auctionsFinals(s):
 		return false
 	case record.Kind == succession.None && (!record.Known.IsZero() || record.Quorum.Set()):
 		return false
-	case s.Token == 0 && c.planned(now, v) && now.Sub(s.VacatedAt()) < timing.ReplicaWait: // It may be worth waiting for one that is behind.
+	case s.Token == 0 && !record.Final && c.planned(now, v) && now.Sub(s.VacatedAt()) < timing.ReplicaWait: // It may be worth waiting for one that is behind.
 		return false
 	case s.Continuous && !record.Quorum.Set() && c.hasSay(now, s, s.Candidate(s.LastHolder)): // That one's offer may say where the writes ended.
 		return false
@@ -76,7 +83,7 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 	if why, _ := c.obstacleTo(now, v, all, verdict, best); why != noObstacle || !c.willing(now, s, best) {
 		return false
 	}
-	*p = plan{known: succession.Reading{Position: record.Known, Kind: record.Kind}, asked: p.asked[:0], ranks: p.ranks[:0], quorum: record.Quorum.Set(), bounded: all.Lag != nil}
+	*p = plan{known: succession.Reading{Position: record.Known, Kind: record.Kind}, asked: p.asked[:0], ranks: p.ranks[:0], final: record.Final, quorum: record.Quorum.Set(), bounded: all.Lag != nil}
 	for i := range all.offers {
 		o, r := &all.offers[i], rank(0)
 		if verdict.Wins(i) && c.willing(now, s, o) {
@@ -148,14 +155,16 @@ func (c *Chooser) planAtAGlance(now mono.Instant, id lease.ShardID, s *lease.Sha
 	}
 	outline, ok := c.office.Outline(id, p.asked)
 	switch {
-	case len(p.asked) == 0, ok && !outline.Elects:
+	case len(p.asked) == 0, ok && !outline.Elects, outline.Final && !c.auctionsFinals(s):
 		return false, true
-	case !ok, worst == unsettled, s.Ending > lease.Lost, len(s.Kept()) > 0, c.office.PolicyOf(s) != nil:
+	case !ok, worst == unsettled, c.office.PolicyOf(s) != nil:
+		return false, false
+	case (s.Ending > lease.Lost || len(s.Kept()) > 0) && !(outline.Final && s.Ending == lease.HandedOver):
 		return false, false
 	case !outline.Quorum && (worst == justBack || justOver(now, c.office.Outage())):
 		return false, false
 	}
-	p.known, p.quorum = outline.Known, outline.Quorum
+	p.known, p.final, p.quorum = outline.Known, outline.Final, outline.Quorum
 	plain = p.known.Kind != succession.None || p.known.IsZero() && !outline.Quorum
 	return plain, plain
 }

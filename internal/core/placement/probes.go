@@ -55,6 +55,17 @@ func (c *Chooser) noteProbes(now mono.Instant, id lease.ShardID) {
 	c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 }
 
+// noteProbesSoon leaves a shard to the round while the leader is busy, unless a max_lag or a caller is waiting for its reading.
+func (c *Chooser) noteProbesSoon(now mono.Instant, id lease.ShardID) {
+	busy := c.probes.queued+c.vacancies.count+c.auctions.vacant > 2*leastOpen
+	if !busy || c.office.MaxLag(id) != nil || c.wishes[id] != nil {
+		c.noteProbes(now, id)
+	} else if c.office.Shard(id).Token != 0 {
+		c.probes.stale.add(id)
+		c.probes.toVisit = len(c.office.Nodes())
+	}
+}
+
 // noteRestart takes a node that has restarted and left its candidacies in place.
 func (c *Chooser) noteRestart(id lease.NodeID) {
 	for _, shard := range c.office.Node(id).Stands {

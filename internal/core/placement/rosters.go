@@ -35,6 +35,7 @@ type lot struct {
 	end     int32 // Of its shard's name, and of the space after that, among the names of its list.
 	rank    rank
 	state   lotState
+	final   bool // As in its plan.
 }
 
 type lotState uint8
@@ -209,6 +210,11 @@ func (c *Chooser) takeRoster(now mono.Instant, n *node) *pb.Notice {
 		return nil
 	}
 	message := &pb.Notice{Revision: r.revision, Roster: &pb.Roster{Id: r.id, Shards: r.names}}
+	for place, each := range r.lots {
+		if each.final {
+			message.Roster.Receiving = append(message.Roster.Receiving, uint32(place))
+		}
+	}
 	r.due = false
 	r.notice = &notice{id: c.window.nextID(), node: n.id, since: now, roster: r, open: 1, weight: weigh(message)}
 	n.asked = r.notice.id

@@ -36,7 +36,7 @@ func (c *Chooser) repeatMoves(now mono.Instant) {
 
 // Drain asks a drained node to yield what others can take, and counts the leases that nobody can. For a node that has been let back it ends
 // the respites, so that its next drain offers every shard. A repeated drain does not: callers repeat it to learn the counts.
-// It stops counting once it has found more than CountedThrough leases that others can take.
+// It stops counting once it has found more than shedTogether leases that others can take.
 func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	if !n.Drained {
 		c.shedder(n.ID).yielded = nil
@@ -47,7 +47,8 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 		return 0
 	}
 	c.askToDrain(now, n)
-	for i := 0; i < len(n.Held) && i-stranded <= CountedThrough; i++ {
+	c.office.PrefetchChoices(n.Held[:min(len(n.Held), shedTogether)])
+	for i := 0; i < len(n.Held) && i-stranded <= shedTogether; i++ {
 		id := n.Held[i]
 		if _, unwanted := c.unwanted(now, id, c.office.Shard(id).Token); unwanted || !c.mayPassOn(now, id) {
 			stranded++
@@ -56,9 +57,9 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	return stranded
 }
 
-// A drain that has more than so many leases to go is far from done, and its node's shards are not counted through.
-// Callers ask twice a second, and sixty dense nodes would take up most of the leader's time.
-const CountedThrough = shedTogether
+// A drain that has more than so many leases to go is far from done, and is not worth the count of Unsettled.
+// Callers ask twice a second, and a zone's would take up most of the leader's time.
+const NearlyDrained = 16
 
 // Unsettled counts the shards for which a drained node may yet be needed: it has yielded them or stands for them, and no other is known
 // to lead them. It also counts those of them that are being promoted. The node may be silent: it is the last resort again with its next heartbeat.
@@ -82,9 +83,14 @@ func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (unled, promotions 
 		return false
 	}
 	yielded := c.shedder(n.ID).yielded
-	for _, id := range n.Stands {
-		if s := c.office.Shard(id); !yielded[s.Name] && (!s.Candidate(n.ID).Unfit || s.LastHolder == n.ID) {
-			count(id)
+	for batch := range slices.Chunk(n.Stands, lease.Batch) {
+		c.office.Prefetch(batch)
+		c.office.PrefetchNames(batch)
+		c.scratch.nodes = c.office.PrefetchCandidates(batch, c.scratch.nodes[:0])
+		for _, id := range batch {
+			if s := c.office.Shard(id); !yielded[s.Name] && (!s.Candidate(n.ID).Unfit || s.LastHolder == n.ID) {
+				count(id)
+			}
 		}
 	}
 	for _, id := range n.KeptStands() { // A new leader does not know what was yielded.

@@ -22,14 +22,15 @@ func (t *Table) Uneventful(id lease.ShardID) bool {
 // An Outline is all that the rule needs of most records.
 type Outline struct {
 	Known  succession.Reading // With the kind of the shard's positions.
-	Quorum bool               // The shard has one...
-	Elects bool               // ...and the voters are enough for that. It is true if there is none.
+	Final  bool
+	Quorum bool // The shard has one...
+	Elects bool // ...and the voters are enough for that. It is true if there is none, or the position is final.
 }
 
 // Outline reports false if the rule needs more of a shard's record, when just those nodes answer.
 func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ Outline, ok bool) {
 	f := t.ordinary(id)
-	if f == nil || f.final {
+	if f == nil {
 		return Outline{}, false
 	}
 	votes, unrestarted := 0, 0
@@ -41,8 +42,8 @@ func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ Outline, ok 
 			}
 		}
 	}
-	elects := f.copies == 0 || succession.Elects(int(f.size), int(f.copies), votes, unrestarted)
-	return Outline{succession.Reading{Position: f.known, Kind: f.kind}, f.copies > 0, elects}, true
+	elects := f.copies == 0 || f.final || succession.Elects(int(f.size), int(f.copies), votes, unrestarted)
+	return Outline{succession.Reading{Position: f.known, Kind: f.kind}, f.final, f.copies > 0, elects}, true
 }
 
 // ordinary returns a record that is flat, and has neither a bound nor bare numbers, or else nil.

@@ -92,3 +92,12 @@ func TestALastPositionDoesNotGatherBehindAnswersToProbes(t *testing.T) {
 		t.Errorf("the lanes have %d and %d bids", s.bids.len(), s.probed.len())
 	}
 }
+
+func TestARosterSaysWhichReplicasMustGoOnReceiving(t *testing.T) {
+	s := newStandby()
+	s.fit["b"] = true
+	s.Listed(&pb.Notice{Roster: &pb.Roster{Id: 1, Shards: "a b ", Receiving: []uint32{1}}, Revision: 20}, func(string) bool { return false })
+	if len(s.wanted) != 2 || !s.ForVacancy("a") || s.ForVacancy("b") {
+		t.Errorf("it reads %v: a as for a vacancy: %v, and b: %v", s.wanted, s.ForVacancy("a"), s.ForVacancy("b"))
+	}
+}

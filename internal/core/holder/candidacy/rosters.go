@@ -51,7 +51,8 @@ func (c *Candidate) Listed(notice *pb.Notice, holds func(shard string) bool) {
 	c.rosters = append(c.rosters, r)
 	c.expectReadings(count)
 	for place, shard := range notice.Roster.Names() {
-		question := canvass{revision: notice.Revision, vacant: true, held: c.positions && holds(shard)}
+		_, receiving := slices.BinarySearch(notice.Roster.Receiving, uint32(place))
+		question := canvass{revision: notice.Revision, vacant: !receiving, held: c.positions && holds(shard)}
 		switch _, finding := c.canvassed[shard]; {
 		case finding || question.held || !c.Fit(shard):
 			c.canvass(shard, question)

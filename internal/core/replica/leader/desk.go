@@ -320,7 +320,7 @@ func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {
 	if n := d.office.NodeNamed(req.Node); n != nil { // The same entry may have forgotten it.
 		drain.Leases = uint32(len(n.Held))
 		drain.Stranded = uint32(d.chooser.Drain(d.now(), n))
-		if drain.Leases-drain.Stranded <= placement.CountedThrough {
+		if drain.Leases-drain.Stranded <= placement.NearlyDrained {
 			unled, promoting := d.chooser.Unsettled(d.now(), n)
 			drain.Vacant, drain.Promoting = uint32(unled), uint32(promoting)
 		}

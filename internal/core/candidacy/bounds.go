@@ -18,7 +18,7 @@ func (t *Table) MaxLag(id lease.ShardID) *uint64 {
 	if asked := t.askedLag(id); asked != nil {
 		return asked
 	}
-	if r := t.Record(id); r.Bounded {
+	if r := t.Gist(id); r.Bounded {
 		return new(r.MaxLag)
 	}
 	return nil

@@ -387,12 +387,15 @@ func randomMarket(t *testing.T, seed uint64, rosters bool) *market {
 }
 
 func TestAnAuctionEndsAsACanvassWould(t *testing.T) {
-	auctioned, atAGlance := 0, 0
+	auctioned, atAGlance, finals := 0, 0, 0
 	const seeds = 1500
 	for seed := range uint64(seeds) {
 		byName, m := randomMarket(t, seed, false), randomMarket(t, seed, true)
 		var glanced, ruled plan
 		id := m.office.ShardNamed("a")
+		if m.office.Gist(id).Final && m.chooser.auctions.at(id) != nil {
+			finals++
+		}
 		if plain, sure := m.chooser.planAtAGlance(m.now, id, m.office.Shard(id), &glanced); sure {
 			atAGlance++
 			if plain != m.chooser.planByTheRule(m.now, id, 0, &ruled) || plain && !reflect.DeepEqual(glanced, ruled) {
@@ -417,8 +420,8 @@ func TestAnAuctionEndsAsACanvassWould(t *testing.T) {
 			auctioned++
 		}
 	}
-	if auctioned < seeds/4 || atAGlance < seeds/5 {
-		t.Errorf("only %d were auctioned, and %d planned at a glance", auctioned, atAGlance)
+	if auctioned < seeds/4 || atAGlance < seeds/5 || finals < seeds/20 {
+		t.Errorf("only %d were auctioned, %d planned at a glance, and %d had a final position", auctioned, atAGlance, finals)
 	}
 }
 

@@ -240,7 +240,7 @@ func (c *Chooser) takeAnswer(now mono.Instant, v *vacancy, b *bid, answer *pb.Bi
 		b.reading, b.unsure = c.readingOf(v.shard, answer), answer.Unsure
 		c.enter(now, v, b, offered)
 	}
-	if answer.Decline || !v.has(asked) || c.office.Record(v.shard).Final || b.node == c.office.Shard(v.shard).Heir() {
+	if answer.Decline || !v.has(asked) || c.office.Gist(v.shard).Final || b.node == c.office.Shard(v.shard).Heir() {
 		c.canvass(now, v)
 	}
 }

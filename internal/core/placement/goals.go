@@ -17,7 +17,7 @@ func (c *Chooser) goalOf(now mono.Instant, v *vacancy) *pb.Goal {
 	if now.Sub(c.office.Shard(v.shard).VacatedAt()) >= timing.ReplicaWait {
 		return &pb.Goal{}
 	}
-	known := c.office.Record(v.shard).Known
+	known := c.office.Gist(v.shard).Known
 	return &pb.Goal{Epoch: known.Epoch, Position: known.Offset}
 }
 
@@ -41,7 +41,7 @@ func (c *Chooser) concludeEarly(now mono.Instant, v *vacancy, s *lease.Shard) {
 	worthAWait := func(b bid) bool {
 		return b.stage == asked && (b.node == s.Successor || b.lost == 0 && !v.hurried && !c.aboutToStand(now, s, *s.Candidate(b.node)))
 	}
-	if !c.office.Record(v.shard).Final || slices.ContainsFunc(v.bids, worthAWait) {
+	if !c.office.Gist(v.shard).Final || slices.ContainsFunc(v.bids, worthAWait) {
 		return
 	}
 	all := c.ballotOf(now, v, v.bids, nil)

@@ -192,7 +192,7 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		sent.open++
 		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
-			if c.office.Record(v.shard).Final {
+			if c.office.Gist(v.shard).Final {
 				catchingUp, message.Goals = append(catchingUp, v.name), append(message.Goals, c.goalOf(now, v))
 				continue
 			}

@@ -283,7 +283,7 @@ func (c *Chooser) survey(now mono.Instant) {
 		switch s, v := c.office.Shard(id), c.vacancies.at(id); {
 		case v != nil, c.dormant.all.has(id), vacant(s) && c.auctions.at(id) != nil:
 		case s.Token != 0 && s.Successor == 0 && c.office.Uneventful(id):
-		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Record(id).Kind == succession.Bare:
+		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Gist(id).Kind == succession.Bare:
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
 		default:

@@ -152,7 +152,7 @@ func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
 
 // measuredByLag reports whether the shard has a max_lag that counts. Under a quorum a probe could only report a write that nobody else has.
 func (c *Chooser) measuredByLag(id lease.ShardID) bool {
-	return c.office.MaxLag(id) != nil && !c.office.Record(id).Quorum.Set()
+	return c.office.MaxLag(id) != nil && !c.office.Gist(id).Quorum
 }
 
 // needsFreshReading reports whether a member of the quorum has restarted since the known position was read, and the holder can mend that.

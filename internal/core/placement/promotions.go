@@ -33,8 +33,8 @@ func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID, granted bool
 }
 
 func (c *Chooser) awaitsReign(id lease.ShardID) bool {
-	s, record := c.office.Shard(id), c.office.Record(id)
-	return s.Token != 0 && record.Kind == succession.Bare && record.AwaitsReign(c.office.Node(s.Holder).Name) && !c.office.PolicyOf(s).GetOrdered()
+	s := c.office.Shard(id)
+	return s.Token != 0 && c.office.Gist(id).Kind == succession.Bare && c.office.Record(id).AwaitsReign(c.office.Node(s.Holder).Name) && !c.office.PolicyOf(s).GetOrdered()
 }
 
 func (c *Chooser) awaitPromotion(now mono.Instant, id lease.ShardID) {

@@ -100,7 +100,7 @@ func (c *Chooser) noteRelease(now mono.Instant, v *vacancy) {
 	if r.token != v.ended || r.stopped || r.reading.IsZero() || !c.planned(now, v) {
 		return
 	}
-	if record := c.office.Record(v.shard); record.Known.Below(r.reading.Position) && !record.Final {
+	if record := c.office.Gist(v.shard); record.Known.Below(r.reading.Position) && !record.Final {
 		c.log(v.shard, r.token, wire.Reported_Shard_LEFT, r.reading)
 		c.logFor(c.office.Shard(v.shard).LastHolder)
 	}

@@ -101,7 +101,7 @@ func (c *Chooser) barePrefix(id lease.ShardID) string {
 		n := c.node(each.Node)
 		return n.positioned && n.gives <= succession.Bare
 	}
-	if c.office.Record(id).Kind > succession.Bare || !slices.ContainsFunc(s.Candidates, mayBeBare) || c.office.PolicyOf(s).GetOrdered() {
+	if c.office.Gist(id).Kind > succession.Bare || !slices.ContainsFunc(s.Candidates, mayBeBare) || c.office.PolicyOf(s).GetOrdered() {
 		return ""
 	}
 	if slash := strings.IndexByte(s.Name, '/'); slash >= 0 {

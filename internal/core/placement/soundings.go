@@ -23,7 +23,7 @@ type sounding struct {
 
 // canLag reports whether the shard's replicas are known to keep positions.
 func (c *Chooser) canLag(id lease.ShardID) bool {
-	return c.office.Record(id).Kind != succession.None || c.office.MaxLag(id) != nil ||
+	return c.office.Gist(id).Kind != succession.None || c.office.MaxLag(id) != nil ||
 		slices.ContainsFunc(c.office.Shard(id).Candidates, func(each lease.Candidate) bool { return c.node(each.Node).positioned })
 }
 
@@ -66,7 +66,7 @@ func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeI
 	}
 	s, lag := c.office.Shard(id), c.office.MaxLag(id)
 	position, mayWin := c.Standing(id, n, answer)
-	known := c.office.Record(id).Known
+	known := c.office.Gist(id).Known
 	near := n == s.Successor || lag == nil || position.Within(*lag, succession.Position{Epoch: min(known.Epoch, position.Epoch), Offset: known.Offset})
 	if mayWin && near && s.Token == found.token && c.sounded(now, s, s.Candidate(n)) {
 		found.willing = true

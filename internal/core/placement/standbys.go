@@ -104,7 +104,7 @@ func (c *Chooser) takeReading(now mono.Instant, id lease.ShardID, n *lease.Node,
 
 // tooFarBehind reports whether a standby is further from the known position than the shard's max_lag or quorum allows.
 func (c *Chooser) tooFarBehind(id lease.ShardID, reading succession.Reading) bool {
-	record := c.office.Record(id)
+	record := c.office.Gist(id)
 	position, known := reading.Position, record.Known
 	if record.Kind != succession.Paired {
 		position.Epoch, known.Epoch = 0, 0
@@ -112,7 +112,7 @@ func (c *Chooser) tooFarBehind(id lease.ShardID, reading succession.Reading) boo
 	if c.measuredByLag(id) {
 		return !position.Within(*c.office.MaxLag(id), known)
 	}
-	return record.Quorum.Set() && position.Below(known)
+	return record.Quorum && position.Below(known)
 }
 
 // askStandbys asks those whose last answers were bad, and those that are marked unless they are known to give only bare numbers.

@@ -8,7 +8,28 @@ import (
 )
 
 // A new leader looks at every record, and a lost zone at a third of them. To read one fetches its members' names, which costs ten times
-// as much as the record. These two answer for nearly all without that.
+// as much as the record. These answer for nearly all without that.
+
+// A Gist is the part of a record that names no node.
+type Gist struct {
+	Kind                   succession.Kind
+	Known                  succession.Position
+	Final, Quorum, Bounded bool
+	MaxLag                 uint64
+}
+
+// Gist is Record, for a caller that needs no more.
+func (t *Table) Gist(id lease.ShardID) Gist {
+	switch s := t.Shard(id); {
+	case !simple(s):
+		r := t.Record(id)
+		return Gist{r.Kind, r.Known, r.Final, r.Quorum.Set(), r.Bounded, r.MaxLag}
+	case s.Form == noRecord:
+		return Gist{}
+	}
+	f := t.records.flats.At(id)
+	return Gist{f.kind, f.known, f.final, f.copies > 0, f.bounded, f.maxLag}
+}
 
 // Uneventful reports whether a shard's record is sure to have no bound, mark or restart, and no member whose node has restarted since it was read.
 func (t *Table) Uneventful(id lease.ShardID) bool {

@@ -112,6 +112,42 @@ func (s *countedSet) set(id lease.ShardID, in bool) {
 	}
 }
 
+// A sparse map is mostly asked for shards that it lacks, and answers for those with no cache miss however large a storm has made it.
+type sparse[T any] struct {
+	present shardSet
+	all     map[lease.ShardID]T
+}
+
+func (m *sparse[T]) find(id lease.ShardID) (item T, found bool) {
+	if found = m.present.has(id); found {
+		item = m.all[id]
+	}
+	return item, found
+}
+
+// at returns the zero value for a shard that it lacks.
+func (m *sparse[T]) at(id lease.ShardID) T {
+	item, _ := m.find(id)
+	return item
+}
+
+func (m *sparse[T]) set(id lease.ShardID, item T) {
+	if m.all == nil {
+		m.all = map[lease.ShardID]T{}
+	}
+	m.present.add(id)
+	m.all[id] = item
+}
+
+func (m *sparse[T]) remove(id lease.ShardID) {
+	if m.present.has(id) {
+		m.present.remove(id)
+		if delete(m.all, id); len(m.all) == 0 {
+			m.all = nil // A map never shrinks.
+		}
+	}
+}
+
 // byShard has something for some of the shards.
 type byShard[T any] struct {
 	present shardSet

@@ -191,7 +191,7 @@ func (c *Chooser) followHandovers(now mono.Instant) {
 // isOver also gives up on a holder that has yet to stop when the request would be repeated, and on a shard that nobody takes.
 func (c *Chooser) isOver(now mono.Instant, o handover) bool {
 	switch token := c.office.Shard(o.shard).Token; {
-	case token == o.token && now.Sub(o.askedAt) >= repeatEvery && !c.reports[o.shard].stopped:
+	case token == o.token && now.Sub(o.askedAt) >= repeatEvery && !c.reports.at(o.shard).stopped:
 		return true
 	case token == o.token, token == 0:
 		return now.Sub(o.askedAt) >= vacancyPatience
@@ -202,7 +202,7 @@ func (c *Chooser) isOver(now mono.Instant, o handover) bool {
 // takesPlace reports whether a handover is work for the cluster at present. It is none while a holder finishes its own work, or a standby lags.
 func (c *Chooser) takesPlace(now mono.Instant, o handover) bool {
 	if c.office.Shard(o.shard).Token == o.token {
-		return now.Sub(o.askedAt) < holderPatience || c.reports[o.shard].stopped
+		return now.Sub(o.askedAt) < holderPatience || c.reports.at(o.shard).stopped
 	}
 	v := c.vacancies.at(o.shard)
 	return v == nil || !v.lingers || v.has(invited)

@@ -120,8 +120,8 @@ func TestAFleetThatRestartsIsAuctionedWithFewCallsAndThenReadAfresh(t *testing.T
 		t.Errorf("it took %d calls, and these questions: %v", f.calls, f.asked)
 	}
 	f.within(t, 2*time.Second, "the fresh reading", func() bool { return f.unmeasured() == 0 })
-	if p := f.chooser.Progress(f.now); p != (Progress{Filled: shards}) || f.asked["canvass"] > shards*12/10 || len(f.chooser.reports) > 0 {
-		t.Errorf("the leader says %+v, keeps %d reports, and has put these questions: %v", p, len(f.chooser.reports), f.asked)
+	if p := f.chooser.Progress(f.now); p != (Progress{Filled: shards}) || f.asked["canvass"] > shards*12/10 || len(f.chooser.reports.all) > 0 {
+		t.Errorf("the leader says %+v, keeps %d reports, and has put these questions: %v", p, len(f.chooser.reports.all), f.asked)
 	}
 }
 

@@ -83,8 +83,8 @@ type Chooser struct {
 	handovers handovers
 
 	respites   map[lease.ShardID]respite
-	reports    map[lease.ShardID]report
-	soundings  map[lease.ShardID]sounding
+	reports    sparse[report]
+	soundings  sparse[sounding]
 	troubles   troubles
 	offered    map[lease.ShardID]succession.Position // By each holder that tells of its promotions, until it is known to lead.
 	probes     probes
@@ -107,9 +107,8 @@ func New(now mono.Instant, office *registry.Office, reachable func(lease.NodeID)
 	c := &Chooser{
 		office: office, reachable: reachable, unseen: office.LastShard(), history: office.FirstRevision(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
-		reports: map[lease.ShardID]report{}, soundings: map[lease.ShardID]sounding{},
 		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
-		probes:   probes{of: map[lease.ShardID]probe{}}, wishes: map[lease.ShardID]*wish{}, inquiries: map[lease.ShardID]*inquiry{}, news: &wire.Reported{},
+		wishes:   map[lease.ShardID]*wish{}, inquiries: map[lease.ShardID]*inquiry{}, news: &wire.Reported{},
 		offered:    map[lease.ShardID]succession.Position{},
 		promotions: promotions{since: map[lease.ShardID]mono.Instant{}, overdue: map[lease.ShardID]bool{}},
 	}
@@ -219,11 +218,11 @@ func (c *Chooser) addVacancy(id lease.ShardID, since uint64) *vacancy {
 }
 
 func (c *Chooser) forgetEarlierLeases(id lease.ShardID, token lease.Token) {
-	if c.reports[id].token != token {
-		delete(c.reports, id)
+	if c.reports.at(id).token != token {
+		c.reports.remove(id)
 	}
-	if found := c.soundings[id]; found.token != token || found.target != c.office.Shard(id).Successor {
-		delete(c.soundings, id)
+	if found := c.soundings.at(id); found.token != token || found.target != c.office.Shard(id).Successor {
+		c.soundings.remove(id)
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *Chooser) auctionsFinals(s *lease.Shard) bool {
 func (c *Chooser) hasNotes(id lease.ShardID) bool {
 	_, offered := c.offered[id]
 	_, hasRespite := c.respites[id]
-	return offered || hasRespite || c.promotions.overdue[id] || c.inquiries[id] != nil || c.reports[id].token != 0 || c.soundings[id].token != 0
+	return offered || hasRespite || c.promotions.overdue[id] || c.inquiries[id] != nil || c.reports.at(id).token != 0 || c.soundings.at(id).token != 0
 }
 
 // planByTheRule puts the supposed offers to the rule, and to all that can put a choice off.

@@ -26,7 +26,7 @@ const (
 
 // probes has the shards that are led, and of which there is something to ask.
 type probes struct {
-	of     map[lease.ShardID]probe
+	of     sparse[probe]
 	rounds queue[wait] // Each of them, once.
 
 	// Questions about led shards may come by the million. They wait at their nodes, and have a small window of their own.
@@ -48,7 +48,7 @@ type probe struct {
 // noteProbes takes a led shard that has changed. It asks at once if the shard has only now come to need that, or has a new holder.
 func (c *Chooser) noteProbes(now mono.Instant, id lease.ShardID) {
 	s := c.office.Shard(id)
-	p, listed := c.probes.of[id]
+	p, listed := c.probes.of.find(id)
 	if s.Token == 0 || p.token == s.Token || !c.ask(now, id) || listed {
 		return
 	}
@@ -57,7 +57,7 @@ func (c *Chooser) noteProbes(now mono.Instant, id lease.ShardID) {
 
 // noteProbesSoon leaves a shard to the round while the leader is busy, unless a max_lag or a caller is waiting for its reading.
 func (c *Chooser) noteProbesSoon(now mono.Instant, id lease.ShardID) {
-	busy := c.probes.queued+c.vacancies.count+c.auctions.vacant > 2*leastOpen
+	busy := c.probes.queued+c.vacancies.count+c.auctions.vacant+c.office.Backlog().Weight > 2*leastOpen
 	if !busy || c.office.MaxLag(id) != nil || c.wishes[id] != nil {
 		c.noteProbes(now, id)
 	} else if c.office.Shard(id).Token != 0 {
@@ -115,15 +115,15 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 }
 
 func (c *Chooser) repeatProbe(now mono.Instant, id lease.ShardID) (goesOn bool) {
-	s, p := c.office.Shard(id), c.probes.of[id]
+	s, p := c.office.Shard(id), c.probes.of.at(id)
 	if p.open && p.token == s.Token && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
-		c.countMiss(now, id, c.reports[id])
+		c.countMiss(now, id, c.reports.at(id))
 		c.logFor(s.Holder)
 	}
 	if goesOn = s.Token != 0 && c.ask(now, id); goesOn {
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 	} else {
-		delete(c.probes.of, id)
+		c.probes.of.remove(id)
 	}
 	return goesOn
 }
@@ -137,13 +137,13 @@ func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
 	if !holder && !standbys {
 		return false
 	}
-	p := c.probes.of[id]
+	p := c.probes.of.at(id)
 	if p.token != s.Token {
 		p = probe{token: s.Token}
 	}
 	p.open = holder
 	p.rounds++
-	c.probes.of[id] = p
+	c.probes.of.set(id, p)
 	if holder {
 		c.askHolder(now, s)
 	}
@@ -206,13 +206,13 @@ func (c *Chooser) expireProbes(now mono.Instant) {
 // takeMeasurement takes a bid that the holder has made under the shard's present lease, and its report with that.
 // It reports whether the reading has gone to the log for a quorum.
 func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, answer *pb.BidRequest_Bid) (vouches bool) {
-	s, p := c.office.Shard(id), c.probes.of[id]
+	s, p := c.office.Shard(id), c.probes.of.at(id)
 	if !p.open || p.token != s.Token {
 		return false
 	}
 	record := c.office.Record(id)
 	p.open = false
-	c.probes.of[id] = p
+	c.probes.of.set(id, p)
 	reading := c.readingOf(id, answer)
 	position, own := record.Own(reading, uint64(s.Token))
 	wished := c.takeWish(now, id, answer, reading)
@@ -224,7 +224,7 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, 
 		return false
 	case p.missed > 0:
 		p.missed = 0
-		c.probes.of[id] = p
+		c.probes.of.set(id, p)
 	}
 	lag := c.office.LagToLog(id)
 	sameLag := record.Bounded == (lag != nil) && (lag == nil || *lag == record.MaxLag)
@@ -242,12 +242,12 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, 
 
 // countMiss takes a probe that has brought no position.
 func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID, r report) {
-	s, p := c.office.Shard(id), c.probes.of[id]
+	s, p := c.office.Shard(id), c.probes.of.at(id)
 	if !c.measuredByLag(id) || r.token == s.Token && (r.reign == promoting || r.stopped) {
 		return
 	}
 	p.missed++
-	c.probes.of[id] = p
+	c.probes.of.set(id, p)
 	running := now.Sub(c.office.Node(s.Holder).LastHeard()) <= 2*probeEvery // A dead node passes for live for two heartbeats, which may be many probes.
 	if p.missed >= maxMissed && running && c.office.Record(id).Unmeasured == "" {
 		c.log(id, s.Token, wire.Reported_Shard_UNMEASURED, succession.Reading{})

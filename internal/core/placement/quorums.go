@@ -123,7 +123,7 @@ func (c *Chooser) pursue(now mono.Instant, o *order) *pb.Refusal {
 	}
 	o.asked = true
 	for _, id := range o.shards {
-		if _, listed := c.probes.of[id]; c.office.Shard(id).Token != 0 && c.ask(now, id) && !listed {
+		if _, listed := c.probes.of.find(id); c.office.Shard(id).Token != 0 && c.ask(now, id) && !listed {
 			c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 		}
 	}

@@ -220,7 +220,7 @@ func TestAQuorumIsRemovedWithoutAReading(t *testing.T) {
 	if refusal := f.set(f.quorumOf(0)); refusal != nil || f.explain().Quorum != nil {
 		t.Fatal(refusal, f.explain())
 	}
-	if f.answer(10 * time.Second); len(f.chooser.wishes)+len(f.chooser.probes.of)+f.chooser.orders.len() > 0 {
+	if f.answer(10 * time.Second); len(f.chooser.wishes)+len(f.chooser.probes.of.all)+f.chooser.orders.len() > 0 {
 		t.Error("the leader still remembers the call")
 	}
 }

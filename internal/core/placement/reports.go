@@ -50,7 +50,7 @@ func (c *Chooser) logFor(n lease.NodeID) {
 
 // takeReport takes a bid that the holder has made under the shard's present lease.
 func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid) {
-	s, r := c.office.Shard(id), c.reports[id]
+	s, r := c.office.Shard(id), c.reports.at(id)
 	first := r.token != s.Token
 	if first {
 		r = report{token: s.Token}
@@ -73,7 +73,7 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidR
 			break
 		}
 		r.reading = c.readingOf(id, answer)
-		leaving := byToken && !c.probes.of[id].open || c.soundings[id].token == s.Token
+		leaving := byToken && !c.probes.of.at(id).open || c.soundings.at(id).token == s.Token
 		if leaving && now >= r.logAfter && !r.reading.IsZero() { // This leader may not be there for the release.
 			r.logAfter = now.Add(probeEvery)
 			c.log(id, s.Token, wire.Reported_Shard_LEAVING, r.reading)
@@ -82,7 +82,7 @@ func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidR
 	c.keepAnswer(now, id, s.Holder, r.reading, 0)
 	// A quorum's reading is in the log, and a whole fleet's would otherwise stay here for as long as their leases.
 	if vouches := c.takeMeasurement(now, id, r, answer); !vouches || !first || r.logAfter != 0 {
-		c.reports[id] = r
+		c.reports.set(id, r)
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *Chooser) logLast(id lease.ShardID, token lease.Token, answer *pb.BidReq
 
 // noteRelease takes a shard that has just fallen vacant. If that was by plan, the next holder must have all that the last has told of.
 func (c *Chooser) noteRelease(now mono.Instant, v *vacancy) {
-	r := c.reports[v.shard]
+	r := c.reports.at(v.shard)
 	if r.token != v.ended || r.stopped || r.reading.IsZero() || !c.planned(now, v) {
 		return
 	}
@@ -113,14 +113,14 @@ func (c *Chooser) takeLateReport(now mono.Instant, v *vacancy, n lease.NodeID, a
 	if n != s.LastHolder {
 		return
 	}
-	token, record, r := v.lastToken(s), c.office.Record(v.shard), c.reports[v.shard]
+	token, record, r := v.lastToken(s), c.office.Record(v.shard), c.reports.at(v.shard)
 	if token == 0 || record.Final || r.token == token && r.stopped {
 		return
 	}
 	last := isLast(answer, token)
 	offers := answer.CanvassedAt >= v.since && !answer.Decline && answer.Position > 0 && !record.Quorum.Set()
 	if last || offers && c.spokeForShard(now, v) && c.planned(now, v) {
-		c.reports[v.shard] = report{token: token, stopped: true}
+		c.reports.set(v.shard, report{token: token, stopped: true})
 		c.logLast(v.shard, token, answer)
 	}
 }
@@ -145,7 +145,7 @@ func predates(answer *pb.BidRequest_Bid, token lease.Token) bool {
 // askReign returns what is known of whether the shard is led. If that may change, it asks the holder, so the caller should look again.
 // About a lease from before a revision it asks only a holder that is known to tell.
 func (c *Chooser) askReign(now mono.Instant, id lease.ShardID, since uint64) reign {
-	s, r := c.office.Shard(id), c.reports[id]
+	s, r := c.office.Shard(id), c.reports.at(id)
 	switch holder := c.office.Node(s.Holder); {
 	case !c.office.InUse(s), !c.office.Live(now, holder):
 		return inDoubt
@@ -156,7 +156,7 @@ func (c *Chooser) askReign(now mono.Instant, id lease.ShardID, since uint64) rei
 		return led
 	default:
 		r = report{token: s.Token}
-		c.reports[id] = r
+		c.reports.set(id, r)
 	}
 	if r.reign != led {
 		c.askHolder(now, s)

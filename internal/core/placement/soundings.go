@@ -29,7 +29,7 @@ func (c *Chooser) canLag(id lease.ShardID) bool {
 
 // soundOut reports whether somebody would take a shard that is held. Until then it goes on asking.
 func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
-	s, found := c.office.Shard(id), c.soundings[id]
+	s, found := c.office.Shard(id), c.soundings.at(id)
 	switch drained := c.office.Node(s.Holder).Drained; {
 	case found.token != s.Token && !c.canLag(id):
 		return true
@@ -40,7 +40,7 @@ func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 		return found.willing
 	}
 	found.askedAt = now
-	c.soundings[id] = found
+	c.soundings.set(id, found)
 	for i, candidate := range s.Candidates {
 		switch n := c.node(candidate.Node); {
 		case !c.sounded(now, s, &s.Candidates[i]):
@@ -60,7 +60,7 @@ func (c *Chooser) sounded(now mono.Instant, s *lease.Shard, candidate *lease.Can
 
 // takeSounding takes any bid.
 func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) {
-	found, asked := c.soundings[id]
+	found, asked := c.soundings.find(id)
 	if !asked || found.willing {
 		return
 	}
@@ -70,7 +70,7 @@ func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeI
 	near := n == s.Successor || lag == nil || position.Within(*lag, succession.Position{Epoch: min(known.Epoch, position.Epoch), Offset: known.Offset})
 	if mayWin && near && s.Token == found.token && c.sounded(now, s, s.Candidate(n)) {
 		found.willing = true
-		c.soundings[id] = found
+		c.soundings.set(id, found)
 		c.node(s.Holder).drainAt = now
 		c.noteMove(now, id)
 	}
@@ -78,7 +78,7 @@ func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeI
 
 // unwanted reports whether the others are being sounded out about a lease, so far in vain, and whether they have had their time.
 func (c *Chooser) unwanted(now mono.Instant, id lease.ShardID, token lease.Token) (soFar, forLong bool) {
-	found, asked := c.soundings[id]
+	found, asked := c.soundings.find(id)
 	soFar = asked && found.token == token && !found.willing
 	return soFar, soFar && found.drained && now.Sub(found.since) >= timing.ReplicaWait
 }

@@ -45,8 +45,8 @@ func (c *Chooser) answerOf(now mono.Instant, id lease.ShardID, n lease.NodeID) *
 	if c.inquiries[id] == nil {
 		c.inquiries[id] = &inquiry{askedAt: now.Add(-time.Hour)}
 	}
-	if _, listed := c.probes.of[id]; !listed && c.office.Shard(id).Token != 0 { // A vacant shard is listed at its grant.
-		c.probes.of[id] = probe{}
+	if _, listed := c.probes.of.find(id); !listed && c.office.Shard(id).Token != 0 { // A vacant shard is listed at its grant.
+		c.probes.of.set(id, probe{})
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 	}
 	if a := c.auctions.at(id); a != nil {
@@ -118,7 +118,7 @@ func (c *Chooser) tooFarBehind(id lease.ShardID, reading succession.Reading) boo
 // askStandbys asks those whose last answers were bad, and those that are marked unless they are known to give only bare numbers.
 // It reports whether the shard must be looked at again.
 func (c *Chooser) askStandbys(now mono.Instant, id lease.ShardID, s *lease.Shard, record *succession.Record) (again bool) {
-	q, all := c.pruneInquiry(now, id), c.probes.of[id].rounds%probesPerInquiry == probesPerInquiry-1 && c.measuredByLag(id)
+	q, all := c.pruneInquiry(now, id), c.probes.of.at(id).rounds%probesPerInquiry == probesPerInquiry-1 && c.measuredByLag(id)
 	if q == nil && !all && !record.Marked() {
 		return false
 	}

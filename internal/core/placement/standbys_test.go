@@ -121,7 +121,7 @@ func TestAnOperatorIsShownThePositionsOfALedShard(t *testing.T) {
 		t.Error(c)
 	}
 	f.run(time.Minute)
-	if f.expect(); len(f.chooser.inquiries)+len(f.chooser.probes.of) > 0 {
+	if f.expect(); len(f.chooser.inquiries)+len(f.chooser.probes.of.all) > 0 {
 		t.Error("the answers are kept for ever")
 	}
 }

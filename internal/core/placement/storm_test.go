@@ -293,7 +293,7 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 		t.Errorf("the drain has counted %d of %d stranded shards, though it is far from done", stranded, len(n.Held)-want)
 	}
 	for sounded := map[string]bool{}; len(sounded) < want; {
-		before, questions := len(s.chooser.soundings), 0
+		before, questions := len(s.chooser.soundings.all), 0
 		s.now = s.now.Add(time.Millisecond)
 		s.chooser.TakeNotices(s.now, func(id lease.NodeID, notice *pb.Notice) {
 			questions += len(notice.Canvass)
@@ -304,7 +304,7 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 				}
 			}
 		})
-		if begun := len(s.chooser.soundings) - before; begun > sliceSize || questions == 0 || questions > 2*sliceSize+maxNamed {
+		if begun := len(s.chooser.soundings.all) - before; begun > sliceSize || questions == 0 || questions > 2*sliceSize+maxNamed {
 			t.Fatalf("%d of %d shards had been sounded out, and one call began %d more and put %d questions", before, want, begun, questions)
 		}
 	}

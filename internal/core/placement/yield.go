@@ -42,7 +42,7 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 		c.shedder(n.ID).yielded = nil
 		for _, id := range n.Held {
 			delete(c.respites, id)
-			delete(c.soundings, id)
+			c.soundings.remove(id)
 		}
 		return 0
 	}
@@ -73,7 +73,7 @@ func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (unled, promotions 
 			return false
 		}
 		state, restless := c.askReign(now, id, n.DrainedAt), c.troubles.restless[id]
-		if state == led && (!restless || c.reports[id].reign == led) {
+		if state == led && (!restless || c.reports.at(id).reign == led) {
 			return true
 		}
 		unled++
@@ -137,7 +137,11 @@ func (c *Chooser) LetBack() {
 			s.yielded = nil
 		}
 	}
-	maps.DeleteFunc(c.soundings, func(id lease.ShardID, _ sounding) bool { return c.letBack(id) })
+	for id := range c.soundings.all {
+		if c.letBack(id) {
+			c.soundings.remove(id)
+		}
+	}
 	maps.DeleteFunc(c.respites, func(id lease.ShardID, _ respite) bool { return c.letBack(id) })
 }
 

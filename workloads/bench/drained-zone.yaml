@@ -2,7 +2,7 @@
 # Run it with --style riding --sample 100 --positions quorum --spread.
 name: drained-zone
 seed: 1
-duration_s: 60
+duration_s: 75
 servers: 5
 server_cores: 4
 nodes: 20000

@@ -31,10 +31,9 @@ const (
 
 // handovers paces the requests to yield that come by the thousand.
 type handovers struct {
-	open      []handover
-	places    int // How many of those take one.
-	limit     int // Of the places, by the last measurement. The present one counts as soon as it is higher.
-	makingWay bool
+	open   []handover
+	places int // How many of those take one.
+	limit  int // Of the places, by the last measurement. The present one counts as soon as it is higher.
 	// When the present measurement began, and how many vacancies had been filled by then.
 	measuredAt   mono.Instant
 	filledBefore uint64
@@ -107,15 +106,8 @@ func (c *Chooser) beginPass(n *lease.Node) {
 // MayHandOver reports whether a shard that was yielded now would be granted at once. Failovers go first.
 func (c *Chooser) MayHandOver(now mono.Instant) bool {
 	h := &c.handovers
-	room := max(leastOpen, h.limit, int(c.meter.filled-h.filledBefore))
-	if h.makingWay {
-		room = shedTogether
-	}
-	return h.places < room && c.Progress(now).Saturated < handoverTime/4
+	return h.places < max(leastOpen, h.limit, int(c.meter.filled-h.filledBefore)) && c.Progress(now).Saturated < handoverTime/4
 }
-
-// MakeWay says whether callers are being held back. The calls of a handover outrank theirs, so planned work could otherwise shut them out.
-func (c *Chooser) MakeWay(heldBack bool) { c.handovers.makingWay = heldBack }
 
 // shed gives the nodes that are in the line their turns.
 func (c *Chooser) shed(now mono.Instant) {

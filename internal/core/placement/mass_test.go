@@ -200,21 +200,6 @@ func TestADrainOfAZoneSoundsOutNoFasterThanItIsAnswered(t *testing.T) {
 	f.within(t, 5*time.Second, "the drain", func() bool { return len(f.yieldable) == 0 && f.office.Leases() == shards })
 }
 
-func TestADrainSlowsWhileCallersAreHeldBackAndDoesNotStop(t *testing.T) {
-	const nodes, shards = 300, 30_000
-	f := newFailover(nodes, shards)
-	f.useRosters()
-	f.chooser.MakeWay(true)
-	leases, most := f.drain(nodes/3), 0
-	f.within(t, 5*time.Second, "the drain", func() bool {
-		most = max(most, f.chooser.Progress(f.now).Unled)
-		return f.chooser.Progress(f.now).Filled == uint64(leases)
-	})
-	if most > 2*shedTogether {
-		t.Errorf("%d shards were unled at once", most)
-	}
-}
-
 // BenchmarkMassEvents times the leader's loop in the mass events other than a lost zone, in a wide fleet and in a dense one. Use -benchtime 1x.
 func BenchmarkMassEvents(b *testing.B) {
 	hugepages.Use(1<<31 - 1)

@@ -83,7 +83,6 @@ func (d *desk) tick(slowLog bool) {
 	d.office.LiftEmbargo(d.now())
 	d.office.SetParted(d.Peers.PartedSince(d.office.LossAcceptedAt()))
 	d.office.EndOverdue(d.now())
-	d.chooser.MakeWay(d.Requests.Load().Credit.GetWindow() > 0)
 	d.chooser.Tick(d.now())
 	d.logFailovers()
 	d.pauser.Tick(d.now(), slowLog)

@@ -155,6 +155,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [flat-table](flat-table.md) | a record is one cache line with no pointer, and `lease` is only the proof | stands |  |
 | [unscanned-table](unscanned-table.md) | the collector does not read the shards, and the heap is touched ahead of the loop | stands |  |
 | [auctions](auctions.md) | a plain vacancy has no object, is planned while the ttl runs down, and takes one round trip | stands |  |
+| [mass-events](mass-events.md) | a vacancy whose candidates are away is one bit, and a zone that stops is auctioned | stands |  |
 | [where-the-time-goes](where-the-time-goes.md) | a lost zone with positions waits for the leader's one loop, and a handover for a timer | a measurement |  |
 | [planned-moves](planned-moves.md) | a standby says when it has the last writes, and a drain is paced for each node | stands |  |
 | [lab-at-scale](lab-at-scale.md) | a lab for 20,000 nodes, with routers and delays | stands |  |

@@ -70,7 +70,7 @@ A roster that is sent again may name shards that have been granted since. Their 
 
 ## Other shapes
 
-These were run after the last step. The figures are in [the manual](../docs/evidence/performance.md#failovers-with-positions). These causes have not been traced.
+These were run after the last step. [The elections](sound-leaders.md) and [the dense drain](mass-events.md) have since been traced. In turn on `bench/lost-zone.yaml`, this build with quorums took 5.89, 5.87 and 5.61 s, and f716d47a with no positions 9.01, 7.74 and 7.91.
 
 - **Three regions.** Three elections took 2.97 s, so the leases ended at 7.8 s. Nine offers in ten had been made by 8.8 s, but half of the grants came only at 11 s, and the last at 17.2, after a second reading.
   The log's window is a fixed weight, and a commit there takes 146 ms or more. That was our first suspect, but in a second run, with one election, all were granted within 0.9 s of the last expiry. So look first at what follows several elections.

@@ -250,3 +250,10 @@ A model that had written none of them read each beside the code that it tests.
 | the simulator's judge takes an equal release for a retry | **Weaker,** and mended. A retry may take the place of a release that is still in the log, so the change was needed. But it dated every later equal release from the first, even after the process had been told of a success, so a stale token could have been accepted unseen. A success now ends the excuse |
 | `nodes` is exempt in `TestNoCallReachesOutsideItsPrefixes` | **Weaker,** and mended. The exemption is right, since the leader fences those names, but no test showed that, and it covered any later field of that name. It now names `Stop.nodes` alone, and `TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam` asks to stop another team's node and its zone |
 | the databases' rig waits before it wipes a primary | Right, and narrower. Until a restarted standby has been read again, the rule must wait for an operator, so the old fault asked for a loss. The new wait is bounded, and fails the run if it is not over. Real databases no longer meet a wipe in that moment. `TestAMemberThatHasRestartedCountsOnceTheHolderHasBeenReadAgain` has the wait, in simulated time |
+
+## The failsafe's calls, and mass events
+
+| change | why |
+|---|---|
+| `TestSeedsKeepThePromises` does not ask for the three calls of `failsafe.proto` | No node of that search has a berth. `TestTheFailsafeKeepsOneHolder` makes them, and now has 100 seeds and must meet a lost history |
+| `TestNoCallWorksThroughTheWholeTable` counts the shards that can pass on by itself | The answer to a drain no longer counts them all while it is far from done, which the test now checks too |

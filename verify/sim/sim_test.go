@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/verify/sim/world"
 )
@@ -25,7 +26,8 @@ func TestSeedsKeepThePromises(t *testing.T) {
 		t.Errorf("the seeds covered too little: %+v", tally)
 	}
 	for i, requests := 0, world.Requests.Fields(); i < requests.Len(); i++ {
-		if name := string(requests.Get(i).Name()); tally.Checked[name] == 0 {
+		ofFailsafe := requests.Get(i).Message().ParentFile() == pb.File_tenure_v1_failsafe_proto // No node here has that. Package outages makes those calls.
+		if name := string(requests.Get(i).Name()); tally.Checked[name] == 0 && !ofFailsafe {
 			t.Errorf("no %s was ever answered", name)
 		}
 	}

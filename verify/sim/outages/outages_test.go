@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	runs      = flag.Uint64("runs", 40, "how many seeds to search; `make outages` has 5000")
+	runs      = flag.Uint64("runs", 100, "how many seeds to search; `make outages` has 5000")
 	first     = flag.Uint64("first", 1, "the first seed")
 	keepGoing = flag.Bool("keep-going", false, "go on after a failure")
 	traced    = flag.Bool("traced", false, "run only the first seed, and print all that happens")
@@ -42,7 +42,7 @@ func TestTheFailsafeKeepsOneHolder(t *testing.T) {
 	}
 	_ = all.Wait()
 	t.Logf("%+v", total)
-	if !t.Failed() && (total.Promised == 0 || total.Outages == 0) {
+	if !t.Failed() && (total.Promised == 0 || total.Outages == 0 || total.Losses == 0) {
 		t.Error("the seeds covered too little")
 	}
 }

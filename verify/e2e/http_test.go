@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -81,7 +80,11 @@ func (c curl) ask(of *cluster, call string, request any) (r reply) {
 				m = other
 			}
 		}
-		return !slices.Contains([]int{http.StatusTemporaryRedirect, http.StatusTooManyRequests, http.StatusServiceUnavailable}, r.status)
+		if r.status == http.StatusTooManyRequests {
+			r.hinted()
+			return false
+		}
+		return r.status != http.StatusTemporaryRedirect && r.status != http.StatusServiceUnavailable
 	})
 	return r
 }

@@ -33,10 +33,13 @@ var (
 		"log":           {"New"},
 		"io":            {"Discard"},
 		"crypto/sha256": {"Size", "Sum256"},
-		"unsafe":        {"String", "Slice", "Pointer", "Sizeof"},
+		"unsafe":        {"String"},
 		// The exception: it draws, as every Go map does, for a hash table whose order nothing can see.
 		"hash/maphash": {"Seed", "MakeSeed", "String"},
 	}
+
+	// This file may use more of unsafe. A pointer that is hidden from the collector can dangle, and an address differs from run to run.
+	unscanned, inUnscanned = "internal/core/index/unscanned.go", []string{"it uses unsafe.Slice", "it uses unsafe.Pointer", "it uses unsafe.Sizeof"}
 
 	product = []string{"tenure/cmd/tenure", "tenure/client"}
 )
@@ -46,7 +49,11 @@ func TestPurePackagesHaveNoClockGoroutineSocketOrFile(t *testing.T) {
 	for _, name := range packagesUnder(t, core) {
 		for _, file := range parse(t, positions, name) {
 			if !ast.IsGenerated(file) {
-				checkPurity(file, func(at ast.Node, what string) { t.Errorf("%v: %s", positions.Position(at.Pos()), what) })
+				checkPurity(file, func(at ast.Node, what string) {
+					if where := positions.Position(at.Pos()); !strings.HasSuffix(where.Filename, unscanned) || !slices.Contains(inUnscanned, what) {
+						t.Errorf("%v: %s", where, what)
+					}
+				})
 			}
 		}
 	}

@@ -74,6 +74,9 @@ func (f *fleet) watch(p *world.Node, fx *holder.Effects) {
 		if op.Call.GetHeartbeat() != nil && op.Err == nil {
 			f.answered[p] = f.Now()
 		}
+		if op.Call.GetRetract() != nil && op.Err == nil {
+			f.tally.Retracts++
+		}
 	}
 	for _, e := range fx.Leases {
 		switch e.Change {

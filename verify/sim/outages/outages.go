@@ -26,11 +26,12 @@ type Tally struct {
 	Words    int // That a holder is stopped, and that were needed.
 	Outages  int // Of a mended cluster.
 	Losses   int // Of history, which were accepted.
+	Retracts int // Calls that succeeded.
 }
 
 // Add adds another's counts.
 func (t *Tally) Add(o Tally) {
-	*t = Tally{t.Grants + o.Grants, t.Promised + o.Promised, t.Words + o.Words, t.Outages + o.Outages, t.Losses + o.Losses}
+	*t = Tally{t.Grants + o.Grants, t.Promised + o.Promised, t.Words + o.Words, t.Outages + o.Outages, t.Losses + o.Losses, t.Retracts + o.Retracts}
 }
 
 type run struct {

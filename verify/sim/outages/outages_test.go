@@ -42,7 +42,7 @@ func TestTheFailsafeKeepsOneHolder(t *testing.T) {
 	}
 	_ = all.Wait()
 	t.Logf("%+v", total)
-	if !t.Failed() && (total.Promised == 0 || total.Outages == 0 || total.Losses == 0) {
+	if !t.Failed() && (total.Promised == 0 || total.Outages == 0 || total.Losses == 0 || total.Retracts == 0) {
 		t.Error("the seeds covered too little")
 	}
 }

@@ -126,7 +126,7 @@ func TestANewLeaderNamesTheDeadFromItsFirstView(t *testing.T) {
 
 // East and far are still a majority. The nodes of west reach only far's server and their own, which hear no leader until far's leads.
 func TestCallsWaitLittleWhenTwoRegionsLoseOnlyTheirLink(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()
 			w := threeRegions(seed+1, 24)

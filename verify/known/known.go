@@ -46,9 +46,6 @@ func Limit(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Errorf, "%s is no limit any more: remove this mark, and what the manual says of it")
 }
 
-// SometimesLimit is Limit for a test that depends on chance or on real time.
-func SometimesLimit(t testing.TB, name string) *Mark { return Sometimes(t, name) }
-
 // Sometimes marks a test that depends on chance or on real time, so that a run without the bug proves nothing.
 func Sometimes(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Logf, "%s did not show in this run")

@@ -17,7 +17,7 @@ func TestEachBrokenAssumptionHasAProof(t *testing.T) {
 }
 
 func TestEachLimitIsInTheManual(t *testing.T) {
-	eachMarkIsListed(t, "Limit|SometimesLimit", "/journal/bug-NAME.md)", "docs/operate/sizing.md", "docs/design/restarts.md", "docs/guarantees.md")
+	eachMarkIsListed(t, "Limit", "/journal/bug-NAME.md)", "docs/operate/sizing.md", "docs/design/restarts.md", "docs/guarantees.md")
 }
 
 func eachMarkIsListed(t *testing.T, marks, entry string, pages ...string) {

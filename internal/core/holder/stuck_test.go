@@ -142,7 +142,7 @@ func TestWritesAreNotRelayedByTheLeaderThatHeldThemUp(t *testing.T) {
 // A node may have no other way round the old leader.
 func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 	const step = 10 * time.Millisecond
-	bug := known.Limit(t, "deposed-leader-is-tried-first")
+	bug := known.Bug(t, "deposed-leader-is-tried-first")
 	waitAfter := func(lag, slowFor time.Duration) time.Duration {
 		w := warmedUp(t, 1, Config{})
 		leader, follower := w.leader, w.follower()

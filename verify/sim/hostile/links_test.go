@@ -63,7 +63,7 @@ func TestALargeWriteOnThinLinksSucceedsByRetrying(t *testing.T) {
 
 func TestALargeWriteOnVeryThinLinksSucceedsByRetrying(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "large-write-on-thin-links")
+	bug := known.Bug(t, "large-write-on-thin-links")
 	if refusal := idle(t, 1, 3).putLargeOnThinLinks(t, 5e5); refusal != nil {
 		bug.Errorf("after 10 s of retries: %v", refusal)
 	}

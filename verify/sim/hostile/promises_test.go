@@ -23,7 +23,7 @@ func TestASaturatedLeaderThatCannotCommitIsReplacedInHalfASecond(t *testing.T) {
 	if got := outage(10 * ms); got > limit {
 		t.Errorf("under a light load, no write for %v", got)
 	}
-	bug := known.Limit(t, "saturated-leader-stays")
+	bug := known.Bug(t, "saturated-leader-stays")
 	if got := outage(230 * ms); got > 1300*ms {
 		t.Errorf("no write for %v, which is more than saturation explains", got)
 	} else if got > limit {

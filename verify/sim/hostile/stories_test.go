@@ -705,7 +705,7 @@ func TestAFewPausesOfEveryServerKeepNoLeaderWithAHungDisk(t *testing.T) {
 // Nothing shows that it is not waiting for the paused followers.
 func TestPausesThatMayGoOnKeepNoLeaderThatLosesItsEntries(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "old-pauses-keep-a-leader")
+	bug := known.Bug(t, "old-pauses-keep-a-leader")
 	c := serving(t, 1, 5)
 	leader := c.fallsIll(c.Leader())
 	c.keepPausing(12, 3*time.Second, c.fallsIll(c.sound[0], c.sound[1])...) // No call goes to those, where it would meet held-open-in-slices.

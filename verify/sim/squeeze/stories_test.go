@@ -46,7 +46,7 @@ func TestAStarvedLeaderWorksOffAQueueThatIsOlderThanTheTimeout(t *testing.T) {
 
 func TestStarvedServersThatLoseTheirLeaderLoseNoLease(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "squeezes-lose-leases")
+	bug := known.Bug(t, "squeezes-lose-leases")
 	for seed := uint64(1); seed <= 8 && !bug.Shown(); seed++ {
 		r := play(t, Plan{
 			Terms: smallFleet, Seed: seed, Voters: 3, Cores: 2, TTL: 4 * time.Second, ByName: true,
@@ -63,7 +63,7 @@ func TestStarvedServersThatLoseTheirLeaderLoseNoLease(t *testing.T) {
 
 func TestCalmReturnsInTimeAfterAStarvedFollowerHasLed(t *testing.T) {
 	t.Parallel()
-	bug := known.SometimesLimit(t, "calm-returns-late")
+	bug := known.Sometimes(t, "calm-returns-late")
 	for _, seed := range []uint64{26, 155} {
 		for _, v := range play(t, Draw(seed, Aim)).Broken {
 			if v.Promise == ruleCalm {

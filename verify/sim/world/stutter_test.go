@@ -75,7 +75,7 @@ func TestLeasesOutliveALeaderWhoseSuccessorNeedsAStutteringVoter(t *testing.T) {
 
 func TestLeasesOutliveANeededLinkThatStallsForSeconds(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "stuttering-majority")
+	bug := known.Bug(t, "stuttering-majority")
 	for seed := uint64(1); seed <= 20 && !bug.Shown(); seed++ {
 		if lapses := lapsesBesideAStutter(t, seed, 3*time.Second); lapses > 0 {
 			bug.Errorf("seed %d has %d lapses", seed, lapses)

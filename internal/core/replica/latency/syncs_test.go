@@ -25,7 +25,7 @@ func TestAShortGapBetweenFreezesDoesNotHideThem(t *testing.T) {
 }
 
 func TestALongerGapBetweenFreezesDoesNotHideThem(t *testing.T) {
-	gapBetweenFreezes(400*time.Millisecond, known.Limit(t, "short-gap-hides-freezes").Errorf)
+	gapBetweenFreezes(400*time.Millisecond, known.Bug(t, "short-gap-hides-freezes").Errorf)
 }
 
 func gapBetweenFreezes(gap time.Duration, fail func(string, ...any)) {

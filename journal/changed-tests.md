@@ -257,3 +257,54 @@ A model that had written none of them read each beside the code that it tests.
 |---|---|
 | `TestSeedsKeepThePromises` does not ask for the three calls of `failsafe.proto` | No node of that search has a berth. `TestTheFailsafeKeepsOneHolder` makes them, and now has 100 seeds and must meet a lost history |
 | `TestNoCallWorksThroughTheWholeTable` counts the shards that can pass on by itself | The answer to a drain no longer counts them all while it is far from done, which the test now checks too |
+
+## A second reading of the changes since ca4689a6
+
+A model that had written none of them read, as diffs, every test, judge, rig, planted bug and lint rule that was changed. Those that only follow a name or a signature are left out.
+
+| change | verdict |
+|---|---|
+| `rival_censuses` expects s1 to win | As strict. The faults and the 2 s are the same, and s1 is now rightly verified by a server that hears all. Its planted bug is still found |
+| the test of lost-history-is-remembered tries 20 seeds | As strict. It is expected to fail, any seed that shows the stop counts, and it fails if none does |
+| a stuck leader has 1 s in a mass event or a bare majority | **The promise is weaker,** and not mended. No existing test's limit changed, but the new ones allow 1.3 s where the others allow 0.8. The changelog now says so, and the README has it under [saturated-leader-stays](bug-saturated-leader-stays.md) |
+| the databases' `awaitRecovery` restarts processes for a ttl | **Slightly weaker,** and it stays. A lease that lapsed in the fault does get its primary killed after the mending, so the old wait was wrong. But a needless kill in that ttl is repaired too. The count of lost writes and the limit on the wait are the same |
+| `TestAcceptanceADriversQuorumIsKeptInStep` | Stricter. The quorum used to wait for a former member's server to die. That server must now be shut out while it runs, and a stranger must be refused |
+| the test of a crashed Redis standby | Stricter about loss, since it is no longer expected to fail, and asks the rule itself. It used to want that standby to win, and now requires that nobody does unless a mark proves it. That wait is in the manual and the changelog |
+| `gathering` is 5 ms | Stricter: a crowd may make 22 entries, and not 52. The test of waiting callers keeps its 2 ms. The longer wait is in the changelog |
+| the end-to-end tests' `ask` retries a 429 | **Weaker,** and mended in part. It retried any 429, and now requires `OVERLOADED` with a hint. A needless refusal by a calm server still passes there, if a retry succeeds |
+| `TestSeedsKeepThePromises` leaves out the failsafe's calls | As strict for every other call. The failsafe's search did not require a retraction to have succeeded, and now does. It judges holders, but package `spec` checks none of those three calls' answers |
+| `TestNoCallWorksThroughTheWholeTable` | As strict. Its count came from the same `mayPassOn` before, and it has one more bound. That a large drain's `stranded` may be too low is in the changelog |
+| the core may use `unsafe.Pointer`, `Slice` and `Sizeof` | **Weaker,** and mended. One file needs them, and only that may now use them |
+| the core may import `tidwall/btree` | It stands. The one tree is made with no locks |
+| the judge under the failsafe | Stricter: promises lengthen holdings, and no lapse is excused. Without the failsafe nothing changes |
+| the model of choosing excuses an unsure replica's unconfirmed writes | Only the new setting has such replicas, and a confirmed write is never excused |
+| the bans of a server, and backups in the clear | Their expected failures and one refusal went with the features that replace them. A backup with no key is still in the clear, with a warning |
+| the demoted PostgreSQL's final position, `TestAnAuctionEndsAsACanvassWould`, MariaDB's stories, the simulator's equal releases | Stricter, or the same checks in more cases |
+| the planted bugs, and `.ci` | Each patch follows its code and names the same tests. No lane is dropped |
+
+These tests were new, and were eased soon after they were written.
+
+| change | verdict |
+|---|---|
+| the lost link of two regions went from six seeds to two | **Weaker,** and mended. It has six again |
+| the failsafe's end-to-end tests have a ttl of 6 s, and not 4 | Easier for promises to be on time. The outage is still a second longer than the ttl, so a lease without the failsafe would lapse |
+| `drained-zone.yaml` lasts 75 s and not 60, and `brief.yaml` has eight cores a server and 30 s more | Their limits are the same, but their work is easier. Runs from before and after are not comparable |
+
+### Bugs that had been marked as limits
+
+Twenty-seven expected failures had become limits. A limit is what no participant can detect, or what only more machine would cure. These eight are neither, by their own pages, and are known issues again.
+
+| bug | why it is one |
+|---|---|
+| [squeezes-lose-leases](bug-squeezes-lose-leases.md) | A starved leader stays beside a follower with all its CPU. Handing over is untried, and the losses on real servers are untraced |
+| [calm-returns-late](bug-calm-returns-late.md) | The CPU is back, and one server's store is level, but that one is not elected |
+| [saturated-leader-stays](bug-saturated-leader-stays.md) | A sign that may tell a sick leader from a busy one is untried |
+| [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | The wait comes of a learnt timer, and the leader's lost entries could be seen |
+| [short-gap-hides-freezes](bug-short-gap-hides-freezes.md) | An estimate is wrong, and no cure has been tried |
+| [stuttering-majority](bug-stuttering-majority.md) | Only stalls of 3 s are shown to be hopeless. Leases lapse at 2 s, where a change that was not finished saved most |
+| [large-write-on-thin-links](bug-large-write-on-thin-links.md) | The rate is assumed, and the page names the cure |
+| [deposed-leader-is-tried-first](bug-deposed-leader-is-tried-first.md) | An earlier build met the limit, and the page names the cure |
+
+[census-waits](bug-census-waits.md) stays a limit for the cases that have a proof. Its untraced pauses had left every list, and are now the known issue censuses-pause.
+Of the other eighteen, four more are the price of safety, nine need a quicker disk, link or processor, two cannot be known without logging renewals, and three are contracts that the manual states: `Join`'s wait, a newcomer's silent port, and a full disk.
+One corner of [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md), with six voters, may have a cure.

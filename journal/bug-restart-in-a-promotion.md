@@ -13,6 +13,9 @@ A hook may ignore those, so with `--pids` `hold` does two more things by default
 - If the position has an epoch, the hook is killed 50 ms after the database's process has ended. A hook that fails by itself within that time spares the wait for `--promote-time`. `--promote-restarts` turns this off, for a database whose promotion is a restart.
 - After any restart in a promotion, the offset is compared with the offer. A database that is behind does not lead, and declines the shard for as long as it has that token, so its epoch outranks nobody.
 
+That refusal at first applied to drivers too. Redis's offset begins again with each epoch, so one that was killed just after it had stored its token declined the shard for good.
+With the old primary restarted too, a quorum then waited for ever. A driver's `Admit` already rules the shortfall out, so only hooks are now held to it.
+
 **Rejected.** To compare after every promotion would refuse a database whose offset begins again with each epoch. To cut the hook short for bare numbers too would break the hooks of f716d47a, which may restart the database; a bare number outranks nothing, so the comparison is enough.
 
 **What is left** is an assumption of the manual. A hook that makes no check can still lose writes if there is no `--pids`, or if it reaches the restarted database within those 50 ms or under `--promote-restarts`, and new writes then hide the shortfall or a standby copies the token.

@@ -152,8 +152,9 @@ type shortfall struct {
 }
 
 // checkWhole fails for a database that did. Its epoch would outrank the replicas that have those writes.
+// A driver stores the token only over the connection on which it has checked the offer, and its offsets may begin again with each epoch.
 func (k *keeper) checkWhole(position client.Position) error {
-	if s := k.shortfall.Load(); s != nil && position.Epoch == s.token && position.Offset < s.offered.Offset {
+	if s := k.shortfall.Load(); s != nil && !k.db.Driven && position.Epoch == s.token && position.Offset < s.offered.Offset {
 		return fmt.Errorf("%w: it restarted in its promotion, and has the offset %d where it offered %d; rebuild it, "+
 			"or restart tenure hold to accept the loss", database.ErrBehind, position.Offset, s.offered.Offset)
 	}

@@ -40,6 +40,17 @@ func TestOnlyTheRestartInASoundDatabasesDemotionGoesUnreported(t *testing.T) {
 	}
 }
 
+// The positions are those of a Redis that was killed just after it had stored its token.
+func TestOnlyAHooksDatabaseIsHeldToItsOfferAfterARestartInItsPromotion(t *testing.T) {
+	for driven, want := range map[bool]error{false: database.ErrBehind, true: nil} {
+		k := &keeper{db: replica{Hooks: Hooks{Driven: driven}}}
+		k.shortfall.Store(&shortfall{210, client.Position{Epoch: 167, Offset: 480_000_001_470}})
+		if err := k.checkWhole(client.Position{Epoch: 210, Offset: 19_999_999_999}); !errors.Is(err, want) {
+			t.Errorf("driven %v: %v", driven, err)
+		}
+	}
+}
+
 // The keeper has no node, so it would panic if it told the cluster.
 func TestADemotionsOwnRestartBecomesTheKnownInstance(t *testing.T) {
 	k := &keeper{db: replica{Hooks: Hooks{Driven: true}, named: new(named)}}

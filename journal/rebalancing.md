@@ -43,6 +43,14 @@ A target whose promotion fails was not provided for. Its move succeeds, it relea
 I had excused every release of a shard that was being moved, the target's too. Only the token that was asked for is excused now. A node that has lately failed with a shard is not moved to, and the count of
 a shard's failed moves outlasts a success, so such a target is tried about once in 43 minutes.
 
+## A host that flaps
+
+A host that froze for 4 s in every 20 was refilled 3 s after each return, and took 28 to 30 of 120 shards down five times in five. The rests were by shard, so other shards were chosen.
+
+A node is now on probation once it has been refilled after a return and has had to return again. The probation is twice its own period, so no backoff has to be tuned, and one that flaps steadily never ends it.
+A longer wait after every return would have slowed the usual case, of one restart. To count returns alone would have punished a node that stumbles twice as it starts, before it holds anything.
+The price is that two rolling restarts within ten minutes delay `--auto` for up to twenty. The record is the leader's alone, so each election costs one more refill.
+
 ## Figures
 
 All came from a machine that was shared with other work. The first table is `BenchmarkSurvey` and `BenchmarkRun`, after a third of the nodes have been away. A tick comes every 5 ms.

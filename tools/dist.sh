@@ -32,6 +32,7 @@ deb() {
 	mv "$root"/usr/share/zsh/{site-functions,vendor-completions}
 	mkdir -p "$root/etc/tenure"
 	cp deploy/env deploy/backup.env "$root/etc/tenure"
+	install -D -m 644 deploy/needrestart.conf "$root/etc/needrestart/conf.d/tenure.conf"
 	cp -R deploy/debian "$root/DEBIAN"
 	printf 'Version: %s\nArchitecture: %s\nInstalled-Size: %s\n' "$(tr - '~' <<<"$version")" "$1" "$(du -sk "$root" | cut -f1)" >>"$root/DEBIAN/control"
 	chmod -R u=rwX,go=rX "$root"

@@ -23,7 +23,7 @@ place 755 bin/tenure cat "$program"
 place 644 share/bash-completion/completions/tenure cat internal/cli/completions/bash
 place 644 share/zsh/site-functions/_tenure cat internal/cli/completions/zsh
 place 644 share/fish/vendor_completions.d/tenure.fish cat internal/cli/completions/fish
-for name in alerts.yml dashboard.json env backup.env hold.env haproxy.cfg; do
+for name in alerts.yml dashboard.json env backup.env hold.env haproxy.cfg needrestart.conf; do
 	place 644 share/tenure/$name cat deploy/$name
 done
 if [[ $action == uninstall || $(go env GOOS) == linux ]]; then

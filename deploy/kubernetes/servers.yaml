@@ -78,6 +78,8 @@ spec:
             - {name: TENURE_WITNESS_DIR, value: /witness}
             - {name: TENURE_CERTS, value: /certs}
             - {name: TENURE_LOG_FORMAT, value: json}
+            # Go heeds only a limit. It would size the guards against floods for all of the machine's cores.
+            - {name: GOMAXPROCS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
             # For commands that are run in the pod.
             - {name: TENURE_DISCOVERY, value: "dns:tenure.$(NAMESPACE).svc:7400"}
           ports:

@@ -191,6 +191,8 @@ func (p *program) advice(err error) string {
 		return "It may have taken effect, and somebody may have acted since. Look at `tenure cluster history` before you run it again."
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return "It may have taken effect. Look, or run the same command again."
+	case refusal.GetReason() == pb.Reason_NOT_LEADER && refusal.Leader != "":
+		return "The leader is said to be at " + refusal.Leader + ". Commands must reach that address itself, and not only a balancer. If they can, try again shortly."
 	case refusal.GetReason().Transient():
 		return "Try again shortly. If it lasts, `tenure cluster status` shows which servers are missing."
 	case refusal.GetReason() == pb.Reason_REVISION_GONE:

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"tenure/internal/hugepages"
 )
@@ -16,6 +19,16 @@ const hugeHeap = 1<<31 - 1
 
 // minGarbage is over three seconds of a busy server's. Marking takes about 10 ms, so under one call in a hundred meets it at its relay or its leader.
 const minGarbage = 256 << 20
+
+// warnOfMemory tells of a container that the store's tables and cache, and the garbage beside them, will outgrow whatever the fleet.
+// Servers grow alike, so all would be killed at about the same time.
+func warnOfMemory(log *slog.Logger, limit func() (uint64, error)) {
+	const least = 4 * minGarbage // A server with 10 MB of state settles near half of this.
+	if bytes, err := limit(); err == nil && bytes < least {
+		log.Warn("this server's limit on memory is too small, so it may be killed under load; see the manual's page on sizing",
+			"limit", humanize.IBytes(bytes), "least", humanize.IBytes(least))
+	}
+}
 
 // paceCollector sets how much garbage may gather between two collections, unless the operator has.
 //

@@ -1,6 +1,25 @@
 package cli
 
-import "testing"
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+)
+
+func TestOnlyALimitOnMemoryThatIsTooSmallIsWarnedOf(t *testing.T) {
+	for _, c := range []struct {
+		limit uint64
+		err   error
+		warns bool
+	}{{256 << 20, nil, true}, {1 << 30, nil, false}, {0, errors.New("memory is not limited"), false}} {
+		var said strings.Builder
+		warnOfMemory(slog.New(slog.NewTextHandler(&said, nil)), func() (uint64, error) { return c.limit, c.err })
+		if strings.Contains(said.String(), "too small") != c.warns {
+			t.Errorf("%+v: %q", c, &said)
+		}
+	}
+}
 
 func TestGarbageIsAllowedForWhatMustBeMarked(t *testing.T) {
 	const mb = 1 << 20

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/hostport"
@@ -139,6 +141,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	if p.adjust != nil {
 		p.adjust(&options)
 	}
+	warnOfMemory(options.Log, memlimit.FromCgroup)
 	go paceCollector(ctx, hugepages.Use(hugeHeap))
 	punctual.Slacken()
 	return server.Run(ctx, options)

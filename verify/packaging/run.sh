@@ -74,6 +74,7 @@ mkdir -p "$root/var/lib/dpkg"
 dpkg=(dpkg --root "$root" --log /dev/null --force-script-chrootless --force-depends)
 "${dpkg[@]}" --install "$dist/tenure_${version#v}_$arch.deb" &>"$root/dpkg.log"
 grep -q ^tenure: "$root/etc/passwd"
+perl -e 'do shift; exit !grep { "/usr/bin/tenure" =~ $_ } @{$nrconf{blacklist}}' "$root/etc/needrestart/conf.d/tenure.conf"
 fails_over "$root/usr/bin" "${python_node[@]}"
 "${dpkg[@]}" --purge tenure &>"$root/dpkg.log"
 test ! -e "$root/usr/bin/tenure"

@@ -2,7 +2,8 @@
 //
 // It works in rounds. A survey copies the table, and finds the most even spread that the candidacies allow (survey.go,
 // spread.go). The difference is a list of moves, which are begun at a bounded rate. Each first checks that its target has
-// caught up, and only then asks the holder to yield (moves.go). Nothing is begun during a storm (weather.go).
+// caught up, and only then asks the holder to yield (moves.go). Nothing is begun during a storm (weather.go),
+// and a node that keeps going away is left out (flapping.go).
 //
 // It comes to rest. A round is planned only to honour a rank or to make the loads strictly more even. Either it does that,
 // or some move fails, and that shard is left out of later rounds. Such a move is retried ever more rarely, and by itself: were

@@ -349,6 +349,35 @@ func TestANodeInACrashLoopIsGivenNothing(t *testing.T) {
 	f.expect(0, 4, 0)
 }
 
+func TestANodeThatFlapsIsNotRefilledUntilItHasStayed(t *testing.T) {
+	f := newFleet(t, "a", "b", "c", "d", "e", "f")
+	f.add(24, "a", "b", "c", "d", "e", "f") // It has failed with some, so there must be others.
+	f.ask(pb.RebalanceRequest_AUTOMATIC, 0)
+	f.runWithExpiry(time.Minute)
+	held := func() int { return len(f.office.NodeNamed("b").Held) }
+	flap := func() (lost int) {
+		lost, f.nodes["b"].dead = held(), true
+		f.runWithExpiry(15 * time.Second)
+		f.nodes["b"].dead = false
+		f.runWithExpiry(30 * time.Second)
+		return lost
+	}
+	for i := range 20 { // For longer than flapWithin.
+		if lost := flap(); (lost > 0) != (i < 2) {
+			t.Fatalf("absence %d took down %d shards", i+1, lost)
+		}
+	}
+	f.runWithExpiry(2 * time.Minute)
+	if held() != 4 {
+		t.Fatalf("after it has stayed, it holds %d", held())
+	}
+	flap()
+	f.rebalance()
+	if held() != 4 {
+		t.Fatalf("at an operator's word, it holds %d", held())
+	}
+}
+
 func TestAPreferredZoneComesAfterPriorityAndBeforeLoad(t *testing.T) {
 	f := newFleet(t, "a", "b1", "b2")
 	shards := f.add(9, "a", "b1", "b2")

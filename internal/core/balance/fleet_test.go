@@ -141,6 +141,23 @@ func (f *fleet) run(d time.Duration) {
 	}
 }
 
+// runWithExpiry is run, in which the leases of a dead node run out.
+func (f *fleet) runWithExpiry(d time.Duration) {
+	for end := f.now.Add(d); f.now < end; f.run(time.Second) {
+		for _, n := range f.office.Nodes() {
+			renewal := &pb.RenewRequest{Node: n.Name, Incarnation: n.Incarnation}
+			for _, id := range n.Held {
+				s := f.office.Shard(id)
+				renewal.Leases = append(renewal.Leases, &pb.RenewRequest_Held{Shard: s.Name, Token: uint64(s.Token)})
+			}
+			if !f.nodes[n.Name].dead {
+				f.office.Renew(f.now, pb.CallOf(renewal))
+			}
+		}
+		f.office.Sweep(f.now, false)
+	}
+}
+
 func (f *fleet) tick() {
 	f.now = f.now.Add(timing.Tick)
 	if f.now.Sub(0)%(100*time.Millisecond) == 0 {

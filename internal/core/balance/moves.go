@@ -90,14 +90,15 @@ type mover struct {
 	office  *registry.Office
 	chooser *placement.Chooser
 
-	plan     plan
-	underWay []*move
-	byShard  map[lease.ShardID]*move
-	traffic  map[lease.NodeID]traffic
-	pacer    backpressure.Pacer
-	rests    map[lease.ShardID]rest
-	laggards map[lease.NodeID]laggard
-	forgiven mono.Instant // Earlier failures to lead count against no target.
+	plan      plan
+	underWay  []*move
+	byShard   map[lease.ShardID]*move
+	traffic   map[lease.NodeID]traffic
+	pacer     backpressure.Pacer
+	rests     map[lease.ShardID]rest
+	laggards  map[lease.NodeID]laggard
+	comebacks comebacks
+	forgiven  mono.Instant // Earlier failures to lead count against no target.
 
 	moved, abandoned, diverted uint64
 }
@@ -129,7 +130,7 @@ func newMover(office *registry.Office, chooser *placement.Chooser) mover {
 	return mover{
 		office: office, chooser: chooser,
 		byShard: map[lease.ShardID]*move{}, traffic: map[lease.NodeID]traffic{}, rests: map[lease.ShardID]rest{},
-		laggards: map[lease.NodeID]laggard{},
+		laggards: map[lease.NodeID]laggard{}, comebacks: comebacks{},
 	}
 }
 
@@ -138,6 +139,7 @@ func (mv *mover) forgive(now mono.Instant) {
 	mv.forgiven = now
 	mv.rests = map[lease.ShardID]rest{}
 	clear(mv.laggards)
+	clear(mv.comebacks)
 }
 
 func (mv *mover) adopt(now mono.Instant, p plan) {
@@ -255,6 +257,7 @@ func (mv *mover) start(now mono.Instant, p planned) {
 	mv.underWay = append(mv.underWay, m)
 	mv.byShard[p.shard] = m
 	mv.count(p, +1)
+	mv.comebacks.refill(mv.office.Node(p.to))
 	mv.notify(now, m)
 }
 

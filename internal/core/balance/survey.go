@@ -95,7 +95,7 @@ func (s *survey) slice(count int, visit func(int)) (done bool) {
 
 func (s *survey) meet(now mono.Instant) bool {
 	return s.slice(len(s.tallies)-1, func(i int) {
-		if n := s.office.Nodes()[i]; available(now, s.office, n) {
+		if n := s.office.Nodes()[i]; available(now, s.office, n) && !s.mover.comebacks.flaps(now, n) {
 			s.tallies[n.ID] = tally{available: true, preferred: preferred(n, s.plan.zone), counts: len(n.Held) > 0, held: int32(len(n.Held))}
 			s.spread.nodes[n.ID].load = len(n.Held)
 		}

@@ -69,4 +69,14 @@ type Disk struct {
 }
 
 // Real is the operating system's file system.
-func Real(log *slog.Logger) Disk { return Disk{FS: vfs.Default, Log: log} }
+func Real(log *slog.Logger) Disk { return Disk{FS: realFS{vfs.Default}, Log: log} }
+
+type realFS struct{ vfs.FS }
+
+func (r realFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := r.FS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return hinted(f), nil
+}

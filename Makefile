@@ -195,7 +195,7 @@ acceptance: tools
 
 # All that .ci/run needs.
 packages:
-	$(call need,$(ACCEPTANCE_PACKAGES) $(AUDIT_PACKAGES) $(PYTHON_PACKAGES) btrfs-progs gcc libc6-dev $(MORE_PACKAGES))
+	$(call need,$(ACCEPTANCE_PACKAGES) $(AUDIT_PACKAGES) $(PYTHON_PACKAGES) btrfs-progs xfsprogs gcc libc6-dev $(MORE_PACKAGES))
 
 # Every Python file must be annotated throughout.
 PYTHON_PACKAGES := mypy protobuf-compiler protobuf-compiler-grpc libprotobuf-dev

@@ -60,8 +60,8 @@ func (c *Chooser) addLot(n lease.NodeID, next lot, s *lease.Shard) {
 			c.takeLots(n, 0)
 		}
 		more := max(3*len(l.all), 2)
-		if len(l.all) == 0 && c.dormant.dozing.count > sliceSize { // Most of its shards will follow.
-			more = min(len(c.office.Node(n).Stands), maxNamed)/2 + 1
+		if len(l.all) == 0 && c.dormant.dozing.count+c.auctions.count > sliceSize { // Many of its shards will follow.
+			more = min(len(c.office.Node(n).Stands), maxNamed)/4 + 1
 		}
 		l.all, l.names = slices.Grow(l.all, more), slices.Grow(l.names, more*(len(s.Name)+2))
 	}

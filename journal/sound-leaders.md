@@ -74,3 +74,9 @@ At four it cured [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.m
 - A trial has none of the leader's load, so it would make the first two problems of this page worse.
 
 It came close with little tuning. The next try should keep the doubling for candidates only, and use trials to order them. It also needs a rule for peers that echo nothing, during an upgrade.
+
+## A census that asked a dead run
+
+Seed 4067 of the simulator found a sound majority that waited after its operator had done all that was due. A server had restarted while another was paused, and heard from that one only a late message of a run that had ended.
+Its census asked that run, so every heir took it for a copy, and doubted the seated one. The guard against that needed to have met two runs of the other. A census now asks a run that has no seat only once that has heard the present process.
+The test is that seed, so it stops showing this whenever the simulator's draws change.

@@ -151,3 +151,10 @@ func TestAServerWhoseLogIsAwaitedDoesNotBackOff(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A server restarts while another is paused, and hears only a late message from a run that the other has since ended.
+func TestNoCensusAsksARunThatWasHeardOnlyByALateMessage(t *testing.T) {
+	if _, err := Run(4067, nil, false); err != nil {
+		t.Error(err)
+	}
+}

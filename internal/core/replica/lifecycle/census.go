@@ -327,6 +327,9 @@ func (l *Life) couldAnswer(id uint64) bool {
 	if l.peers.Get(id).Belated() { // Heirs would take a run that has ended for a copy, and doubt the seated one.
 		return false
 	}
+	if g := l.peers.Get(id).Gossip; g.GetHeardBoot() != l.env.Boot && g.GetRun() != l.raft.Outlook().Seat(id) { // It may be from before our own restart.
+		return false
+	}
 	retired := l.peers.Get(id).Gossip.GetStage() == pb.Description_RETIRED
 	return l.peers.Linked(l.env.ID, id) && l.peers.Silence(id) <= l.peers.Timeout(id) && !l.peers.Outdated(id) && !retired
 }

@@ -470,6 +470,10 @@ func TestANodeThatAlwaysHasAnAcquireInTheLogHoldsUpNoAuction(t *testing.T) {
 func TestAStandbyThatIsCatchingUpWithAFinalPositionIsSentNoRoster(t *testing.T) {
 	for name, end := range map[string]func(*market){
 		"the holder stops": func(m *market) { m.stop(30) },
+		"it stops under a max_lag, which no glance can judge": func(m *market) {
+			m.stand(&pb.Candidacy{Shard: "a", MaxLag: new(uint64(1))}, "n2", "n3")
+			m.stop(30)
+		},
 		"it dies before its release": func(m *market) {
 			m.send("n1", &pb.BidRequest_Bid{Position: 30, CanvassedAt: m.explain().Token, Last: true})
 			m.suspect("n1")

@@ -47,3 +47,8 @@ The loop is full from the first registration to the last grant: about 4 s for re
 - **That rosters should wait until the leader has looked at every shard.** The loop then idled for 2 s while nodes read their replicas.
 - **That only a real outage ends an era.** A leader that stalls in a storm notes one too, and planned 32,000 auctions again. One with a quorum does not depend on that, and now outlasts it.
 - **That planned moves should slow while callers' credit is narrowed.** It was built and taken back. In rebalancing the longest wait fell to 2.2 s, but a zone's drain still had writes given up, and took 73 s.
+
+## On slower machines
+
+In [run 87](thousand-machines.md#the-lost-zone) planning had not finished when the leases ended, so most of a second went on reviewing shards that had no auction yet. It begins only at the suspicion, about a second before the expiry.
+To begin it at the first missed heartbeat would give it twice the time. That was not tried.

@@ -1,4 +1,4 @@
-# Runs checks side by side, for .ci/run and .ci/release. A lane is a function named lane_NAME. journal/gate.md has the reasons.
+# Runs checks side by side, for .ci/run and .ci/release. A lane is a function named lane_NAME. journal/proof/gate.md has the reasons.
 
 export GOFLAGS="$(go env GOFLAGS) -count=1"
 

@@ -24,7 +24,7 @@ type Candidacy struct {
 	// unled instead, until a replica is near enough or an operator moves it. If candidates differ, the least applies to all.
 	//
 	// It gains a bound on the writes that a failover loses. It is off because the shard may then stay unled. Turn it on if losing writes is
-	// worse than waiting. See journal/choosing.md.
+	// worse than waiting. See journal/leases/choosing.md.
 	MaxLag *uint64
 }
 

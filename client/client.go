@@ -34,9 +34,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/holder"
-	"tenure/internal/lookup"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/lookup"
 )
 
 // The cluster's refusals. [tenurev1.RefusalOf] returns the refusal itself, with its retry hint.
@@ -113,27 +113,27 @@ type Cluster struct {
 	// Discovery is asked for more addresses whenever no known server answers.
 	//
 	// It gains a way back when every known server has been replaced: a simulated node had registered after 0.36 s. It is off because only the
-	// operator has a source. Turn it on wherever a node may be away for a whole swap. See journal/rediscovery.md.
+	// operator has a source. Turn it on wherever a node may be away for a whole swap. See journal/serving/rediscovery.md.
 	Discovery Source
 	// StateFile, if set, keeps the newest list of servers and the cluster's id across restarts.
 	// A Node also keeps a stamp of the history that it has been told of, in the same path with ".stamp" added.
 	//
 	// It gains a way back after a restart, if the servers have been replaced since Servers was written; that was not measured. It is off
-	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
+	// because it needs a path that lasts. Turn it on in production. See journal/serving/rediscovery.md.
 	StateFile string
 	// ID names the only cluster to talk to. Without it, that is the one in StateFile, or else the one that Servers agree on.
 	// A node should have one of the two: if most of Servers have gone to another cluster, nothing else tells that it is another.
 	// A cluster that was restored or recovered has a new id: give it here to
 	// move a node onto it, and a StateFile that names the old one is replaced.
 	//
-	// It is off because the id is usually learned, and there is no gain to measure. See journal/restores.md.
+	// It is off because the id is usually learned, and there is no gain to measure. See journal/disks/restores.md.
 	ID string
 
 	// Certs is a directory that `tenure certs` has written, for mutual TLS. Certificates that are replaced there
 	// are picked up without a restart.
 	//
 	// TLS gains authentication, roles and privacy; a handshake costs about 0.8 ms of a core. It is off because it needs the operator's
-	// certificates. Turn it on for anything beyond loopback. See journal/handshakes.md.
+	// certificates. Turn it on for anything beyond loopback. See journal/serving/handshakes.md.
 	Certs string
 	// TLS is used in place of Certs, if it is set. With neither, calls are in plain text.
 	TLS *tls.Config
@@ -144,7 +144,7 @@ type Cluster struct {
 	//
 	// It gains three quarters of an idle router's packets, and of what it costs its server. It is off because a router whose server is lost then
 	// asks another after 1.35 s, and not 0.6, and [Router.Age] reaches 1.2 s in good health. Turn it on for thousands of routers, if leases last 3 s
-	// or more. See journal/routers-at-full-size.md.
+	// or more. See journal/serving/routers-at-full-size.md.
 	SlowPulse bool
 	// Log is told of trouble that the package deals with by itself. Nil means [slog.Default].
 	Log *slog.Logger

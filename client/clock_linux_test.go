@@ -15,7 +15,7 @@ func TestALeaseRunsOutWhileTheMachineIsSuspended(t *testing.T) {
 	const variable = "DEADLINE_BEFORE_THE_SUSPEND"
 	var deadline Instant
 	if _, err := fmt.Sscan(os.Getenv(variable), (*int64)(&deadline)); err == nil {
-		n, _ := newDesk(time.Second)
+		n, _ := newBareNode(time.Second)
 		n.changeLease(LeaseEvent{Change: Granted, Shard: "a", Token: 1, Awaited: true, Deadline: deadline})
 		l := n.grants[1].current
 		fmt.Printf("held: %t, time left: %t\n", l.Held(), l.Remaining() > 0)

@@ -30,11 +30,11 @@ type Config struct {
 	//
 	// Saying so gains a quick failover after a crash: 10 to 50 ms at the median in place of the ttl, though 2.2 s when 400 died at once, and
 	// nothing for a process of tens of gigabytes. It is off because work that outlives the process would then lead beside its successor. Turn
-	// it on if no other process acts on the node's leases. See journal/proof-of-death.md and journal/safe-defaults.md.
+	// it on if no other process acts on the node's leases. See journal/leases/proof-of-death.md and journal/leases/safe-defaults.md.
 	Work    Work
 	Coroner Coroner
 	// Failsafe gains leases that last through an outage of the cluster, however long. It is off because it needs a port between nodes and a
-	// disk that lasts. Turn it on if every candidate has both. See journal/failsafe.md.
+	// disk that lasts. Turn it on if every candidate has both. See journal/leases/failsafe.md.
 	Failsafe Failsafe
 
 	// OnLease is given each lease that no call of Acquire is waiting for: those that the node is
@@ -48,7 +48,7 @@ type Config struct {
 	// about to lead. That is always logged as an error. If the work dies with the process, set this to [Die].
 	//
 	// Die gains an end to work that has outlasted its margin, which was not measured. It is off because, where another process does the work,
-	// it would kill the only one that is trying to demote. See journal/safe-defaults.md.
+	// it would kill the only one that is trying to demote. See journal/leases/safe-defaults.md.
 	OnOverrun func(*Lease)
 	// Progress reports how far the node's replica of a shard has got; the furthest candidate is chosen. It is called for many
 	// shards at once, each on its own goroutine: when a shard is vacant (see [ForVacancy]), before rebalancing moves it, and on its holder
@@ -61,7 +61,7 @@ type Config struct {
 	// counts as down until one returns. Nil is like returning [ErrNoPosition], which ranks as zero.
 	//
 	// It gains the choice of the furthest replica, which was not measured. It is off because only the program knows a position. Turn it on if
-	// replicas can lag. See journal/placement.md.
+	// replicas can lag. See journal/leases/placement.md.
 	Progress func(ctx context.Context, shard string) (Position, error)
 	// Position is Progress for replicas that give bare numbers. Set only one of the two.
 	Position func(ctx context.Context, shard string) (uint64, error)
@@ -69,7 +69,7 @@ type Config struct {
 	// consensus log's commit index, and of shared storage.
 	//
 	// It gains failovers that never wait for [Node.Follows]. It is off because it loses writes if numbers do fork, as a log's offsets do.
-	// Turn it on only if they cannot. See journal/choosing.md.
+	// Turn it on only if they cannot. See journal/leases/choosing.md.
 	Ordered bool
 	// OwnsQuorums says that the node sets its databases' quorums itself, and tells the cluster with [Lease.SetQuorum]. While it holds a shard,
 	// an operator may then remove the quorum, and not give another, which the database would not keep. It is off because an operator
@@ -90,7 +90,7 @@ type Config struct {
 // Such a node cannot overrun.
 //
 // It gains the margin's share of the ttl, and a release that does not wait; that was not measured. It is no default because a node that
-// took a second to stop led for 0.8 s beside its successor. See journal/safe-defaults.md.
+// took a second to stop led for 0.8 s beside its successor. See journal/leases/safe-defaults.md.
 const NoMargin time.Duration = math.MinInt64
 
 // minMargin is less than anything takes to stop, and more than a count of seconds or milliseconds that lacks its unit.
@@ -106,7 +106,7 @@ type Tuning struct {
 	// shard's renewals are sent whenever [Now] is a whole number of RenewIntervals past its phase.
 	//
 	// It gains only the traffic that a workload prescribes. It is off because a round of 4,000 nodes with 120,000 shards took the leader 21
-	// to 34 ms by name, against 1 ms. Turn it on in a load generator. See journal/heartbeats.md.
+	// to 34 ms by name, against 1 ms. Turn it on in a load generator. See journal/leases/heartbeats.md.
 	RenewPhase func(shard string) time.Duration
 	// RenewInterval is by default a third of what the margin leaves of the ttl.
 	RenewInterval time.Duration
@@ -120,23 +120,23 @@ type Tuning struct {
 	// 2 s. A read or a write that overload keeps from being sent fails after a second, with [ErrOverloaded].
 	//
 	// A longer one gains the outcome of a write whose commit takes over 1.9 s, which otherwise only a read can tell. It is off because 2 s
-	// is promised. Turn it on if a late answer is worth more than a refusal. See journal/bug-late-refusal-of-a-read.md.
+	// is promised. Turn it on if a late answer is worth more than a refusal. See journal/bugs/late-refusal-of-a-read.md.
 	CallTimeout time.Duration
 	// Inline calls Progress and OnLease with the node locked, and not on goroutines of their own. They must then return at once,
 	// and must not call the Node, release a Lease or write through one.
 	//
 	// It gains a cheaper failover for a process that has thousands of nodes. It is off because a callback that waits would stop
-	// the node's renewals. Turn it on in a load generator. See journal/lab-at-scale.md.
+	// the node's renewals. Turn it on in a load generator. See journal/proof/lab-at-scale.md.
 	Inline bool
 	// Observer is told of all that the node does.
 	//
 	// It gains a record that a run can be judged by; the lab's costs 224 ns a call. It is off because it runs with the node locked. Turn it
-	// on to test or to trace. See journal/record.md.
+	// on to test or to trace. See journal/proof/record.md.
 	Observer Observer
 	// Carrier turns the failsafe on, with another way between nodes than [Failsafe.Listen].
 	//
 	// It gains a failsafe for thousands of nodes in one process, whose connections would not fit. It is off because a Carrier that names a
-	// sender falsely can make two holders. Turn it on in a load generator. See journal/peers.md.
+	// sender falsely can make two holders. Turn it on in a load generator. See journal/leases/peers.md.
 	Carrier Carrier
 }
 

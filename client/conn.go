@@ -21,7 +21,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"tenure/internal/hostport"
-	"tenure/internal/lookup"
-	"tenure/internal/plainfile"
+	"tenure/internal/network/hostport"
+	"tenure/internal/network/lookup"
+	"tenure/internal/process/plainfile"
 )
 
 // A Source knows where servers may be. It is asked about once a second for as long as no known

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tenure/internal/vmclock"
+	"tenure/internal/process/vmclock"
 )
 
 // Suspend has the machine seem to have slept, until the test ends. That must not be parallel.

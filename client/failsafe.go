@@ -8,11 +8,11 @@ import (
 	"net"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/berth"
-	"tenure/internal/certs"
 	"tenure/internal/core/holder"
-	"tenure/internal/hostport"
-	"tenure/internal/peerlink"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/hostport"
+	"tenure/internal/network/peerlink"
+	"tenure/internal/process/berth"
 )
 
 // defaultPeerPort follows the three of a server, which may share the machine.

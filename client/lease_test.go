@@ -7,8 +7,8 @@ import (
 	"tenure/internal/core/holder"
 )
 
-// newDesk returns a Node that is told of lease events by the test, and has no core.
-func newDesk(margin time.Duration) (*Node, chan *Lease) {
+// newBareNode returns a Node that is told of lease events by the test, and has no core.
+func newBareNode(margin time.Duration) (*Node, chan *Lease) {
 	leases := make(chan *Lease, 2)
 	cfg := Config{Margin: margin, OnLease: func(l *Lease) { leases <- l }}
 	return &Node{cfg: cfg, grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{}}, leases
@@ -26,7 +26,7 @@ func (n *Node) tell(e LeaseEvent, left time.Duration) *Lease {
 }
 
 func TestOneEventKeepsEverySharedLeaseAndNoOther(t *testing.T) {
-	n, _ := newDesk(0)
+	n, _ := newBareNode(0)
 	kept := n.tell(LeaseEvent{Change: Granted, Shard: "a", Token: 1, Shared: true, Awaited: true}, time.Hour)
 	lapsed := n.tell(LeaseEvent{Change: Granted, Shard: "b", Token: 2, Shared: true, Awaited: true}, time.Hour)
 	alone := n.tell(LeaseEvent{Change: Granted, Shard: "c", Token: 3, Awaited: true}, time.Hour)
@@ -38,7 +38,7 @@ func TestOneEventKeepsEverySharedLeaseAndNoOther(t *testing.T) {
 }
 
 func TestALeaseThatHeldHasEndedStaysEndedAndResumesAsAnother(t *testing.T) {
-	n, resumed := newDesk(time.Hour)
+	n, resumed := newBareNode(time.Hour)
 	first := n.tell(LeaseEvent{Change: Granted, Shard: "a", Token: 1, Shared: true, Awaited: true}, time.Minute)
 	if first.Held() {
 		t.Fatal("it is held within its margin")

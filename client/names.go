@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 )
 
 // behind returns the addresses of those names that may each stand for several servers. A dial takes the first address that accepts it,

@@ -17,8 +17,8 @@ import (
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
-	"tenure/internal/mailbox"
-	"tenure/internal/vmclock"
+	"tenure/internal/process/mailbox"
+	"tenure/internal/process/vmclock"
 )
 
 // A Node is one process of a database node, known to the cluster. It is safe for concurrent use.
@@ -40,7 +40,7 @@ type Node struct {
 	readings     readings
 	crowd        crowd
 	reshaped     mailbox.Bell   // Rung when servers has changed.
-	coroner      sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
+	exitWatcher  sync.WaitGroup // Waits until the Node has ended and its exit watcher has gone.
 
 	kept    atomic.Int64 // The deadline of the Leases that share one.
 	strayed atomic.Bool  // Held has ended one of them.
@@ -77,7 +77,7 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	// Before registering, so that a process which cannot have one does not supersede one that works.
-	c, err := cfg.startCoroner(ctx)
+	c, err := cfg.startExitWatcher(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("start a coroner: %w", err)
 	}
@@ -90,7 +90,7 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	c.Tell(n.Will())
-	n.coroner.Go(func() { n.keepCoroner(c) })
+	n.exitWatcher.Go(func() { n.keepExitWatcher(c) })
 	return n, nil
 }
 
@@ -305,7 +305,7 @@ func (n *Node) releaseSingly(ctx context.Context, tokens iter.Seq[holder.Token])
 // Drop ends the Node at once and tells nobody, as the loss of its machine would. Its leases run out by themselves.
 func (n *Node) Drop() {
 	n.step(n.core.Drop)
-	n.coroner.Wait() // Or it would release them, if the process now exited.
+	n.exitWatcher.Wait() // Or it would release them, if the process now exited.
 	n.cfg.Cluster.saveAtLast(func() {
 		n.file.close()
 		n.stamps.flush()

@@ -18,7 +18,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 // registrations is an Observer that passes on each registration as it starts.

@@ -10,7 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/routing"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // A poll finds out which cluster a client belongs to, if it has no id. It asks every address that was given, and the

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync"
 
-	"tenure/internal/vmclock"
+	"tenure/internal/process/vmclock"
 )
 
 // ErrResumed ends a Node whose machine has been resumed from an image of its memory. Its clock is then as old as the image, so

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/core/backpressure"
-	"tenure/internal/routes"
+	"tenure/internal/network/routes"
 )
 
 // A Router is a table of who holds each shard, which keeps itself current. It trails the cluster

@@ -16,8 +16,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/holder"
-	"tenure/internal/frame"
-	"tenure/internal/spool"
+	"tenure/internal/network/frame"
+	"tenure/internal/network/spool"
 )
 
 // A node's messages are a few dozen bytes. A large one gets a buffer of its own.

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/hostport"
-	"tenure/internal/plainfile"
+	"tenure/internal/network/hostport"
+	"tenure/internal/process/plainfile"
 )
 
 // The whole fleet hears of a configuration within milliseconds, and nodes may share machines and disks. So

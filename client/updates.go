@@ -17,7 +17,7 @@ import (
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/timing"
-	"tenure/internal/routes"
+	"tenure/internal/network/routes"
 )
 
 // An Update is the next part of the map of holders. See [Conn.Follow].

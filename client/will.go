@@ -12,8 +12,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
-	"tenure/internal/frame"
-	"tenure/internal/lookup"
+	"tenure/internal/network/frame"
+	"tenure/internal/network/lookup"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 	hedgeAfter = 300 * time.Millisecond
 )
 
-// A Will is all that another process needs to release a Node's leases once the Node's own is dead. It can be
+// A Will is a release list: all that another process needs to release a Node's leases once the Node's own is dead. It can be
 // passed as JSON. It names one incarnation in one cluster, so however late it is carried out, it cannot touch
 // a successor.
 //

@@ -1,5 +1,5 @@
 # Five servers in three regions. The far one is frozen for 1.5 s, and then both of the leader's region, while all the nodes run on.
-# Run it with --style riding. It does not always pass: see journal/regions.md.
+# Run it with --style riding. It does not always pass: see journal/serving/regions.md.
 name: region-paused
 seed: 1
 duration_s: 25

@@ -17,8 +17,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/plainfile"
-	"tenure/internal/problems"
+	"tenure/internal/process/plainfile"
+	"tenure/internal/server/problems"
 	"tenure/internal/storage/backup"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -168,7 +168,7 @@ type disaster struct {
 	// Unlike other flags this is no variable, which could answer for a disaster other than the one meant.
 	//
 	// It gains nothing but leave to go on. It is off because an old cluster that still runs would grant the same shards. Turn it on once
-	// every old server is stopped for good. It has no journal entry of its own; see journal/restores.md for restores.
+	// every old server is stopped for good. It has no journal entry of its own; see journal/disks/restores.md for restores.
 	OldServersStopped bool `env:"-" help:"Confirm that every server of the old cluster is stopped, and will stay so."`
 }
 
@@ -190,7 +190,7 @@ type restoreCommand struct {
 	File     string   `arg:"" help:"A file from 'tenure backup' or 'tenure recover'."`
 	Disaster disaster `embed:""`
 	// HadSponsors gains the wait for old nodes where the backup does not show the need. It is off because the backup usually does. Turn it
-	// on if the failsafe was first used after the backup was taken. See journal/failsafe.md.
+	// on if the failsafe was first used after the backup was taken. See journal/leases/failsafe.md.
 	HadSponsors bool `env:"-" help:"Nodes have had the failsafe since the backup, so grant nothing until 'tenure cluster lift-embargo'. Give it on every server or on none."`
 	keyFlag
 }

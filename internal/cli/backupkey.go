@@ -8,13 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tenure/internal/plainfile"
+	"tenure/internal/process/plainfile"
 	"tenure/internal/storage/backup"
 )
 
 type keyFlag struct {
 	// BackupKey gains backups that nobody else can read or forge. It is off because only the operator can keep a key that outlives the
-	// cluster. Turn it on for every backup that leaves the servers. See journal/backup-keys.md.
+	// cluster. Turn it on for every backup that leaves the servers. See journal/serving/backup-keys.md.
 	BackupKey string `placeholder:"FILE" help:"The file from 'tenure certs backup-key', with which the backup is encrypted."`
 }
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/network/certs"
 )
 
 type banTarget struct {
@@ -19,7 +19,7 @@ type certsBan struct {
 	banTarget
 	OlderThan string `placeholder:"DIR" help:"Spare the certificate in this directory, which replaces the stolen one, and any later one."`
 	// Force gains a ban of a name that Tenure has no trace of. It is off because a mistyped name would leave the stolen key in use. Turn it
-	// on for a certificate that was issued elsewhere and has not been used since the servers started. See journal/bans.md.
+	// on for a certificate that was issued elsewhere and has not been used since the servers started. See journal/serving/bans.md.
 	Force bool `help:"Ban the name even if Tenure has no trace of it."`
 }
 

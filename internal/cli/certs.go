@@ -11,7 +11,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 type certsCommands struct {
@@ -46,7 +46,7 @@ func (l *lifetime) UnmarshalText(text []byte) error {
 type scope struct {
 	Prefix []string `type:"whole" placeholder:"PREFIX" help:"Keep a node or a reader to the shards that start with this, or the role etcd to such keys. Repeat it for several, since a comma is part of the prefix (default: those of the certificate that is renewed)."`
 	// AllShards gains one certificate for every team's shards. It is off because its owner may then take or read any of them. Turn it on for
-	// monitoring, or in a cluster that one team has to itself. See journal/teams.md.
+	// monitoring, or in a cluster that one team has to itself. See journal/serving/teams.md.
 	AllShards bool `help:"Let a node or a reader reach every shard."`
 }
 

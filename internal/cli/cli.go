@@ -26,8 +26,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/network/certs"
 	"tenure/internal/server"
 )
 
@@ -36,14 +36,14 @@ type program struct {
 	Config  string   `placeholder:"FILE" help:"A YAML file of flags and their values. The command line and TENURE_* variables come before it."`
 	Servers []string `type:"addresses" placeholder:"ADDR" help:"Where to ask, as HOST:PORT, or HOST for port 7400. Any one server that runs is enough (default: those of 'tenure dev')."`
 	// Discovery gains a way back when every known server has been replaced: a simulated node had registered after 0.36 s. It is off because
-	// only the operator has a source. Turn it on wherever a caller may be away for a whole swap. See journal/rediscovery.md.
+	// only the operator has a source. Turn it on wherever a caller may be away for a whole swap. See journal/serving/rediscovery.md.
 	Discovery string `placeholder:"SOURCE" help:"Where to look if none answers: dns:HOST:PORT, srv:NAME, file:PATH or a URL."`
 	// Certs gains authentication, roles and privacy; a handshake costs about 0.8 ms of a core. It is off because it needs the operator's
-	// certificates. Turn it on for anything beyond loopback. See journal/handshakes.md.
+	// certificates. Turn it on for anything beyond loopback. See journal/serving/handshakes.md.
 	Certs string `placeholder:"DIR" help:"A directory from 'tenure certs', for mutual TLS."`
 	// Insecure spares the certificates and their handshakes; its gain in steady running was not measured. It is off because whoever reaches a
 	// port may then do anything. Turn it on only for a trial on a network that you trust. It has no journal entry of its own;
-	// journal/bug-plain-text-everywhere.md has a way in which the refusal was once missed.
+	// journal/bugs/plain-text-everywhere.md has a way in which the refusal was once missed.
 	Insecure bool          `help:"Serve plain text beyond loopback, to anybody."`
 	Timeout  time.Duration `default:"5s" help:"How long to keep trying each request."`
 	JSON     bool          `help:"Print the result as JSON."`

@@ -10,7 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/problems"
+	"tenure/internal/server/problems"
 )
 
 type clusterCommands struct {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"tenure/internal/hugepages"
+	"tenure/internal/process/hugepages"
 )
 
 // hugeHeap is the heap of a server with 2 million shards. A failover touches those in no order, and with small pages most of
@@ -39,7 +39,7 @@ func warnOfMemory(log *slog.Logger, limit func() (uint64, error)) {
 // A large heap is sure to grow to its goal, so that memory is touched here, before the loop comes to it.
 func paceCollector(ctx context.Context, covered hugepages.Heap) {
 	// GOGC gains the operator Go's own pacing, and no gain from that was measured: at 2000 a server grew to 3.1 GB, the servers took 5.1
-	// cores against 3.7, and the p99 was 37 ms against 13. So it is unset. Set it to experiment. See journal/cheaper-server.md.
+	// cores against 3.7, and the p99 was 37 ms against 13. So it is unset. Set it to experiment. See journal/serving/cheaper-server.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -7,18 +7,18 @@ import (
 	"strings"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/wire"
-	"tenure/internal/problems"
+	"tenure/internal/network/certs"
+	"tenure/internal/server/problems"
 )
 
 type health struct {
 	// Strict gains an exit code for "all is well"; there is nothing to measure. It is off because a cluster that serves is not down. Turn it
-	// on before stopping a server. See journal/packages.md.
+	// on before stopping a server. See journal/code/packages.md.
 	Strict bool `help:"Fail also if the cluster serves but is degraded. If this succeeds, any one server may be stopped."`
 	// OnlyServers gains a check that a large fleet can pass, where some standby is always down. It is off so that "healthy" covers the
-	// databases too. Turn it on in a script that restarts Tenure's own servers. See journal/seeing-replicas.md.
+	// databases too. Turn it on in a script that restarts Tenure's own servers. See journal/leases/seeing-replicas.md.
 	OnlyServers bool `help:"Leave out the shards and their replicas."`
 }
 

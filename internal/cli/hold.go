@@ -22,9 +22,9 @@ import (
 	"tenure/internal/cli/sidecar"
 	"tenure/internal/database"
 	"tenure/internal/database/drivers"
-	"tenure/internal/hostport"
-	"tenure/internal/logqueue"
-	"tenure/internal/reaper"
+	"tenure/internal/network/hostport"
+	"tenure/internal/process/logqueue"
+	"tenure/internal/process/reaper"
 )
 
 type holdCommand struct {
@@ -36,16 +36,16 @@ type holdCommand struct {
 	Priority   int32         `help:"Among candidates at the same position, the highest wins."`
 	TTL        time.Duration `default:"10s" help:"How long a shard goes unled if this machine dies (default: ${default})."`
 	// It gains a way back after a restart, if the servers have been replaced since --servers was written; that was not measured. It is off
-	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
+	// because it needs a path that lasts. Turn it on in production. See journal/serving/rediscovery.md.
 	StateFile string `placeholder:"PATH" help:"Keeps the newest list of servers across restarts, and a stamp by which to notice a cluster that has lost history."`
 	// It gains a move to a restored cluster, and a refusal of any other; there is nothing to measure. It is off because the state file, or
-	// else the servers, if they agree, give the id. Turn it on after a restore or a recovery. See journal/restores.md.
+	// else the servers, if they agree, give the id. Turn it on after a restore or a recovery. See journal/disks/restores.md.
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
 	Database     string `placeholder:"URL" help:"Steers Redis, PostgreSQL or MariaDB with no hooks: redis://, postgres:// or mysql://. Give its password as ?password-file=FILE."`
 	HealthListen string `placeholder:"ADDR" help:"Answers GET /primary/SHARD and /replica/SHARD there, with 200 or 503."`
 	// PeerListen gains primaries that go on through an outage of Tenure. It is off because it needs a port between nodes and a disk that
-	// lasts. Turn it on if every replica's machine has both. See journal/failsafe.md.
+	// lasts. Turn it on if every replica's machine has both. See journal/leases/failsafe.md.
 	PeerListen  string `placeholder:"ADDR" help:"Turns the failsafe on: hears from other nodes there, on port 7403 by default, so that primaries lead on through an outage of Tenure. It needs --state-file."`
 	PeerAddress string `placeholder:"ADDR" help:"Where other nodes reach --peer-listen (default: its host, or else that of --address)."`
 
@@ -53,33 +53,33 @@ type holdCommand struct {
 	Position   string `placeholder:"COMMAND" help:"Prints how far the replica has got, as EPOCH OFFSET or as one number. The furthest is promoted, so one that is slow is waited for. This or --no-position is required."`
 	NoPosition bool   `help:"Any replica may be promoted, as when all share their storage."`
 	// Ordered gains failovers that never wait for a former primary to be declared rebuilt. It is off because it loses writes if the
-	// numbers do fork, as a log's offsets do. Turn it on only if they cannot. See journal/choosing.md.
+	// numbers do fork, as a log's offsets do. Turn it on only if they cannot. See journal/leases/choosing.md.
 	Ordered bool `help:"The one number that --position prints never forks: a replica with a higher one has every write that is worth keeping."`
 	// MaxLag gains a bound on the writes that a failover loses. It is off because the shard may then stay unled, and only whoever knows the
-	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
+	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/leases/choosing.md.
 	MaxLag  *uint64 `placeholder:"N" help:"Promote no replica whose --position is more than this behind the last one known. --position is then also run each second while leading."`
 	Promote string  `placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
 	// PromoteRestarts gains a database that has epochs, and can be promoted only by a restart. It is off because hold cannot tell that from a
-	// crash that loses writes. Turn it on if the hook checks the offset before it stores the token. See journal/bug-restart-in-a-promotion.md.
+	// crash that loses writes. Turn it on if the hook checks the offset before it stores the token. See journal/bugs/restart-in-a-promotion.md.
 	PromoteRestarts bool   `help:"--promote restarts the database, and then fails unless that still has $$TENURE_OFFERED_OFFSET."`
 	Follow          string `placeholder:"COMMAND" help:"Points a standby at $$TENURE_HOLDER_ADDRESS. It exits with 65 if the standby needs a rebuild."`
 	// Rebuild gains a standby that comes back with no operator; there is nothing to measure. It is off because it destroys data that may be
-	// the only copy of some writes. Turn it on if those are not wanted. See journal/hold-follows.md.
+	// the only copy of some writes. Turn it on if those are not wanted. See journal/databases/hold-follows.md.
 	Rebuild string `placeholder:"COMMAND" help:"Replaces the data of a standby that cannot follow with that of $$TENURE_HOLDER_ADDRESS."`
 	// Check gains a failover from a database that runs and cannot lead: PostgreSQL's commits resumed after 11 to 15 s, with a ttl of 2 s.
-	// Turn it on if the database can be asked. See journal/bug-pg-primary-cannot-commit.md.
+	// Turn it on if the database can be asked. See journal/bugs/pg-primary-cannot-commit.md.
 	Check string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
 	// Monitor gains a failover that waits for no three checks: commits resumed 0.19 s after a postmaster was killed. Turn it on if a command
-	// can wait for the database's death. See journal/postgres.md.
+	// can wait for the database's death. See journal/databases/postgres.md.
 	Monitor string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
 	Demote  string `placeholder:"COMMAND" help:"Succeeds once the database does not lead. It is run without the lease too, so it must leave a follower alone."`
 	// WatchStandbys gains the undoing of a standby's promotion by hand, for up to ten more hooks a second. It is off because a standby at
-	// rest should cost nothing. Turn it on if anything but hold can promote the database. See journal/one-hold-for-a-machine.md.
+	// rest should cost nothing. Turn it on if anything but hold can promote the database. See journal/databases/one-hold-for-a-machine.md.
 	WatchStandbys bool   `help:"Run --demote again and again on every standby, and not only on those that have led. That undoes a promotion by hand."`
 	Stop          string `placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
 	// One of these two is required. No hook runs once hold and its watchdog have both died or frozen, so either the kernel kills the
-	// database, or the database is harmless without a live token. See journal/bug-hold-and-watchdog-gone.md.
+	// database, or the database is harmless without a live token. See journal/bugs/hold-and-watchdog-gone.md.
 	Pids string `placeholder:"COMMAND" help:"Prints the ids of the running database's processes. The kernel kills those if this process and its watchdog both die or freeze. Linux only. This or --fenced is required."`
 	// Fenced gains a hold for a database that has no process to kill; there is nothing to measure. It is off because only whoever knows the
 	// database can promise it, and a false promise makes two primaries. Turn it on if replicas or storage refuse a stale token.
@@ -91,7 +91,7 @@ type holdCommand struct {
 	StopTime    *time.Duration `placeholder:"DURATION" help:"The longest that --stop takes (default: 1s, or with a driver 1/10 of the ttl)."`
 	// StopIsFinal spares the wait for --promote-time after a promotion that was cut short, which left PostgreSQL with no primary for a
 	// minute. It is off because it is a promise that only the hooks' author can make, and a false one makes two primaries. Turn it on if hold
-	// may kill all that --promote starts, and --stop cancels whatever was handed on. See journal/bug-pause-in-promotion.md.
+	// may kill all that --promote starts, and --stop cancels whatever was handed on. See journal/bugs/pause-in-promotion.md.
 	StopIsFinal bool `help:"--promote can be killed, and --stop cancels whatever it has set going, so an interrupted promotion need not be waited out."`
 }
 

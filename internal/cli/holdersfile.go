@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tenure/client"
-	"tenure/internal/mailbox"
-	"tenure/internal/plainfile"
+	"tenure/internal/process/mailbox"
+	"tenure/internal/process/plainfile"
 )
 
 // keepFile fails only if the file cannot be written or the cluster refuses. Through an outage it leaves the last holders in place.

@@ -13,9 +13,9 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/timing"
+	"tenure/internal/network/certs"
 )
 
 // pollEvery is how often a command that waits for shards to move looks at them.
@@ -281,7 +281,7 @@ type leaseMove struct {
 	// that follows the outcome itself. There is no journal entry.
 	NoWait bool `help:"Return once the move is logged."`
 	// AcceptLoss gains a holder for a shard whose furthest replica is gone. It is off since it gives up confirmed writes. Turn it on when
-	// `tenure lease get` says that nothing else will do. See journal/bug-move-meets-a-vacancy.md.
+	// `tenure lease get` says that nothing else will do. See journal/bugs/move-meets-a-vacancy.md.
 	AcceptLoss bool `env:"-" help:"Give the node the shard even if it is behind, and lose the writes that it lacks."`
 }
 
@@ -375,7 +375,7 @@ type leaseRevoke struct {
 	// that follows the outcome itself. There is no journal entry.
 	NoWait bool `help:"Return once the revocation is logged."`
 	// HolderIsStopped gains an end to a lease whose sponsors are all gone for good. It is off because a false word makes two holders. Turn
-	// it on when `tenure lease get` asks for it. See journal/failsafe.md.
+	// it on when `tenure lease get` asks for it. See journal/leases/failsafe.md.
 	HolderIsStopped bool `env:"-" help:"End the lease though no sponsor has retracted. This is your word that the holder and its database are stopped."`
 }
 

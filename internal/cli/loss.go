@@ -10,7 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/mono"
-	"tenure/internal/problems"
+	"tenure/internal/server/problems"
 )
 
 const lossAdvice = `Acknowledged writes may be missing, so no shard of those nodes' certificates is granted. If servers were put back to an earlier disk or image, stop them
@@ -48,10 +48,10 @@ func describeOtherHistories(status *pb.StatusResponse) string {
 
 type clusterAcceptLoss struct {
 	// LeasesEnded gains the minute for which nothing is granted after an acceptance. It is off because a lease of the lost history
-	// may still run. Turn it on when that history has been stopped for long enough, or a node has only lied. See journal/bug-acceptance-has-gaps.md.
+	// may still run. Turn it on when that history has been stopped for long enough, or a node has only lied. See journal/bugs/acceptance-has-gaps.md.
 	LeasesEnded bool `env:"-" help:"Grant at once, and not after a minute. This is your word that the lost history has been stopped for your longest ttl and --promote-time, or never existed."`
 	// HadSponsors gains the wait for old nodes where the cluster has forgotten that it needs one. It is off because the cluster usually knows.
-	// Turn it on if the failsafe was first used in the lost history. See journal/failsafe.md.
+	// Turn it on if the failsafe was first used in the lost history. See journal/leases/failsafe.md.
 	HadSponsors bool `env:"-" help:"Nodes had the failsafe in the lost history, so grant nothing until 'tenure cluster lift-embargo'."`
 }
 

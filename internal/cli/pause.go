@@ -40,7 +40,7 @@ func shardsWith(prefix string) string {
 type leaseResume struct {
 	Prefix string `arg:"" help:"Exactly as it was paused."`
 	// NoWait gains a failover up to a minute sooner. It is off because that would undo a restart which is still under way. Turn it on if the holder
-	// will not come back. See journal/bug-resume-as-typed-fails-over.md.
+	// will not come back. See journal/bugs/resume-as-typed-fails-over.md.
 	NoWait bool `env:"-" help:"End the pause at once, even if holders are about to take their shards back."`
 }
 

@@ -15,8 +15,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
-	"tenure/internal/lookup"
-	"tenure/internal/plainfile"
+	"tenure/internal/network/lookup"
+	"tenure/internal/process/plainfile"
 )
 
 // publishEvery is well inside the seconds for which a newcomer is a learner, so it is published

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 	"tenure/verify/bubble"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/hostport"
+	"tenure/internal/network/hostport"
 )
 
 type leaseQuorum struct {

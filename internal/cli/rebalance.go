@@ -18,7 +18,7 @@ const movesShown = 20
 type leaseRebalance struct {
 	DryRun bool `xor:"mode" help:"Show how uneven the leases are, and what would move."`
 	// Auto gains a fleet that evens itself out after every restart. It is off because each move is a failover of a database. Turn it on if
-	// the databases and their clients bear those at any hour. See journal/rebalancing.md.
+	// the databases and their clients bear those at any hour. See journal/leases/rebalancing.md.
 	Auto       bool    `xor:"mode" help:"Have the cluster rebalance whenever it is needed, from now on."`
 	Stop       bool    `xor:"mode" env:"TENURE_REBALANCE_STOP" help:"Stop rebalancing, and turn --auto off."`
 	Rate       *uint32 `placeholder:"N" help:"The most shards to move in a second, up to 50000. The default is a sixtieth of the leases, and at least 100."`

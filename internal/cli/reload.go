@@ -14,7 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // reloadAtSIGHUP is called by every command that runs for long. From then on SIGHUP does not end the process. It reads the

@@ -16,7 +16,7 @@ type reshapeFlags struct {
 	// on in a script that follows the outcome itself. There is no journal entry.
 	NoWait bool `help:"Return once the change is logged. The old servers are needed until it is done."`
 	// IfConfig gains a refusal if somebody else has changed the cluster since it was looked at; there is nothing to measure. It is off
-	// because only the caller knows what it saw. Turn it on in scripts, and after --dry-run. See journal/bug-if-config-across-a-restore.md.
+	// because only the caller knows what it saw. Turn it on in scripts, and after --dry-run. See journal/bugs/if-config-across-a-restore.md.
 	IfConfig uint64 `placeholder:"N" help:"Begin only from this configuration."`
 }
 

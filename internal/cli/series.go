@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"tenure/internal/plainfile"
+	"tenure/internal/process/plainfile"
 	"tenure/internal/storage/backup"
 )
 

@@ -15,12 +15,12 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
-	"tenure/internal/hostport"
-	"tenure/internal/hugepages"
-	"tenure/internal/logqueue"
-	"tenure/internal/lookup"
-	"tenure/internal/punctual"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/hostport"
+	"tenure/internal/network/lookup"
+	"tenure/internal/process/hugepages"
+	"tenure/internal/process/logqueue"
+	"tenure/internal/process/punctual"
 	"tenure/internal/server"
 )
 
@@ -41,7 +41,7 @@ type serve struct {
 	// `majority` gains service where `strict` waits: after a power cut from which only a bare majority returns, or a reboot beside a dead
 	// server, it served within 0.5 s. It is off because one disk that was rolled back then loses acknowledged writes. Turn it on only if no
 	// disk can ever be rolled back beneath the file system, and a bare majority must return with no operator. See
-	// journal/bug-old-disk-votes.md.
+	// journal/bugs/old-disk-votes.md.
 	Restart         string        `enum:"strict,majority" default:"strict" help:"After a reboot, 'strict' votes once a leader or all the other voters have confirmed this disk. 'majority' settles for a bare majority, and loses data if the disk is old."`
 	WitnessDir      string        `placeholder:"DIR" help:"A folder in memory that outlasts the process, by which a restart without a reboot need not wait (default: /dev/shm)."`
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
@@ -125,7 +125,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
 		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
 		EtcdListen: c.EtcdListen, EtcdAdvertise: c.EtcdAdvertise,
-		BareMajority: c.Restart == "majority", WitnessDir: c.WitnessDir, ElectionTimeout: c.ElectionTimeout,
+		BareMajority: c.Restart == "majority", SyncMarkerDir: c.WitnessDir, ElectionTimeout: c.ElectionTimeout,
 		SnapshotRate: c.SnapshotRate, WatchRate: c.WatchRate, LogLimit: c.LogLimit,
 		Log: p.logger(c.LogFormat == "json" || p.JSON, &p.logLevel),
 	}

@@ -20,7 +20,7 @@ import (
 	"tenure/internal/cli/sidecar"
 	"tenure/internal/database"
 	"tenure/internal/database/drivers"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // A shardList has the shards of `tenure hold`, from its arguments or from the last good reading of its --shards-file.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tenure/internal/hostport"
+	"tenure/internal/network/hostport"
 )
 
 // refuseStrays catches a word that was meant for the flag before it, and would be taken for an argument. `tenure hold` would

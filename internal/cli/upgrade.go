@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
 )
 
 type clusterUpgrade struct {

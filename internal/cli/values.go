@@ -16,7 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/xhit/go-str2duration/v2"
 
-	"tenure/internal/hostport"
+	"tenure/internal/network/hostport"
 )
 
 // asTyped reads values as people type them. A field chooses one of the named kinds with a tag, such as `type:"size"`.

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/budget"
 	"tenure/internal/storage/backup"
 	"tenure/internal/storage/store"

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/bans"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
 )
 
 // knownBans are the newest that a server has applied or been told of. They travel with gossip as well as in the log, because a

@@ -20,7 +20,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/transport"
 	"tenure/internal/storage/disk"
@@ -29,7 +29,7 @@ import (
 	"tenure/verify/bubble"
 )
 
-func TestUnknownFieldsAreDroppedAtTheDoor(t *testing.T) {
+func TestUnknownFieldsAreDroppedAtTheGateway(t *testing.T) {
 	put := &pb.PutRequest{Key: "k"}
 	calls := &pb.Calls{Calls: []*pb.Call{{Request: &pb.Call_Put{Put: put}}}}
 	want := proto.CloneOf(calls)
@@ -222,7 +222,7 @@ func TestLargeValuesThatARelayHasNoRoomForAreNotRead(t *testing.T) {
 	}
 }
 
-// Its reads are all let in before any has been made, so the bound at the door sees nothing unsent.
+// Its reads are all let in before any has been made, so the bound at the gateway sees nothing unsent.
 func TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead(t *testing.T) {
 	s, err := store.Create(disk.Real(slog.New(slog.DiscardHandler)), t.TempDir()+"/state")
 	disktest.Must(t, err)

@@ -17,13 +17,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/lookup"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/lookup"
 	"tenure/internal/server/watch"
 )
 

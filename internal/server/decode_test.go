@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/callers"
 	"tenure/verify/bubble"
 )

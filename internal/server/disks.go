@@ -12,7 +12,7 @@ import (
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/storage/raftlog"
 	"tenure/internal/storage/store"
 )

@@ -20,7 +20,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/watch/watchtest"
 	"tenure/internal/storage/disk/disktest"
 	"tenure/verify/bubble"
@@ -29,7 +29,7 @@ import (
 // These tests are about what a host does to its disk, and what it tells the replica of that. Nothing runs but the step
 // that a test calls, so each goes the same way every time.
 
-// stillHost starts a replica from what is on a disk, with no loop, no workers and no witness.
+// stillHost starts a replica from what is on a disk, with no loop, no workers and no sync marker.
 func stillHost(t testing.TB, fs vfs.FS) *host {
 	t.Helper()
 	s, err := open(Options{Name: "s1", DataDir: "dir", Disk: disktest.On(fs), Log: slog.New(slog.DiscardHandler)})
@@ -69,7 +69,7 @@ func afterPowerCut(t *testing.T, mem *vfs.MemFS) *host {
 	return stillHost(t, mem.CrashClone(vfs.CrashCloneCfg{}))
 }
 
-func TestADiskThatNoWitnessVouchesForIsNotTrustedAfterARestart(t *testing.T) {
+func TestADiskThatNoSyncMarkerVouchesForIsNotTrustedAfterARestart(t *testing.T) {
 	mem := vfs.NewCrashableMem()
 	if !stillVoter(t, mem).replica.Status().Seated {
 		t.Error("it doubts an id that it has just drawn")

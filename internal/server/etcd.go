@@ -26,7 +26,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 	"tenure/internal/server/etcd"
 )
 
@@ -47,51 +47,51 @@ func (s *server) startEtcd() (stop func(), err error) {
 	s.keyspace.Store(&storedKeyspace{later: make(chan struct{})})
 	share := policy.Share(pb.Metadata)
 	host := etcdHost{s, s.openPassage(ctx, share/2), s.openPassage(ctx, share/4), s.openPassage(ctx, share/4)}
-	door := etcd.Open(ctx, host, ownConn(s.callers), s.budget, config != nil)
-	port := door.Listen(s.callers.Listen(listener), config, s.refuseCertificate)
+	gateway := etcd.Open(ctx, host, ownConn(s.callers), s.budget, config != nil)
+	port := gateway.Listen(s.callers.Listen(listener), config, s.refuseCertificate)
 	// The port has made the handshake, and has the buffer.
 	g := s.newGRPC(insecure.NewCredentials(), grpc.ReadBufferSize(0), grpc.MaxConcurrentStreams(etcd.MaxOpen))
 	for _, service := range etcd.Services() {
-		g.RegisterService(service, door)
+		g.RegisterService(service, gateway)
 	}
 	h := &http.Server{
-		Handler:  metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), door.Gateway(host)))),
+		Handler:  metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), gateway.JSON(host)))),
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes, ConnContext: etcd.ConnContext,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
 	go g.Serve(port.GRPC)
 	go h.Serve(curtListener{port.HTTP})
-	go s.reportDoor(ctx, door, s.doorAddress())
+	go s.reportGateway(ctx, gateway, s.gatewayAddress())
 	return func() { cancel(); listener.Close(); g.Stop(); h.Close() }, nil
 }
 
-// doorAddress is empty at a server that has no door.
-func (s *server) doorAddress() string {
+// gatewayAddress is empty at a server that has no gateway.
+func (s *server) gatewayAddress() string {
 	if s.EtcdListen == "" {
 		return ""
 	}
 	return cmp.Or(s.EtcdAdvertise, s.advertised(s.EtcdListen))
 }
 
-// reportDoor tells of an instant, and not of a delay, so that a report which is itself held up makes the door seem further behind.
-func (s *server) reportDoor(ctx context.Context, door *etcd.Door, address string) {
+// reportGateway tells of an instant, and not of a delay, so that a report which is itself held up makes the gateway seem further behind.
+func (s *server) reportGateway(ctx context.Context, gateway *etcd.Gateway, address string) {
 	for tick := time.Tick(timing.Gossip); ctx.Err() == nil; <-tick {
-		through := mono.Instant(door.HeardThrough().Sub(s.started))
+		through := mono.Instant(gateway.HeardThrough().Sub(s.started))
 		s.host.Load().post(func(r *replica.Replica, _ mono.Instant) {
-			r.AtDoor(address, through)
-			door.GiveWay(r.Nodes())
+			r.AtGateway(address, through)
+			gateway.GiveWay(r.Nodes())
 		})
 	}
 }
 
-// A storedKeyspace is the latest that a replica's store has, for the door's watchers.
+// A storedKeyspace is the latest that a replica's store has, for the gateway's watchers.
 type storedKeyspace struct {
 	of       *host
 	snapshot *keyspace.Snapshot
 	later    chan struct{}
 }
 
-// latestKeyspace is nil at a server that has no door.
+// latestKeyspace is nil at a server that has no gateway.
 type latestKeyspace = atomic.Pointer[storedKeyspace]
 
 // showKeyspace takes an update that has been stored.
@@ -101,7 +101,7 @@ func (h *host) showKeyspace(u *state.Update) {
 	}
 }
 
-// An etcdHost is what the door needs of the server.
+// An etcdHost is what the gateway needs of the server.
 type etcdHost struct {
 	*server
 	// They divide one caller's share, so that a flood of one sort of call holds up no other.

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
-	"tenure/internal/punctual"
+	"tenure/internal/network/certs"
+	"tenure/internal/process/punctual"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )

@@ -16,7 +16,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/watch"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -110,7 +110,7 @@ func (s *server) nextHost() (*host, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
-	image.Run, image.Witnessed = s.dir.Run()
+	image.Run, image.MarkerVouches = s.dir.Run()
 	image.Volume = s.volume
 	if last := s.host.Load(); last != nil {
 		image.Trust = last.replica.Trust()

@@ -26,9 +26,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/callers"
 )
 

@@ -64,7 +64,7 @@ func TestAnImageOfARunningServerBecomesASpare(t *testing.T) {
 	}
 }
 
-// vmClock fakes the page that a hypervisor shares with its guest, and returns what resumes the machine.
+// vmClock fakes the page that a hypervisor shares with its connection, and returns what resumes the machine.
 func vmClock(t *testing.T) (path string, resume func()) {
 	page := make([]byte, os.Getpagesize())
 	copy(page, "VCLK")
@@ -80,7 +80,7 @@ func vmClock(t *testing.T) (path string, resume func()) {
 	}
 }
 
-// The resumed server may have forgotten a write that only the absent one has, and its witness was in the image too.
+// The resumed server may have forgotten a write that only the absent one has, and its sync marker was in the image too.
 func TestAServerThatIsResumedFromAnImageMakesNoBareMajority(t *testing.T) {
 	memory, err := os.MkdirTemp("/dev/shm", "witness")
 	disktest.Must(t, err)
@@ -91,7 +91,7 @@ func TestAServerThatIsResumedFromAnImageMakesNoBareMajority(t *testing.T) {
 	for i := range 3 {
 		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
 		m := newMachine(fmt.Sprint("s", i+1), addresses[i])
-		m.Disk, m.DataDir, m.WitnessDir = disk.Disk{}, t.TempDir(), memory
+		m.Disk, m.DataDir, m.SyncMarkerDir = disk.Disk{}, t.TempDir(), memory
 		machines = append(machines, m)
 	}
 	absent, resumed := machines[0], machines[2]
@@ -113,7 +113,7 @@ func TestAServerThatIsResumedFromAnImageMakesNoBareMajority(t *testing.T) {
 	defer cancel()
 	conn, err := o.Conn.Server(resumed.Listen)
 	disktest.Must(t, err)
-	// A server that its witness vouches for also waits, but only for a moment.
+	// A server that its sync marker vouches for also waits, but only for a moment.
 	for waiting := time.Now(); time.Since(waiting) < 4*timing.RestartGrace; {
 		d, _ := pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})
 		if !slices.Contains(d.GetAwaits(), absent.Name) {

@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/verify/bubble"

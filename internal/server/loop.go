@@ -11,12 +11,12 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
-	"tenure/internal/punctual"
+	"tenure/internal/process/punctual"
 )
 
-// The loop is a series of turns, taken by whoever holds the server's baton. To wake a goroutine costs more than most turns do. So while
+// The loop is a series of turns, taken by whoever holds the server's loop lock. To wake a goroutine costs more than most turns do. So while
 // the loop has time to spare, a goroutine that brings news and would next sleep takes the turn itself, and writes what comes of it. Once
-// the loop is busy, every turn is left to the goroutine in run, and every write to others. See journal/turns.md.
+// the loop is busy, every turn is left to the goroutine in run, and every write to others. See journal/serving/turns.md.
 
 // A workload tells whether the loop is busy: whether its turns have had half of a tick's time, in this tick or the last.
 type workload struct {
@@ -29,7 +29,7 @@ func (w *workload) tick()                  { w.last, w.this = w.this, 0 }
 
 // rouse sees to it that a turn begins after the call. A caller that has nothing else to do says so, and may take it.
 func (s *server) rouse(idle bool) {
-	if !s.baton.Take() {
+	if !s.loopLock.Take() {
 		return
 	}
 	for h := s.host.Load(); idle && h.ending == nil && !h.workload.busy(); {
@@ -37,23 +37,23 @@ func (s *server) rouse(idle bool) {
 			return
 		}
 	}
-	s.batonPassed.Ring()
+	s.loopLockPassed.Ring()
 }
 
 // ring is rouse for a caller that must not take a turn.
 func (s *server) ring() { s.rouse(false) }
 
-// run holds the baton when it begins and when it returns. By then every call has been answered, and every write has finished.
+// run holds the loop lock when it begins and when it returns. By then every call has been answered, and every write has finished.
 func (h *host) run(stop context.Context) *ending {
 	h.stoppingSince = mono.Never
-	h.replica.AtDoor(h.doorAddress(), h.now()) // Or a list of members would lack it until the door next reports.
+	h.replica.AtGateway(h.gatewayAddress(), h.now()) // Or a list of members would lack it until the gateway next reports.
 	h.startWorkers()
 	h.inbox.open()
 	h.workers.Go(h.keepTime)
 	h.workers.Go(func() { h.awaitEnd(stop.Done()) })
 	for h.ending == nil {
 		if rests := h.turn(); rests {
-			<-h.batonPassed
+			<-h.loopLockPassed
 		}
 	}
 	for h.inbox.close(); !h.inbox.empty() && h.takeIn(); {
@@ -65,7 +65,7 @@ func (h *host) run(stop context.Context) *ending {
 	return h.ending
 }
 
-// turn needs the baton. It reports whether it has put that down, which it does if there is no more to do.
+// turn needs the loop lock. It reports whether it has put that down, which it does if there is no more to do.
 func (h *host) turn() (rests bool) {
 	began := h.now()
 	h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
@@ -81,7 +81,7 @@ func (h *host) turn() (rests bool) {
 	took := h.now().Sub(began)
 	h.workload.add(took)
 	h.metrics.Turned(took)
-	return h.ending == nil && !more && !out.More && h.baton.PutDown()
+	return h.ending == nil && !more && !out.More && h.loopLock.PutDown()
 }
 
 // keepTime ticks the replica. One that dozes is ticked with the links' pulses, which wake the process in any case.

@@ -30,7 +30,7 @@ func TestOnlyAnIdleGoroutineTakesATurnAndNotOfABusyLoop(t *testing.T) {
 		if taken > left {
 			r.hold(func() { r.workload.add(timing.Tick) })()
 		}
-		time.Sleep(time.Millisecond) // For the baton to be put down.
+		time.Sleep(time.Millisecond) // For the loop lock to be put down.
 		switch took, busy := r.takesTheTurn(true); {
 		case took && busy:
 			t.Fatal("it took a turn of a busy loop")

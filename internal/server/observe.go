@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"

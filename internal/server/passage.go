@@ -6,7 +6,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/callers"
 )
 

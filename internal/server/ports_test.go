@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 	"tenure/internal/storage/disk/disktest"

@@ -24,13 +24,14 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
-	"tenure/internal/logqueue"
-	"tenure/internal/lookup"
-	"tenure/internal/mailbox"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/lookup"
+	"tenure/internal/process/logqueue"
+	"tenure/internal/process/mailbox"
+	"tenure/internal/process/vmclock"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
@@ -39,9 +40,8 @@ import (
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/snapshot"
+	"tenure/internal/storage/syncmarker"
 	"tenure/internal/storage/volume"
-	"tenure/internal/storage/witness"
-	"tenure/internal/vmclock"
 )
 
 // Options configure a server. Zero values mean the defaults.
@@ -56,21 +56,21 @@ type Options struct {
 	// Where to serve etcd's API, if anywhere.
 	//
 	// It gains a place for Patroni, Vitess and etcd's locks to run unchanged. It is off because it is one more port to guard, and its callers
-	// may take a third of the cores. Turn it on if you have such clients. See journal/keyspace.md.
+	// may take a third of the cores. Turn it on if you have such clients. See journal/serving/keyspace.md.
 	EtcdListen, EtcdAdvertise string
 	// Nil for plain text.
 	//
 	// Mutual TLS gains authentication, roles and privacy; a handshake costs about 0.8 ms of a core. It is off because it needs the operator's
-	// certificates. Turn it on for any server that listens beyond loopback. See journal/handshakes.md.
+	// certificates. Turn it on for any server that listens beyond loopback. See journal/serving/handshakes.md.
 	Certs *certs.Store
 
 	// After a restart, settle for a bare majority's word on the disk.
 	//
 	// It gains service within 0.5 s where a strict server waits for the absent voters. It is off because it loses acknowledged writes if a
-	// disk was rolled back. Turn it on only where none can be. See journal/bug-old-disk-votes.md.
+	// disk was rolled back. Turn it on only where none can be. See journal/bugs/old-disk-votes.md.
 	BareMajority bool
-	// Where the witness is kept, outside the data directory's volume.
-	WitnessDir string
+	// Where the sync marker is kept, outside the data directory's volume.
+	SyncMarkerDir string
 
 	ElectionTimeout time.Duration
 	// The most bytes a second at which to download a snapshot.
@@ -85,14 +85,14 @@ type Options struct {
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	//
 	// It gains faults that land in phases which otherwise last milliseconds; how many more was not measured. It is off because it only slows
-	// a reshape. Turn it on in tests alone. See journal/faults.md.
+	// a reshape. Turn it on in tests alone. See journal/proof/faults.md.
 	Linger time.Duration
 
 	// The machine that it runs on, if that is not the real one. The disk is given the server's Log.
-	Disk    disk.Disk
-	Witness datadir.Witness
-	Network Network
-	VMClock string // The path of the device that has the machine's vmclock.Generation.
+	Disk       disk.Disk
+	SyncMarker datadir.SyncMarker
+	Network    Network
+	VMClock    string // The path of the device that has the machine's vmclock.Generation.
 }
 
 // A Network has the ports that a server listens on, and those that it dials.
@@ -117,9 +117,9 @@ type server struct {
 	budget    *budget.Budget
 	standIn   *standIn
 
-	baton       mailbox.Baton // See loop.go.
-	batonPassed mailbox.Bell  // To the goroutine in run.
-	backedUpAt  atomic.Int64  // In Unix seconds; see NoteBackup.
+	loopLock       mailbox.LoopLock // See loop.go.
+	loopLockPassed mailbox.Bell     // To the goroutine in run.
+	backedUpAt     atomic.Int64     // In Unix seconds; see NoteBackup.
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
@@ -130,7 +130,7 @@ type server struct {
 	poller   *sessions.Poller
 
 	volume  uint64      // The id of the data directory's.
-	resumed func() bool // Whether the machine has been resumed from an image of its memory since the witness was read.
+	resumed func() bool // Whether the machine has been resumed from an image of its memory since the sync marker was read.
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early only if the server cannot
@@ -149,19 +149,19 @@ func Run(ctx context.Context, opts Options) error {
 	}
 }
 
-// errResumed means that all which the server remembers may be old, its witness included.
+// errResumed means that all which the server remembers may be old, its sync marker included.
 var errResumed = errors.New("the machine has been resumed from an image")
 
 // runInGeneration returns errResumed once the machine's generation has changed.
 func runInGeneration(ctx context.Context, opts Options, generation *vmclock.Generation) error {
 	began := generation.Read()
 	if opts.Disk.FS == nil {
-		folder, err := openWitness(opts, began)
+		folder, err := openSyncMarker(opts, began)
 		if err != nil {
 			return err
 		} else if folder != nil {
 			defer folder.Close()
-			opts.Witness = folder
+			opts.SyncMarker = folder
 		}
 	}
 	between := new(standIn)
@@ -193,16 +193,16 @@ func (s *server) rememberAddresses() (stop func()) {
 	return lookup.System.Save(path, s.Log)
 }
 
-// openWitness returns nil if none was asked for and the system has no place for one.
-func openWitness(opts Options, generation uint64) (*witness.Folder, error) {
+// openSyncMarker returns nil if none was asked for and the system has no place for one.
+func openSyncMarker(opts Options, generation uint64) (*syncmarker.Folder, error) {
 	if err := disk.Real(opts.Log).MakeDir(opts.DataDir); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
-	folder, err := witness.Open(opts.WitnessDir, opts.DataDir, generation, opts.Log)
+	folder, err := syncmarker.Open(opts.SyncMarkerDir, opts.DataDir, generation, opts.Log)
 	switch {
 	case err == nil:
 		return folder, nil
-	case opts.WitnessDir != "":
+	case opts.SyncMarkerDir != "":
 		return nil, fmt.Errorf("--witness-dir: %w; name a folder in memory, such as one under /run", err)
 	}
 	opts.Log.Warn("there is no witness, so after a restart this server will wait for a leader or for all the others; see --witness-dir", "error", err)
@@ -233,8 +233,8 @@ func open(opts Options) (s *server, err error) {
 	s.itself = ownConn(s.callers)
 	s.budget = s.newBudget()
 	s.metrics = metrics.New(s.reading)
-	s.batonPassed = mailbox.NewBell()
-	s.dir, err = datadir.OpenWitnessed(s.disk, opts.DataDir, opts.Witness)
+	s.loopLockPassed = mailbox.NewBell()
+	s.dir, err = datadir.OpenWithSyncMarker(s.disk, opts.DataDir, opts.SyncMarker)
 	return s, err
 }
 

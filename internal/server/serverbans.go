@@ -10,9 +10,9 @@ import (
 	grpcpeer "google.golang.org/grpc/peer"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/bans"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
 )
 
 // This file keeps the ban of a server from stopping the cluster. The log cannot judge that, since it does not know who has which certificate.

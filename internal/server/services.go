@@ -10,7 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // ask passes a unary call to the replica, and waits for the answer. An error is a refusal.

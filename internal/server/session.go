@@ -13,7 +13,7 @@ import (
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/callers"
 )
 

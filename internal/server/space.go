@@ -8,7 +8,7 @@ import (
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // This file keeps the disk from filling. The leader paces puts by the room that servers report (leader/room.go), and a

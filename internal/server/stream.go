@@ -14,12 +14,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
-	"tenure/internal/mailbox"
+	"tenure/internal/network/certs"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
@@ -141,7 +141,7 @@ func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
 	c.takeName(call)
 	forwardedFor := call.Certificate
 	refusal := authorize(c.caller, call)
-	if c.caller != nil && c.caller.Role == certs.Server && forwardedFor != nil { // By the door of a server that has no state.
+	if c.caller != nil && c.caller.Role == certs.Server && forwardedFor != nil { // By the gateway of a server that has no state.
 		call.Certificate = forwardedFor
 	}
 	if refusal == nil && bansAServer(call.GetBan()) {

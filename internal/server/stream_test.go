@@ -14,10 +14,10 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
 )

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/replica"
+	"tenure/internal/network/certs"
 )
 
 func TestACertificateThatNamesNoShardsOutlastsARollingUpgrade(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/watch"

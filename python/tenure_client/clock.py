@@ -28,7 +28,7 @@ async def sleep_until(deadline: float) -> None:
 class Generation:
     """The hypervisor's count of the times that this machine has been resumed from an image of its memory, which now() does not show.
 
-    internal/vmclock has the layout.
+    internal/process/vmclock has the layout.
     """
 
     def __init__(self) -> None:

@@ -97,7 +97,7 @@ type tally struct {
 	remark     string
 }
 
-// expect counts one case. The witnesses are printed if it is a violation.
+// expect counts one case. The sync markers are printed if it is a violation.
 func (t *tally) expect(ok bool, witnesses ...any) {
 	t.cases++
 	if !ok {

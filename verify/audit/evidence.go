@@ -70,11 +70,11 @@ type grant struct {
 }
 
 type moment struct {
-	at      instant
-	witness any
+	at         instant
+	syncMarker any
 }
 
-func (m moment) String() string { return fmt.Sprintf("by %.4f: %v", m.at.Seconds(), m.witness) }
+func (m moment) String() string { return fmt.Sprintf("by %.4f: %v", m.at.Seconds(), m.syncMarker) }
 
 func (m *moment) lower(to moment) {
 	if to.at < m.at {

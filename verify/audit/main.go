@@ -31,7 +31,7 @@ var (
 	harsh   = flag.Int("harsh", 0, "rounds of throttling and packet loss to add, which need a quiet machine")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
 	// A next build gains servers of mixed builds in every fault, and then healing and an upgrade. It is off because CI has no time to make
-	// that build. Give one after a change to versions or to healing. See journal/audit-of-upkeep.md.
+	// that build. Give one after a change to versions or to healing. See journal/proof/audit-of-upkeep.md.
 	next = flag.String("next", "", "a program of the next version, as from verify/next/build; adds healing and an upgrade")
 	keep = flag.Bool("keep", false, "leave the record of a run that passes too")
 	out  = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
@@ -82,7 +82,7 @@ func isolate() int {
 func play(dir string) *record {
 	// On few cores, marking the record takes seconds. Goroutines that the network wakes then queue for the CPU, while the watch for
 	// stalls, which a timer wakes, goes ahead of them and sees nothing. So garbage is left alone for as long as it fits, which is about
-	// one run. See journal/bug-loosened-tests.md.
+	// one run. See journal/bugs/loosened-tests.md.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(10 << 30))
 	r := &recorder{}

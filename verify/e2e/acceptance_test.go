@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // root is the repository's.

@@ -12,7 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // refuses waits until each of the servers turns the certificate in dir away.

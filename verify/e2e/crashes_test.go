@@ -18,7 +18,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // asDatabase, as the first argument, makes the test binary a database that embeds the client.
@@ -124,7 +124,7 @@ func (db embedder) order(what string) {
 	db.prints("done: " + what)
 }
 
-// crash does not wait, since the coroner keeps the process's output open.
+// crash does not wait, since the exit watcher keeps the process's output open.
 func (db embedder) crash() { db.signal(syscall.SIGKILL) }
 
 func (db embedder) coroners() (pids []int) {
@@ -218,7 +218,7 @@ func TestAChildThatIsANodeItselfKeepsItsParentsLeases(t *testing.T) {
 	c.fallsVacant("orders")
 }
 
-func TestAKilledCoronerIsReplacedByOneThatKnowsOfEarlierChildren(t *testing.T) {
+func TestAKilledExitWatcherIsReplacedByOneThatKnowsOfEarlierChildren(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	db := c.embedder()
 	db.order("fork")
@@ -275,7 +275,7 @@ func TestANodeThatCannotDemoteInTimeMayChooseToDie(t *testing.T) {
 }
 
 // A program that is upgraded in place keeps its children and its descriptors, and forgets them.
-func TestAnExecLeavesNothingOfItsCoronerBehind(t *testing.T) {
+func TestAnExecLeavesNothingOfItsExitWatcherBehind(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	db := c.embedder()
 	pipes := func() (n int) {
@@ -368,7 +368,7 @@ func TestAProofGetsPastASilentLeaderAndADeadServer(t *testing.T) {
 	}
 }
 
-func TestACoronerFollowsTheServers(t *testing.T) {
+func TestAnExitWatcherFollowsTheServers(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	db := c.embedder()
 	old := c.servers[:3]
@@ -381,7 +381,7 @@ func TestACoronerFollowsTheServers(t *testing.T) {
 }
 
 // When a container's first process ends, the kernel kills all the others. This is the entry point that the guide gives.
-func TestACoronerWorksInAContainerWhoseFirstProcessLingers(t *testing.T) {
+func TestAnExitWatcherWorksInAContainerWhoseFirstProcessLingers(t *testing.T) {
 	container := []string{"unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc"}
 	if exec.Command(container[0], append(container[1:], "true")...).Run() != nil {
 		t.Skip("this needs user namespaces")

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // A prometheus is the address of one that scrapes a cluster, as docs/operate/production.md says to.

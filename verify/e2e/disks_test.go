@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
 	"tenure/internal/storage/datadir"
 )
 

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // A retired server has no log to learn the bans from, and forwards under its own certificate.

@@ -22,8 +22,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"tenure/internal/certs"
 	"tenure/internal/core/keyspace"
+	"tenure/internal/network/certs"
 )
 
 func (m *member) etcdAddress() string { return m.host + ":17403" }

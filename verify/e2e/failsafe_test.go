@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // An outage lasts for longer than the ttl, which leaves room for a machine that stalls.

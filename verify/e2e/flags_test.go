@@ -144,8 +144,8 @@ func (m *member) snapshot() (dir string) {
 	return dir
 }
 
-// The laggard has seen nothing that tells against the old disk, so only the witness can.
-func TestAWitnessDoesNotVouchForADiskFromEarlierInTheSameRun(t *testing.T) {
+// The laggard has seen nothing that tells against the old disk, so only the sync marker can.
+func TestASyncMarkerDoesNotVouchForADiskFromEarlierInTheSameRun(t *testing.T) {
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
 	holder, others := c.roles()
@@ -167,7 +167,7 @@ func TestAWitnessDoesNotVouchForADiskFromEarlierInTheSameRun(t *testing.T) {
 	}
 }
 
-func TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere(t *testing.T) {
+func TestASyncMarkerDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere(t *testing.T) {
 	c := newCluster(t).steady().founded() // After an election the first disk would be set aside for its term alone.
 	c.settles(c.servers...)
 	holder, others := c.roles()
@@ -282,7 +282,7 @@ func TestAFrozenServerDoesNotTakePartOnceItsSnapshotHasStoodInForIt(t *testing.T
 	c.tenure("meta", "get", "n", "k").succeeds("precious")
 }
 
-func TestAWitnessThatWouldBeRolledBackWithTheDataIsRefused(t *testing.T) {
+func TestASyncMarkerThatWouldBeRolledBackWithTheDataIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	launch(t, nil, "serve", "--name=s1", "--data-dir", dir, "--witness-dir", dir).fails("--witness-dir", "would be rolled back")
 }

@@ -14,8 +14,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/core/timing"
+	"tenure/internal/network/certs"
 )
 
 func TestFollowersLookUpReadsForThoseWhoAsk(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // losing has every server put back to a copy of its directory from before some history was made, and falsely vouches for the copies.

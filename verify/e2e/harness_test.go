@@ -29,9 +29,9 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/cli"
 	"tenure/internal/cli/operator"
+	"tenure/internal/network/certs"
 	"tenure/internal/server"
 	child "tenure/verify/lab/process"
 )

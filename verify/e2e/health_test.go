@@ -13,7 +13,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // comesToSay waits until `tenure health` finds the cluster serving, and prints something that matches.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 func (p pair) read(name string) string {

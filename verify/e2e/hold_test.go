@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // hold has a script run `tenure hold`, which is its arguments, in the cluster's directory. Much of what that

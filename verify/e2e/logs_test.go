@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // Each renewal is logged, from within a handshake.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // browse makes a request as somebody with that role, and follows no redirect.

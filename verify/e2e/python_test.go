@@ -18,7 +18,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // python runs a program that imports the client.

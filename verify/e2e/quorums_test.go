@@ -93,7 +93,7 @@ func (r *goReplica) comesToLead(t *testing.T, shard string) (l *client.Lease) {
 	return l
 }
 
-// dies ends a node as a crash does whose coroner reports it, so that no test waits for a ttl.
+// dies ends a node as a crash does whose exit watcher reports it, so that no test waits for a ttl.
 func (c *cluster) dies(r *goReplica) {
 	c.t.Helper()
 	r.Drop()
@@ -120,7 +120,7 @@ func (c *cluster) threeUnderAQuorum() (a, b, d *goReplica, token uint64) {
 	return a, b, d, lease.Token()
 }
 
-func TestAShardWithTooFewMembersIsReportedWaitsAndGoesToItsHeir(t *testing.T) {
+func TestAShardWithTooFewMembersIsReportedWaitsAndGoesToItsForcedSuccessor(t *testing.T) {
 	c := newCluster(t).steady().founded()
 	a, b, d, token := c.threeUnderAQuorum()
 	c.tenure("lease", "get", "orders").succeeds(fmt.Sprintf("known position is 100 in epoch %d", token), "on 2 of a, b, d")

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 func TestAServerSaysWhatSIGHUPHasReloaded(t *testing.T) {

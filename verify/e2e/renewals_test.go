@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // halfRenew replaces a node's certificate, and not its key.
@@ -30,7 +30,7 @@ func TestAWatchdogReleasesThoughTheCertificateIsHalfReplaced(t *testing.T) {
 	b.prints("msg=leading")
 }
 
-func TestACoronerReleasesThoughTheCertificateIsHalfReplaced(t *testing.T) {
+func TestAnExitWatcherReleasesThoughTheCertificateIsHalfReplaced(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	db := c.embedder()
 	db.freeze()

@@ -13,7 +13,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // replica starts a node with short leases that stands for the shards, and does not wait for them to be led.

@@ -21,7 +21,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // presenting verifies the server by its host, as curl does, and shows it whatever is in dir.

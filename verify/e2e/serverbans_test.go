@@ -11,7 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // install copies a certificate over the server's, and waits until it shows that.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/network/certs"
 )
 
 func TestAListThatLeadsToTwoClustersIsRefused(t *testing.T) {

@@ -28,7 +28,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 func (c *cluster) issueFor(role certs.Role, name string, prefixes ...string) string {

@@ -32,8 +32,8 @@ type campaignCommand struct {
 	Parallel int           `default:"1" placeholder:"K" help:"Runs at a time, each on its own share of the cores."`
 	Cores    int           `default:"8" placeholder:"N" help:"The most cores that one run may use."`
 	// Storms gains runs of mass failover and of overload; what more they find was not measured. It is off because a run needs six cores for
-	// each of a server's. Turn it on after a change to grants or backpressure. It has no journal entry of its own; see journal/mass-grants.md
-	// and journal/squeezes.md for what it tries.
+	// each of a server's. Turn it on after a change to grants or backpressure. It has no journal entry of its own; see journal/leases/mass-grants.md
+	// and journal/proof/squeezes.md for what it tries.
 	Storms  bool     `help:"Draw storms, which leave many of a large fleet's shards vacant at once, and squeezes, which leave servers short of CPU. They grow with --cores, up to 24."`
 	Without []string `placeholder:"FAULT" help:"Faults to leave out, such as those that need root: power,cut,lose_packets,stall_disk."`
 	Out     string   `type:"path" placeholder:"DIR" help:"For each run's workload and report, and the record and logs of any that does not pass."`

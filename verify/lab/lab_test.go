@@ -117,7 +117,7 @@ func TestSmallWorkloadHasNoWrongAnswer(t *testing.T) {
 }
 
 // The run is over before a lease could run out, so the rack's shards pass on only if its deaths are proven.
-func TestCoronersEndLeasesAndTheJudgeAgrees(t *testing.T) {
+func TestExitWatchersEndLeasesAndTheJudgeAgrees(t *testing.T) {
 	long(t)
 	path := brief(t, 6, "{at_s: 1, do: pause, target: [rack], for_s: 1}", "{at_s: 3, do: kill, target: [rack]}")
 	amend(t, path, "lease_ttl_s: 2", "coroners: [rack], lease_ttl_s: 60")

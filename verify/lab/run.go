@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 	"tenure/verify/history"
 	"tenure/verify/lab/clock"
 	"tenure/verify/lab/cluster"
@@ -43,15 +43,15 @@ type runCommand struct {
 	Next    string `type:"existingfile" placeholder:"PATH" help:"The program of servers that are started with 'build: next'."`
 	// TLS gains the handshakes and the encryption that production has; a handshake costs about 0.8 ms of a core. It is off because on one
 	// machine the nodes pay their half from the same cores. Turn it on for storms of connections, and for figures that are to stand for
-	// production. See journal/handshakes.md.
+	// production. See journal/serving/handshakes.md.
 	TLS       bool   `help:"Use mutual TLS everywhere."`
 	Discovery string `enum:"file,dns" default:"file" help:"The nodes' outside source of addresses: file, or dns, which runs dnsmasq."`
 	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
 	// Packets gains links that queue, as loopback never does: at 45,000 the median renewal went from 6 ms to 150. It is off because no
-	// workload prescribes it, and it needs ip and tc. Turn it on to reproduce a full link. See journal/narrow-links.md.
+	// workload prescribes it, and it needs ip and tc. Turn it on to reproduce a full link. See journal/serving/narrow-links.md.
 	Packets int `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip, tc and nftables."`
 	// NarrowLate gains a timed period on links that are too narrow for the fleet's first start. It is off because it hides that start's
-	// stall. Turn it on to see what a fault does on such links. See journal/bug-first-start-stalls.md.
+	// stall. Turn it on to see what a fault does on such links. See journal/bugs/first-start-stalls.md.
 	NarrowLate bool `help:"With --packets: narrow the links only once the state is loaded."`
 }
 

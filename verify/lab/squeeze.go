@@ -14,8 +14,8 @@ type squeezeCommand struct {
 	Runs  uint   `default:"1" help:"How many seeds to run, on every core. A single one prints what happened in each second."`
 	Nodes int    `default:"100" help:"How many nodes stand for a fleet of 4,000. More are slower, and closer to life."`
 	// Reached gains a search that passes the seeds which lose leases with the CPU for 6 to 19 heartbeats, once 14 of 200. It is off because
-	// that hides a bug. Turn it on only to look for other failures among those seeds. See journal/squeezes.md and
-	// journal/bug-loosened-tests.md.
+	// that hides a bug. Turn it on only to look for other failures among those seeds. See journal/proof/squeezes.md and
+	// journal/bugs/loosened-tests.md.
 	Reached   bool   `help:"Require that leases are kept only with the CPU for 20 heartbeats in a ttl, which has been reached, and not for 6, which is the aim."`
 	KeepGoing bool   `help:"Go on after a seed has failed."`
 	Verbose   bool   `help:"With a single seed, print also what each server and node does."`

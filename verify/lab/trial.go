@@ -35,18 +35,18 @@ type trialFlags struct {
 	Seed     *uint64 `help:"In place of the workload's."`
 	System   string  `default:"${system}" help:"The system under test. Any other than ${system} needs the program tenure-lab-SYSTEM."`
 	// The style `riding` renews as the client does by default, which takes the leader 1 ms for a round of 120,000 shards against 21 to 34. It
-	// is off because workloads prescribe renewals by name. Turn it on to see what a real fleet costs. See journal/heartbeats.md.
+	// is off because workloads prescribe renewals by name. Turn it on to see what a real fleet costs. See journal/leases/heartbeats.md.
 	Style string `help:"How the system's nodes keep their leases; see docs/evidence/lab.md."`
 	Out   string `type:"path" placeholder:"DIR" help:"For the report, the record and the logs (default: a new directory in lab-runs/)."`
 	// Sample gains a small record: 10 MB against 109 for main-job.yaml, with one shard in 50. It is off because the other shards' reads then
-	// go unchecked. Turn it on at full size, or on many machines. See journal/record.md.
+	// go unchecked. Turn it on at full size, or on many machines. See journal/proof/record.md.
 	Sample int `placeholder:"N" help:"Thin the record: keep the reads and writes of one shard in N, and histograms of short waits."`
 	// Positions and Spread gain the real cost of a failover, and a count of the writes that it loses. They are off because workloads
-	// do not prescribe them, and other systems have no positions. Turn them on for any figure about failovers. See journal/lab-replicas.md.
+	// do not prescribe them, and other systems have no positions. Turn them on for any figure about failovers. See journal/proof/lab-replicas.md.
 	Positions string `enum:"none,bare,epochs,quorum" default:"none" help:"The nodes replicate, and give positions: bare numbers, epochs, or epochs with a quorum of a majority of each shard's replicas."`
 	Spread    bool   `help:"Cut the nodes, by number, into as many zones as a shard has replicas, and put one replica in each."`
 	// Failsafe gains leases that outlast an outage. It is off because workloads do not prescribe it, and it changes the placement. Turn it on
-	// for any figure about outages. See journal/peers.md.
+	// for any figure about outages. See journal/leases/peers.md.
 	Failsafe bool `help:"The nodes have the failsafe, with replicas in circles of six nodes. No lapse of a healthy node's lease is then excused."`
 }
 

@@ -9,15 +9,15 @@ import (
 )
 
 func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
-	eachMarkIsListed(t, "Bug|Sometimes|ByHand", "\n- **[NAME](journal/bug-NAME.md)", "README.md")
+	eachMarkIsListed(t, "Bug|Sometimes|ByHand", "\n- **[NAME](../journal/bugs/NAME.md)", "docs/known-issues.md")
 }
 
 func TestEachBrokenAssumptionHasAProof(t *testing.T) {
-	eachMarkIsListed(t, "Assumption|SometimesAssumption", "\n## NAME\n", "journal/assumptions.md")
+	eachMarkIsListed(t, "Assumption|SometimesAssumption", "\n## NAME\n", "journal/consensus/assumptions.md")
 }
 
 func TestEachLimitIsInTheManual(t *testing.T) {
-	eachMarkIsListed(t, "Limit", "/journal/bug-NAME.md)", "docs/operate/sizing.md", "docs/design/restarts.md", "docs/guarantees.md")
+	eachMarkIsListed(t, "Limit", "/journal/bugs/NAME.md)", "docs/operate/sizing.md", "docs/design/restarts.md", "docs/guarantees.md")
 }
 
 func eachMarkIsListed(t *testing.T, marks, entry string, pages ...string) {

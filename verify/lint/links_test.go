@@ -26,7 +26,7 @@ func TestEveryLinkLeadsToAFileAndAHeading(t *testing.T) {
 		}
 		return codeBlock.ReplaceAllString(string(text), "")
 	}
-	for _, pattern := range []string{"*.md", "*/*.md", "docs/*/*.md", "examples/*/*.md"} {
+	for _, pattern := range []string{"*.md", "*/*.md", "docs/*/*.md", "journal/*/*.md"} {
 		pages, _ := fs.Glob(project, pattern)
 		for _, page := range pages {
 			for _, link := range localLink.FindAllStringSubmatch(prose(page), -1) {

@@ -146,9 +146,9 @@ func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	entries, _ := filepath.Glob("../../journal/*.md")
+	entries, _ := filepath.Glob("../../journal/*/*.md")
 	for _, entry := range entries {
-		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(string(index), "]("+name+")") {
+		if name := strings.TrimPrefix(entry, "../../journal/"); !strings.Contains(string(index), "]("+name+")") {
 			t.Errorf("journal/README.md has no line for %s", name)
 		}
 	}

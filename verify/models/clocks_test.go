@@ -7,7 +7,7 @@ import (
 
 // This model weighs counting tokens from the servers' wall clocks, so that they would rise even when disks have been put back unseen.
 // It has three clocks, one grant in each tick, and one copy of the state, which serves both as a backup and as a snapshot of every disk.
-// A restore and an accepted loss begin at the true time, and are refused if the state is already past that. journal/tokens-from-clocks.md has the outcome.
+// A restore and an accepted loss begin at the true time, and are refused if the state is already past that. journal/consensus/tokens-from-clocks.md has the outcome.
 
 const (
 	lastTick = 4

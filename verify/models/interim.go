@@ -99,9 +99,9 @@ func (l *log) shared(other *log) (n int8) {
 
 type server struct {
 	log
-	term, applied int8
-	commit        int8 // As far as a leader's own majority has shown.
-	leads, office bool
+	term, applied      int8
+	commit             int8 // As far as a leader's own majority has shown.
+	leads, leaderState bool
 
 	// What it has applied, and how long the lease has left by its count.
 	warned, suspected, revoked, expired, left bool
@@ -123,7 +123,7 @@ func (s *server) follow(term int8) {
 }
 
 func (s *server) stepDown() {
-	s.leads, s.office, s.commit = false, false, 0
+	s.leads, s.leaderState, s.commit = false, false, 0
 }
 
 type world struct {
@@ -221,7 +221,7 @@ func (m Model) lead(w world, i int, out emit) {
 	}
 	switch s := &w.servers[i]; {
 	case s.expired:
-	case s.office:
+	case s.leaderState:
 		m.renew(w, i, out)
 		for _, k := range m.Commands {
 			m.propose(w, i, k, out)
@@ -352,7 +352,7 @@ func (m Model) takeOffice(s *server, e entry) {
 	if !s.leads || e.term != s.term {
 		return
 	}
-	s.office = true
+	s.leaderState = true
 	if !s.unrenewable() && m.Flaw != CountBeginsAtElection {
 		s.remaining = ttl
 	}
@@ -360,7 +360,7 @@ func (m Model) takeOffice(s *server, e entry) {
 
 // countDown leaves a leader in office its own count, which is exact.
 func (m Model) countDown(s *server, from int8) {
-	if !s.unrenewable() && !s.office {
+	if !s.unrenewable() && !s.leaderState {
 		s.remaining = from
 	}
 	if !s.unrenewable() && m.Flaw != StoredReminderStands {
@@ -388,7 +388,7 @@ func (m Model) confirming(w *world, leader *server) set {
 	return m.those(w, func(s *server) bool { return s.term <= leader.term })
 }
 
-// renew is the Office's. A heartbeat that keeps all does not wait for an expiry, and does not count once the lease has lapsed.
+// renew is the LeaderState's. A heartbeat that keeps all does not wait for an expiry, and does not count once the lease has lapsed.
 func (m Model) renew(w world, i int, out emit) {
 	s := &w.servers[i]
 	switch {
@@ -468,7 +468,7 @@ func (m Model) Search() (states int, story string) {
 	for i := range start.servers {
 		start.servers[i].term = 1
 	}
-	start.servers[0] = server{term: 1, leads: true, office: true, remaining: ttl}
+	start.servers[0] = server{term: 1, leads: true, leaderState: true, remaining: ttl}
 
 	next := func(w world, out func(world, step)) { m.next(w, out) }
 	return search(start, next, m.essence, func(w world) bool { return w.twoHolders() })
@@ -477,7 +477,7 @@ func (m Model) Search() (states int, story string) {
 // essence is the same for worlds that differ only in the names of the old voters, or in a count that will begin again.
 func (m Model) essence(w world) world {
 	for i := range w.servers {
-		if s := &w.servers[i]; !s.office && !s.unrenewable() && m.Flaw != CountBeginsAtElection {
+		if s := &w.servers[i]; !s.leaderState && !s.unrenewable() && m.Flaw != CountBeginsAtElection {
 			s.remaining = 0
 		}
 		if s := &w.servers[i]; !s.unrenewable() && m.Flaw != StoredReminderStands {

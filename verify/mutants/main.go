@@ -8,7 +8,7 @@
 //
 // A bug is a file with a description and then edits, which `go build -overlay` applies without touching the source:
 //
-//	@@ internal/core/lease/office.go
+//	@@ internal/core/lease/leaderstate.go
 //	-lines that occur exactly once in that file
 //	+the lines to put in their place
 //

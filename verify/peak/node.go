@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 // One write in so many is timed.

@@ -123,7 +123,7 @@ func (p *process) serve(t tuning) {
 		budget.KeptLog, budget.LogSlack, t.logLimit = t.logLimit, t.logLimit, 0
 	}
 	err := server.Run(p.terminated, server.Options{
-		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint, Witness: p,
+		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint, SyncMarker: p,
 		Disk:     disk.Disk{FS: files, Budget: budget, FlushEvery: t.flushEvery, BufferBytes: storeBuffer, Fatal: p.exit},
 		LogLimit: t.logLimit, LogCache: t.logCache, Linger: r.linger,
 		Log: slog.New(processLog{r.log.Handler(), p}).With("on", m.name),

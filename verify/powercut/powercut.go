@@ -12,7 +12,7 @@
 //     searched for every write.
 //
 // A seed chooses the knobs and the order of faults and errands. It does not replay: goroutines run on the real
-// clock, for the reason in journal/power-cuts.md. Only the waits for progress depend on speed, and each allows a minute.
+// clock, for the reason in journal/proof/power-cuts.md. Only the waits for progress depend on speed, and each allows a minute.
 package powercut
 
 import (

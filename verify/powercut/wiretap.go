@@ -11,7 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 // The first byte of a frame between servers gives its kind; see transport/message.go.
@@ -83,13 +83,13 @@ func (r *run) overhear(from, to *process, e *wire.Envelope) {
 	}
 }
 
-// takesPart requires that a server has first shown its disk to another or to a witness, and that the disk deserved to pass.
+// takesPart requires that a server has first shown its disk to another or to a sync marker, and that the disk deserved to pass.
 func (r *run) takesPart(p *process, id uint64) {
-	_, witnessed := p.mayBeSure.Load(id)
+	_, markerVouches := p.mayBeSure.Load(id)
 	switch {
 	case p.volume.forgetful == id, p.volume.mustWait.Load() == id:
 		r.violate(diskChecked, "%s takes part as %x, on a disk that has forgotten", p, id)
-	case !p.answered.Load() && !witnessed:
+	case !p.answered.Load() && !markerVouches:
 		r.violate(diskChecked, "%s takes part before any other server has answered it", p)
 	}
 }

@@ -67,7 +67,7 @@ func disturbCensus(seed uint64, trace io.Writer) error {
 	}
 	r.faults = append(r.faults, &fault{"cut links", (*run).cutLinks}, &fault{"reboots", func(r *run, _ *world.Server) bool { r.rebootSome(); return true }})
 	r.faults = shuffled(r, r.faults)[:pick(r, 1, 2, 4, len(r.faults))]
-	r.Logf("", "%v, %+v; strict restarts %t, witnesses %t", r.faults, r.Physics, !r.Replica.BareMajority, !r.NoWitnesses)
+	r.Logf("", "%v, %+v; strict restarts %t, witnesses %t", r.faults, r.Physics, !r.Replica.BareMajority, !r.NoSyncMarkers)
 	var founders []string
 	for range pick(r, 3, 3, 3, 4, 5, 5) {
 		founders = append(founders, r.newServer().Name)

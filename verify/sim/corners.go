@@ -10,7 +10,7 @@ import (
 )
 
 // A corner is a state that random faults reach once in thousands of seeds. Its run goes straight there, with timings that the seed
-// draws, and is held to the same promises as any other. journal/corners.md has how rare each was.
+// draws, and is held to the same promises as any other. journal/proof/corners.md has how rare each was.
 type corner struct {
 	name  string
 	visit func(*run)

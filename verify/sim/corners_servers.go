@@ -99,7 +99,7 @@ func (r *run) passLongTail() {
 // forgetBesideSlowHolder has a bare majority commit a write. One of them forgets it, and the other can neither pass it on nor be
 // elected quickly.
 func (r *run) forgetBesideSlowHolder() {
-	r.Replica.BareMajority, r.NoWitnesses = true, true
+	r.Replica.BareMajority, r.NoSyncMarkers = true, true
 	leader, forgetful, laggard := r.foundThree()
 	laggard.PowerOff()
 	image := forgetful.Disk()

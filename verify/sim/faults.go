@@ -174,7 +174,7 @@ func (r *run) mayRollBack(s *world.Server, image *world.Disk) bool {
 }
 
 // mayGoBack keeps old disks to a minority of every configuration since an image's. Were a majority of an earlier one taken back
-// to it, nothing could tell that from a power cut in its own time (journal/bug-old-majority-of-an-earlier-configuration.md).
+// to it, nothing could tell that from a power cut in its own time (journal/bugs/old-majority-of-an-earlier-configuration.md).
 func (r *run) mayGoBack(s *world.Server, image *world.Disk) bool {
 	old := func(listed *pb.Server) bool {
 		return listed.Id == image.Identity.Id || r.Server(listed.Name).Old(listed.Id)
@@ -190,7 +190,7 @@ func (r *run) mayGoBack(s *world.Server, image *world.Disk) bool {
 	return r.mayForget(s)
 }
 
-// rollBack leaves the witness in place as often as not, as when only the volume is put back.
+// rollBack leaves the sync marker in place as often as not, as when only the volume is put back.
 func (r *run) rollBack(s *world.Server, image *world.Disk) {
 	if r.Chance(0.5) {
 		s.PowerOff()

@@ -28,7 +28,7 @@ func (r *run) drawForgetfulness() {
 	r.turmoil = min(r.turmoil, 5000*ms)
 	r.sizes = []int{3, 4, 5, 5, 5, 7}
 	r.Replica.BareMajority = r.Chance(0.4)
-	r.NoWitnesses = r.Replica.BareMajority && r.Chance(0.7)
+	r.NoSyncMarkers = r.Replica.BareMajority && r.Chance(0.7)
 }
 
 // newWrite registers a new name, since one that exists would be refused without an entry in the log.

@@ -11,17 +11,17 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// In a keyed run, doors use the keyspace beside all else that goes on. The spec checks their answers.
+// In a keyed run, gateways use the keyspace beside all else that goes on. The spec checks their answers.
 
-var doorKeys = []string{"a", "a\x00", "a\xff", "b", "\xff\xff"}
+var gatewayKeys = []string{"a", "a\x00", "a\xff", "b", "\xff\xff"}
 
 const (
-	doorLeases    = 3 // So few ids that each is granted again and again.
+	gatewayLeases = 3 // So few ids that each is granted again and again.
 	longestKeyTTL = 2
 )
 
-// A door sends each write until it is answered, to any server, and sometimes again long afterwards.
-type door struct {
+// A gateway sends each write until it is answered, to any server, and sometimes again long afterwards.
+type gateway struct {
 	*run
 	session, next uint64
 	open          []uint64
@@ -30,9 +30,9 @@ type door struct {
 	silentUntil   time.Duration
 }
 
-func (r *run) startDoors() {
+func (r *run) startGateways() {
 	for range pick(r, 1, 2, 3) {
-		d := &door{run: r, watched: 2}
+		d := &gateway{run: r, watched: 2}
 		r.repeat(pick(r, 10*ms, 40*ms, 150*ms), d.work)
 	}
 }
@@ -42,7 +42,7 @@ func (r *run) requireLapses() {
 	r.require("a lease that nobody keeps alive ends", 5*longestKeyTTL*time.Second, func() bool { return r.Spec().KeyspaceLeases() == 0 })
 }
 
-func (d *door) work() {
+func (d *gateway) work() {
 	if d.over || d.Now() < d.silentUntil {
 		return
 	}
@@ -74,7 +74,7 @@ func (d *door) work() {
 	}
 }
 
-func (d *door) ask(r *pb.KeyspaceRequest, then func(*pb.KeyspaceResponse)) {
+func (d *gateway) ask(r *pb.KeyspaceRequest, then func(*pb.KeyspaceResponse)) {
 	d.server().Relay(pb.CallOf(r), func(a *pb.Answer) {
 		if a.GetKeyspace() != nil && then != nil {
 			then(a.GetKeyspace())
@@ -82,7 +82,7 @@ func (d *door) ask(r *pb.KeyspaceRequest, then func(*pb.KeyspaceResponse)) {
 	})
 }
 
-func (d *door) write(r *pb.KeyspaceRequest) {
+func (d *gateway) write(r *pb.KeyspaceRequest) {
 	const mostOpen = 8
 	if len(d.open) == mostOpen {
 		d.open = d.open[1:] // Its caller has given up.
@@ -94,7 +94,7 @@ func (d *door) write(r *pb.KeyspaceRequest) {
 	d.insist(pb.CallOf(r))
 }
 
-func (d *door) insist(call *pb.Call) {
+func (d *gateway) insist(call *pb.Call) {
 	id := call.GetKeyspace().Sequence
 	if d.over || !slices.Contains(d.open, id) {
 		return
@@ -107,11 +107,11 @@ func (d *door) insist(call *pb.Call) {
 	})
 }
 
-func (d *door) lease() int64 { return 1 + d.Rand.Int64N(doorLeases) }
-func (d *door) key() []byte  { return []byte(pick(d.run, doorKeys...)) }
-func (d *door) end() []byte  { return pick(d.run, nil, nil, []byte{0}, d.key()) }
+func (d *gateway) lease() int64 { return 1 + d.Rand.Int64N(gatewayLeases) }
+func (d *gateway) key() []byte  { return []byte(pick(d.run, gatewayKeys...)) }
+func (d *gateway) end() []byte  { return pick(d.run, nil, nil, []byte{0}, d.key()) }
 
-func (d *door) txn(op func() *etcd.RequestOp) *etcd.TxnRequest {
+func (d *gateway) txn(op func() *etcd.RequestOp) *etcd.TxnRequest {
 	r := &etcd.TxnRequest{}
 	for range d.Rand.IntN(2) {
 		r.Compare = append(r.Compare, d.comparison())
@@ -123,7 +123,7 @@ func (d *door) txn(op func() *etcd.RequestOp) *etcd.TxnRequest {
 	return r
 }
 
-func (d *door) comparison() *etcd.Compare {
+func (d *gateway) comparison() *etcd.Compare {
 	c := pick(d.run,
 		&etcd.Compare{Target: etcd.Compare_VERSION, TargetUnion: &etcd.Compare_Version{Version: d.Rand.Int64N(3)}},
 		&etcd.Compare{Target: etcd.Compare_CREATE},
@@ -134,7 +134,7 @@ func (d *door) comparison() *etcd.Compare {
 	return c
 }
 
-func (d *door) anyOp() *etcd.RequestOp {
+func (d *gateway) anyOp() *etcd.RequestOp {
 	switch dice := d.Rand.IntN(10); {
 	case dice < 5:
 		return d.putOp()
@@ -146,12 +146,12 @@ func (d *door) anyOp() *etcd.RequestOp {
 	return &etcd.RequestOp{Request: &etcd.RequestOp_RequestTxn{RequestTxn: d.txn(d.putOp)}}
 }
 
-func (d *door) putOp() *etcd.RequestOp {
+func (d *gateway) putOp() *etcd.RequestOp {
 	put := &etcd.PutRequest{Key: d.key(), Value: fmt.Append(nil, d.next), Lease: pick(d.run, 0, d.lease())}
 	return &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: put}}
 }
 
-func (d *door) rangeOp() *etcd.RequestOp {
+func (d *gateway) rangeOp() *etcd.RequestOp {
 	r := &etcd.RangeRequest{Key: d.key(), RangeEnd: d.end(), Limit: d.Rand.Int64N(3), SortTarget: pick(d.run, etcd.RangeRequest_KEY, etcd.RangeRequest_CREATE)}
 	return &etcd.RequestOp{Request: &etcd.RequestOp_RequestRange{RequestRange: r}}
 }

@@ -70,7 +70,7 @@ func (r *run) drawKnobs() {
 	r.LimitEntries = r.KeepEntries + pick[uint64](r, 10, 100, 1000)
 	r.SpareEntries = pick[uint64](r, 0, 100, 100_000)
 	r.Replica.BareMajority = r.Chance(0.3)
-	r.NoWitnesses = r.Replica.BareMajority && r.Chance(0.5)
+	r.NoSyncMarkers = r.Replica.BareMajority && r.Chance(0.5)
 	r.Replica.LogCache = pick(r, 0, 1, 1000)
 	r.Replica.Linger = pick(r, 0, 0, 0, 20*ms, 150*ms)
 }

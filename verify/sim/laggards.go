@@ -37,7 +37,7 @@ func (r *run) drawLaggards() {
 	r.Download.Max, r.Latency.Max, r.Loss = min(r.Download.Max, 20*ms), min(r.Latency.Max, 3*ms), min(r.Loss, 0.01)
 	r.KeepEntries, r.LimitEntries = 1000, 2000
 	r.Replica.BareMajority = r.Chance(0.4)
-	r.NoWitnesses = r.Replica.BareMajority && r.Chance(0.5)
+	r.NoSyncMarkers = r.Replica.BareMajority && r.Chance(0.5)
 	r.images = map[*world.Server]*world.Disk{}
 	r.After(r.between(100*ms, 400*ms), r.leaveBehind)
 }

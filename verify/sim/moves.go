@@ -10,7 +10,7 @@ import (
 )
 
 // In these runs an operator moves servers to other machines by snapshots of their disks, while reshapes and the usual faults go on.
-// The machines that were left keep their disks, their witnesses and their frozen processes, and are run again later.
+// The machines that were left keep their disks, their sync markers and their frozen processes, and are run again later.
 //
 // The operator keeps the rule of docs/design/restarts.md, and moves no server until the last has been seated and is ready.
 
@@ -44,7 +44,7 @@ func (r *run) drawMoves() {
 	r.keeping = pick(r, 0, 0.9, 1)
 	r.asking = r.Chance(0.3) // Then no reshape is ever asked for.
 	r.nodes, r.shards, r.workEvery = 2, 1, pick(r, 200*ms, 1000*ms, 5000*ms)
-	r.Replica.BareMajority, r.NoWitnesses = false, false
+	r.Replica.BareMajority, r.NoSyncMarkers = false, false
 	r.every(10*ms, r.watchMove)
 }
 
@@ -160,7 +160,7 @@ func (r *run) writeAndUndo(leader, s *world.Server, laggards []*world.Server, th
 }
 
 // runOriginals stops the cluster, and for a while runs the originals that were left in this configuration. They may be a majority, and
-// every witness vouches for its disk, but they have never had their seats at one time. If they were all the voters, they could hold a census.
+// every sync marker vouches for its disk, but they have never had their seats at one time. If they were all the voters, they could hold a census.
 func (r *run) runOriginals(*world.Server) bool {
 	config := r.Config()
 	left := slices.DeleteFunc(slices.Clone(r.originals), func(o original) bool {

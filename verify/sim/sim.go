@@ -193,7 +193,7 @@ func playIn(w *world.World, seed uint64, v variant) (Tally, error) {
 		r.startAdvising()
 	}
 	if v == keyed {
-		r.startDoors()
+		r.startGateways()
 	}
 	if v != healing {
 		r.startOperator()

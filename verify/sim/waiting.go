@@ -7,8 +7,8 @@ import (
 	"tenure/verify/sim/world"
 )
 
-// A strict server that has lost its witness waits for a leader or for every voter, so a bare majority may rightly not serve.
-// It must if enough of it have their witnesses. Otherwise the operator does one of the two things that the status advises,
+// A strict server that has lost its sync marker waits for a leader or for every voter, so a bare majority may rightly not serve.
+// It must if enough of it have their sync markers. Otherwise the operator does one of the two things that the status advises,
 // and then it must serve as promptly as any other.
 type waiting struct {
 	startsAll bool // And accepts the risk only if some voter has come back empty.
@@ -17,7 +17,7 @@ type waiting struct {
 
 // endWaiting is for when a majority has just been healed.
 func (r *run) endWaiting() {
-	if r.Replica.BareMajority || !slices.ContainsFunc(r.sets(), r.lacksWitnesses) {
+	if r.Replica.BareMajority || !slices.ContainsFunc(r.sets(), r.lacksSyncMarkers) {
 		return
 	}
 	if r.startsAll {
@@ -31,7 +31,7 @@ func (r *run) endWaiting() {
 	}
 }
 
-func (r *run) lacksWitnesses(set []*pb.Server) bool {
+func (r *run) lacksSyncMarkers(set []*pb.Server) bool {
 	sure := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) || !s.SeatedAmong(r.healed) })
 	return 2*len(sure) <= len(set)
 }

@@ -1,5 +1,5 @@
 # The leader is lost, and the link between the two that are left loses 30% each way. Writes stop, so it fails; what it measures is
-# lost_leases. Run it with --tls --style riding. See journal/bug-stuttering-majority.md.
+# lost_leases. Run it with --tls --style riding. See journal/bugs/stuttering-majority.md.
 name: lossy-follower-leader-lost
 seed: 1
 duration_s: 24

@@ -1,4 +1,4 @@
-# A zone and the leader are lost, and the two servers that are left have too few packets for the large fleet. See journal/bug-full-links-lose-leases.md.
+# A zone and the leader are lost, and the two servers that are left have too few packets for the large fleet. See journal/bugs/full-links-lose-leases.md.
 # Run it with --style riding --sample 100 --tls --packets 55000.
 name: narrow-large-fleet
 seed: 1

@@ -1,6 +1,6 @@
 # A follower loses two in five of its packets, to nodes and servers alike, while a zone is drained and that server is replaced.
 # Then the leader does the same.
-# It has been run only with a tenth of these nodes; see journal/sound-leaders.md.
+# It has been run only with a tenth of these nodes; see journal/serving/sound-leaders.md.
 #   bin/tenure-lab run workloads/fleet/half-dead-server.yaml --style riding --sample 100
 name: half-dead-server
 seed: 1

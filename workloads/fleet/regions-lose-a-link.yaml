@@ -1,5 +1,5 @@
 # Five servers in three regions. The leader's region and another lose only their link to each other, for servers and nodes alike.
-# It has been run only with a tenth of these nodes; see journal/sound-leaders.md.
+# It has been run only with a tenth of these nodes; see journal/serving/sound-leaders.md.
 #   bin/tenure-lab run workloads/fleet/regions-lose-a-link.yaml --style riding --sample 100
 name: regions-lose-a-link
 seed: 1

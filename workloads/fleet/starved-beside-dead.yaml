@@ -1,5 +1,5 @@
 # One of five servers has a twentieth of its CPU when the leader loses power. Later every server loses half of its CPU.
-# It has been run only with a tenth of these nodes; see journal/sound-leaders.md.
+# It has been run only with a tenth of these nodes; see journal/serving/sound-leaders.md.
 #   bin/tenure-lab run workloads/fleet/starved-beside-dead.yaml --style riding --sample 100
 name: starved-beside-dead
 seed: 1

@@ -343,7 +343,7 @@ type HeartbeatRequest struct {
 	// when the answer arrives, and must name any other before it uses that again.
 	//
 	// It gains 1 ms of the leader's for a round of 120,000 shards, against 21 to 34 by name. It is off because a caller must heed
-	// that rule. Turn it on in any that does, as the Go client does. See journal/heartbeats.md.
+	// that rule. Turn it on in any that does, as the Go client does. See journal/leases/heartbeats.md.
 	KeepAll bool `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
 	// Optional. Of the tokens in this range, the caller has named all that it knows of. See orphans. Only a caller
 	// that knows of every call made under its incarnation can tell an orphan from a lease that is in use.
@@ -357,12 +357,12 @@ type HeartbeatRequest struct {
 	// nothing is kept but what is named. So a lease that the caller does not know of runs out, and needs no release.
 	//
 	// It gains a simpler client, which was not measured. It is off because all must be named while the sums differ. Turn it on in a
-	// client that does not look for orphans. See journal/other-languages.md.
+	// client that does not look for orphans. See journal/leases/other-languages.md.
 	IfTokenSum *uint64 `protobuf:"varint,8,opt,name=if_token_sum,json=ifTokenSum,proto3,oneof" json:"if_token_sum,omitempty"`
 	// The caller heeds the answer's withheld. So a lease that is being revoked or released need not hold up its others.
 	//
 	// Its gain was not measured. It is off because a caller that ignored withheld would keep a lease that is being ended. Turn it
-	// on in any that heeds it. See journal/bug-one-lease-costs-the-others.md.
+	// on in any that heeds it. See journal/bugs/one-lease-costs-the-others.md.
 	InPart        bool `protobuf:"varint,9,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -635,7 +635,7 @@ type Candidacy struct {
 	// To know that position, the leader canvasses the shard's holder about once a second, and logs each answer that is higher.
 	//
 	// It gains a bound on the writes that a failover loses. It is off because a shard may then stay unled, and because only the
-	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
+	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/leases/choosing.md.
 	MaxLag *uint64 `protobuf:"varint,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
 	// Optional: what is wrong with the replica. It is for operators, and bears on no choice, so say unfit too if the replica must not lead.
 	// Stand again whenever it changes. It needs version 10.
@@ -725,7 +725,7 @@ type StandRequest struct {
 	// under the same request id or a later one.
 	//
 	// It gains a return that costs the log a few bytes. It is off because it takes a hash function. Turn it on in a fleet of
-	// thousands of nodes, as the Go client does. See journal/kept-candidacies.md.
+	// thousands of nodes, as the Go client does. See journal/leases/kept-candidacies.md.
 	AsBefore *CandidacyDigest `protobuf:"bytes,130,opt,name=as_before,json=asBefore,proto3" json:"as_before,omitempty"`
 	// Alone: withdraw every candidacy, and have the cluster keep them for as_before. It is for a node that is about to stop.
 	WithdrawAll bool `protobuf:"varint,131,opt,name=withdraw_all,json=withdrawAll,proto3" json:"withdraw_all,omitempty"`

@@ -17,7 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 )
 
 // Init founds a cluster on the spares at the operator's addresses, and returns once it has a leader.

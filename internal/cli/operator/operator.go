@@ -22,7 +22,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 )
 
 // ErrGaveUp is part of the error of a call that outlasted the operator's patience.

@@ -12,8 +12,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/hostport"
-	"tenure/internal/lookup"
+	"tenure/internal/network/hostport"
+	"tenure/internal/network/lookup"
 )
 
 // pollEvery is how late Await can be in noticing that a change is over.

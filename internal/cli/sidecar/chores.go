@@ -11,7 +11,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/database"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // tending is the part of a keeper that carries out what its standby decides.

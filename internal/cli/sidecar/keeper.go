@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // A keeper makes the database lead one shard while it has the lease, and at no other time.

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/database"
-	"tenure/internal/mailbox"
+	"tenure/internal/network/certs"
+	"tenure/internal/process/mailbox"
 )
 
 // roundEvery bounds the hooks that have no deadline and no event behind them to ten a second, however many shards there are.
@@ -158,7 +158,7 @@ func (s *sidecar) join() (err error) {
 	o := s.options
 	c := o.Node
 	c.Margin = o.DemoteTime + o.StopTime
-	c.Work = client.MayOutliveProcess // The watchdog releases in a coroner's place, once it has stopped the database.
+	c.Work = client.MayOutliveProcess // The watchdog releases in an exit watcher's place, once it has stopped the database.
 	c.Tuning.CallTimeout = max(c.TTL, longestCommit)
 	c.Ordered, c.OwnsQuorums = o.Ordered, o.Driven
 	c.Generation = generation(slices.Collect(maps.Values(s.newest)))

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // One watchdog process serves all of a node's leases, with a watch (watchdog.go) for each. The keeper begins a watch by sending three

@@ -15,7 +15,7 @@
 // comes before the call has had any effect. A renewal is refused only for other renewals. An empty queue takes
 // a call of any size, so no bound can starve one for good.
 //
-// What a node does about either is in package holder/calls, and journal/credit.md has the measurements.
+// What a node does about either is in package holder/calls, and journal/serving/credit.md has the measurements.
 package backpressure
 
 import (
@@ -134,7 +134,7 @@ func (p *Policy) Overdue() *pb.Refusal {
 	return p.refuse("the cluster is serving, but was too far behind to get to this call")
 }
 
-// Costly is the refusal of a call that would take its node beyond its allowance of the leader's time. See registry.Office.Afford.
+// Costly is the refusal of a call that would take its node beyond its allowance of the leader's time. See registry.LeaderState.Afford.
 func (p *Policy) Costly() *pb.Refusal {
 	return p.refuse("the node has sent too many calls that go through all of its leases or candidacies")
 }

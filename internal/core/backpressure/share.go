@@ -8,7 +8,7 @@ import (
 
 // Credit asks every session for less, and the queues' bounds refuse whoever comes last. Neither stops one caller that
 // heeds nothing from taking all there is. So each caller has a share. One leader serves what a caller gets through every
-// server's door, so a caller that has its share at each of them must still leave one for the rest. That is plenty, since
+// server's gateway, so a caller that has its share at each of them must still leave one for the rest. That is plenty, since
 // most of a fleet use next to none of theirs. Package server/callers keeps the accounts.
 const shares = pb.MaxVoters + 1
 

@@ -36,9 +36,9 @@ const (
 
 // A Balancer rebalances during one leader's term.
 type Balancer struct {
-	office  *registry.Office
-	weather weather
-	mover   mover
+	leaderState *registry.LeaderState
+	weather     weather
+	mover       mover
 
 	askedAt  uint64  // Of the operator's request that it is following.
 	survey   *survey // For the next round. Nil unless one is under way.
@@ -50,13 +50,13 @@ type Balancer struct {
 }
 
 // New returns a Balancer that does nothing until the table, or DryRun, asks it to.
-func New(now mono.Instant, office *registry.Office, chooser *placement.Chooser) *Balancer {
-	return &Balancer{office: office, weather: newWeather(now, office, chooser), mover: newMover(office, chooser)}
+func New(now mono.Instant, leaderState *registry.LeaderState, chooser *placement.Chooser) *Balancer {
+	return &Balancer{leaderState: leaderState, weather: newWeather(now, leaderState, chooser), mover: newMover(leaderState, chooser)}
 }
 
 // Tick does a slice of whatever is to be done. While the leader is busy, that is only to follow the moves under way.
 func (b *Balancer) Tick(now mono.Instant, busy bool) {
-	if askedAt := b.office.Rebalancing().GetAskedAt(); askedAt != b.askedAt {
+	if askedAt := b.leaderState.Rebalancing().GetAskedAt(); askedAt != b.askedAt {
 		b.askedAt = askedAt
 		b.mover.forgive(now)
 		b.startOver(now)
@@ -81,7 +81,7 @@ func (b *Balancer) Tick(now mono.Instant, busy bool) {
 
 // policy is nil while rebalancing is off.
 func (b *Balancer) policy() *pb.Rebalancing_Policy {
-	return cmp.Or(b.office.Rebalancing().GetOnce(), b.office.Rebalancing().GetAutomatic())
+	return cmp.Or(b.leaderState.Rebalancing().GetOnce(), b.leaderState.Rebalancing().GetAutomatic())
 }
 
 // startOver drops what was worked out for a fleet, or a request, that has since changed.
@@ -100,9 +100,9 @@ func (b *Balancer) rebalance(now mono.Instant, policy *pb.Rebalancing_Policy) {
 			b.conclude(now)
 		}
 	case !b.mover.roundOver(now):
-		b.mover.begin(now, cmp.Or(int(policy.Rate), min(max(b.office.Leases()/leasesPerRate, leastRate), pb.MaxRebalanceRate)))
+		b.mover.begin(now, cmp.Or(int(policy.Rate), min(max(b.leaderState.Leases()/leasesPerRate, leastRate), pb.MaxRebalanceRate)))
 	case now >= b.surveyAt:
-		b.survey = newSurvey(now, b.office, &b.mover, policy.PreferZone)
+		b.survey = newSurvey(now, b.leaderState, &b.mover, policy.PreferZone)
 	}
 }
 
@@ -117,8 +117,8 @@ func (b *Balancer) conclude(now mono.Instant) {
 		b.surveyAt = now.Add(overdueAfter)
 	default:
 		b.surveyAt = now.Add(max(idleGap, 10*now.Sub(s.report.began)))
-		if b.office.Rebalancing().GetOnce() != nil {
-			b.office.Propose(&wire.Command{Kind: &wire.Command_Rebalanced{Rebalanced: &wire.Rebalanced{AskedAt: b.askedAt}}})
+		if b.leaderState.Rebalancing().GetOnce() != nil {
+			b.leaderState.Propose(&wire.Command{Kind: &wire.Command_Rebalanced{Rebalanced: &wire.Rebalanced{AskedAt: b.askedAt}}})
 		}
 	}
 }
@@ -129,7 +129,7 @@ func (b *Balancer) DryRun(now mono.Instant, zone string, maxAge time.Duration) *
 		return b.tried.response
 	}
 	if b.trial == nil && b.weather.fair(now) {
-		b.trial = newSurvey(now, b.office, &b.mover, zone)
+		b.trial = newSurvey(now, b.leaderState, &b.mover, zone)
 	}
 	return &pb.RebalanceResponse{Progress: cmp.Or(b.weather.describe(now), b.trial.describe())}
 }
@@ -141,7 +141,7 @@ func (b *Balancer) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bi
 
 // Status is for the cluster's status. It is nil if there is nothing to tell.
 func (b *Balancer) Status(now mono.Instant) *pb.Rebalancing {
-	asked, m := b.office.Rebalancing(), &b.mover
+	asked, m := b.leaderState.Rebalancing(), &b.mover
 	if asked == nil && b.latest == nil {
 		return nil
 	}

@@ -42,9 +42,9 @@ func TestASingleRunEnds(t *testing.T) {
 func TestTheEndOfARunDoesNotEndALaterOne(t *testing.T) {
 	f := lopsided(t, 3)
 	f.ask(pb.RebalanceRequest_ONCE, 0)
-	first := f.office.Revision()
+	first := f.leaderState.Revision()
 	f.ask(pb.RebalanceRequest_ONCE, 0)
-	f.office.Propose(&wire.Command{Kind: &wire.Command_Rebalanced{Rebalanced: &wire.Rebalanced{AskedAt: first}}})
+	f.leaderState.Propose(&wire.Command{Kind: &wire.Command_Rebalanced{Rebalanced: &wire.Rebalanced{AskedAt: first}}})
 	f.commit()
 	if f.status().Once == nil {
 		t.Error("the second run is off")
@@ -151,7 +151,7 @@ func TestAReplicaIsGivenNothingUntilItHasCaughtUp(t *testing.T) {
 	f := lopsided(t, 30)
 	f.nodes["c"].lag = time.Second
 	f.rebalance()
-	if held := len(f.office.NodeNamed("c").Held); held > 0 || f.status().Diverted > 0 {
+	if held := len(f.leaderState.NodeNamed("c").Held); held > 0 || f.status().Diverted > 0 {
 		t.Fatalf("c holds %d, and the status is %v", held, f.status())
 	}
 	if b := f.plan().Balance; b.Even() || b.Stuck == 0 {
@@ -167,7 +167,7 @@ func TestAReplicaThatNeverCatchesUpLeavesTheOthersEven(t *testing.T) {
 	f.add(30, "a", "b", "c")
 	f.nodes["c"].lag = time.Minute
 	f.rebalance()
-	a, b := len(f.office.NodeNamed("a").Held), len(f.office.NodeNamed("b").Held)
+	a, b := len(f.leaderState.NodeNamed("a").Held), len(f.leaderState.NodeNamed("b").Held)
 	if a+b != 30 || b == 0 {
 		t.Fatalf("a and b hold %d and %d, and should share all 30", a, b)
 	}
@@ -223,7 +223,7 @@ func TestAShardGoesBackIfItsTargetFailsOnceTheHolderHasYielded(t *testing.T) {
 			f.until("a yields", func() bool { return f.releases == 1 })
 			*f.nodes["b"] = fail
 			f.run(1500 * time.Millisecond)
-			if holder := f.office.Lease(shard).Holder; holder != "a" || f.status().Diverted != 1 {
+			if holder := f.leaderState.Lease(shard).Holder; holder != "a" || f.status().Diverted != 1 {
 				t.Errorf("%q holds it, and the status is %v", holder, f.status())
 			}
 		})
@@ -244,7 +244,7 @@ func TestAShardThatIsYieldedAfterItsMoveHasEndedGoesToNoReplicaThatIsBehind(t *t
 			f.nodes["b"].lag = time.Second
 			f.release(shard)
 			f.run(time.Second)
-			if holder := f.office.Lease(shard).Holder; holder != "a" {
+			if holder := f.leaderState.Lease(shard).Holder; holder != "a" {
 				t.Errorf("%q holds it, and only a has the last writes", holder)
 			}
 		})
@@ -340,7 +340,7 @@ func TestANodeInACrashLoopIsGivenNothing(t *testing.T) {
 	shards := f.add(4, "a", "b")
 	f.ask(pb.RebalanceRequest_AUTOMATIC, 0)
 	for range 30 {
-		f.apply(pb.CallOf(&pb.RegisterRequest{Node: "b", IfNoneSince: new(f.office.Revision())}))
+		f.apply(pb.CallOf(&pb.RegisterRequest{Node: "b", IfNoneSince: new(f.leaderState.Revision())}))
 		for _, shard := range shards {
 			f.stand("b", &pb.Candidacy{Shard: shard})
 		}
@@ -354,7 +354,7 @@ func TestANodeThatFlapsIsNotRefilledUntilItHasStayed(t *testing.T) {
 	f.add(24, "a", "b", "c", "d", "e", "f") // It has failed with some, so there must be others.
 	f.ask(pb.RebalanceRequest_AUTOMATIC, 0)
 	f.runWithExpiry(time.Minute)
-	held := func() int { return len(f.office.NodeNamed("b").Held) }
+	held := func() int { return len(f.leaderState.NodeNamed("b").Held) }
 	flap := func() (lost int) {
 		lost, f.nodes["b"].dead = held(), true
 		f.runWithExpiry(15 * time.Second)
@@ -391,17 +391,17 @@ func TestAPreferredZoneComesAfterPriorityAndBeforeLoad(t *testing.T) {
 
 func TestARequestThatIsRefusedChangesNothing(t *testing.T) {
 	f := lopsided(t, 3)
-	before := f.office.Revision()
+	before := f.leaderState.Revision()
 	f.apply(pb.CallOf(&pb.RebalanceRequest{Mode: pb.RebalanceRequest_AUTOMATIC, PreferZone: "zone-a"}))
-	was := f.office.Rebalancing()
+	was := f.leaderState.Rebalancing()
 	for want, r := range map[string]*pb.RebalanceRequest{
 		`zone "zone-x"; the zones include zone-a, zone-b, zone-c`: {Mode: pb.RebalanceRequest_AUTOMATIC, PreferZone: "zone-x"},
 		"would undo this run": {Mode: pb.RebalanceRequest_ONCE, PreferZone: "zone-b"},
 		"has changed since":   {Mode: pb.RebalanceRequest_STOP, IfNoneSince: &before},
 	} {
-		f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(r)}})
-		if refusal := f.office.Apply(f.now, f.office.TakeProposals()[0]).GetRefusal(); !strings.Contains(refusal.GetMessage(), want) || f.office.Rebalancing() != was {
-			t.Errorf("{%v} is answered %v, and leaves {%v}", r, refusal, f.office.Rebalancing())
+		f.leaderState.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(r)}})
+		if refusal := f.leaderState.Apply(f.now, f.leaderState.TakeProposals()[0]).GetRefusal(); !strings.Contains(refusal.GetMessage(), want) || f.leaderState.Rebalancing() != was {
+			t.Errorf("{%v} is answered %v, and leaves {%v}", r, refusal, f.leaderState.Rebalancing())
 		}
 	}
 }

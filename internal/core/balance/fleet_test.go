@@ -18,12 +18,12 @@ import (
 
 // A fleet is a leader whose log commits at once, and nodes that answer its notices a tick later.
 type fleet struct {
-	t        testing.TB
-	now      mono.Instant
-	office   *registry.Office
-	chooser  *placement.Chooser
-	balancer *Balancer
-	busy     bool
+	t           testing.TB
+	now         mono.Instant
+	leaderState *registry.LeaderState
+	chooser     *placement.Chooser
+	balancer    *Balancer
+	busy        bool
 
 	nodes    map[string]*replica
 	inFlight []letter
@@ -44,7 +44,7 @@ type replica struct {
 }
 
 func newFleet(t testing.TB, nodes ...string) *fleet {
-	f := &fleet{t: t, office: registry.NewTable(&wire.Head{}).TakeOffice(0), nodes: map[string]*replica{}, asked: map[uint64]bool{}}
+	f := &fleet{t: t, leaderState: registry.NewTable(&wire.Head{}).TakeOffice(0), nodes: map[string]*replica{}, asked: map[uint64]bool{}}
 	f.elect()
 	for _, name := range nodes {
 		f.nodes[name] = &replica{}
@@ -54,25 +54,25 @@ func newFleet(t testing.TB, nodes ...string) *fleet {
 }
 
 func (f *fleet) elect() {
-	f.chooser = placement.New(f.now, f.office, func(lease.NodeID) bool { return true })
-	f.balancer = New(f.now, f.office, f.chooser)
+	f.chooser = placement.New(f.now, f.leaderState, func(lease.NodeID) bool { return true })
+	f.balancer = New(f.now, f.leaderState, f.chooser)
 }
 
 func (f *fleet) apply(c *pb.Call, choices ...*wire.Choice) {
-	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: c}, Choices: choices})
+	f.leaderState.Propose(&wire.Command{Kind: &wire.Command_Call{Call: c}, Choices: choices})
 	f.commit()
 }
 
 func (f *fleet) commit() {
-	for _, cmd := range f.office.TakeProposals() {
-		if refusal := f.office.Apply(f.now, cmd).GetRefusal(); refusal != nil {
+	for _, cmd := range f.leaderState.TakeProposals() {
+		if refusal := f.leaderState.Apply(f.now, cmd).GetRefusal(); refusal != nil {
 			f.t.Fatal(refusal)
 		}
 	}
-	f.chooser.Changed(f.now, f.office.TakeChanges())
+	f.chooser.Changed(f.now, f.leaderState.TakeChanges())
 }
 
-func (f *fleet) incarnation(node string) uint64 { return f.office.NodeNamed(node).Incarnation }
+func (f *fleet) incarnation(node string) uint64 { return f.leaderState.NodeNamed(node).Incarnation }
 
 // add makes so many shards that the first of their candidates holds, and returns their names.
 func (f *fleet) add(count int, candidates ...string) (shards []string) {
@@ -97,7 +97,7 @@ func (f *fleet) acquire(node, shard string, choices ...*wire.Choice) {
 }
 
 func (f *fleet) release(shard string) {
-	l := f.office.Lease(shard)
+	l := f.leaderState.Lease(shard)
 	f.releases++
 	f.apply(pb.CallOf(&pb.ReleaseRequest{Shard: shard, Token: l.Token, Node: l.Holder, Incarnation: f.incarnation(l.Holder)}))
 }
@@ -144,17 +144,17 @@ func (f *fleet) run(d time.Duration) {
 // runWithExpiry is run, in which the leases of a dead node run out.
 func (f *fleet) runWithExpiry(d time.Duration) {
 	for end := f.now.Add(d); f.now < end; f.run(time.Second) {
-		for _, n := range f.office.Nodes() {
+		for _, n := range f.leaderState.Nodes() {
 			renewal := &pb.RenewRequest{Node: n.Name, Incarnation: n.Incarnation}
 			for _, id := range n.Held {
-				s := f.office.Shard(id)
+				s := f.leaderState.Shard(id)
 				renewal.Leases = append(renewal.Leases, &pb.RenewRequest_Held{Shard: s.Name, Token: uint64(s.Token)})
 			}
 			if !f.nodes[n.Name].dead {
-				f.office.Renew(f.now, pb.CallOf(renewal))
+				f.leaderState.Renew(f.now, pb.CallOf(renewal))
 			}
 		}
-		f.office.Sweep(f.now, false)
+		f.leaderState.Sweep(f.now, false)
 	}
 }
 
@@ -166,7 +166,7 @@ func (f *fleet) tick() {
 	arrived := f.inFlight
 	f.inFlight = nil
 	for _, l := range arrived {
-		f.hear(f.office.Node(l.to), l.notice)
+		f.hear(f.leaderState.Node(l.to), l.notice)
 	}
 	f.chooser.Tick(f.now)
 	f.balancer.Tick(f.now, f.busy)
@@ -176,12 +176,12 @@ func (f *fleet) tick() {
 }
 
 func (f *fleet) heartbeats() {
-	for _, n := range f.office.Nodes() {
+	for _, n := range f.leaderState.Nodes() {
 		for f.nodes[n.Name].sick && len(n.Held) > 0 {
-			f.release(f.office.Shard(n.Held[0]).Name)
+			f.release(f.leaderState.Shard(n.Held[0]).Name)
 		}
 		if !f.nodes[n.Name].dead {
-			f.office.Renew(f.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
+			f.leaderState.Renew(f.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
 		}
 	}
 }
@@ -198,14 +198,14 @@ func (f *fleet) hear(n *lease.Node, notice *pb.Notice) {
 		f.balancer.Bid(f.now, n, bids)
 	}
 	for _, shard := range notice.Invite {
-		if verdicts, choices := f.chooser.Permits(f.now, []lease.ShardID{f.office.ShardNamed(shard)}, n.ID); verdicts[0] {
+		if verdicts, choices := f.chooser.Permits(f.now, []lease.ShardID{f.leaderState.ShardNamed(shard)}, n.ID); verdicts[0] {
 			f.acquire(n.Name, shard, choices...)
 		}
 	}
 	for _, token := range notice.Yield {
 		f.asked[token] = true
 		for _, id := range n.Held {
-			if s := f.office.Shard(id); uint64(s.Token) == token && !r.stubborn {
+			if s := f.leaderState.Shard(id); uint64(s.Token) == token && !r.stubborn {
 				f.release(s.Name)
 				break
 			}
@@ -217,7 +217,7 @@ func (f *fleet) hear(n *lease.Node, notice *pb.Notice) {
 func (f *fleet) expect(releases int, loads ...int) {
 	f.t.Helper()
 	var have []int
-	for _, n := range f.office.Nodes() {
+	for _, n := range f.leaderState.Nodes() {
 		have = append(have, len(n.Held))
 	}
 	if fmt.Sprint(have) != fmt.Sprint(loads) || f.releases != releases {

@@ -87,8 +87,8 @@ const (
 
 // A mover carries out a plan.
 type mover struct {
-	office  *registry.Office
-	chooser *placement.Chooser
+	leaderState *registry.LeaderState
+	chooser     *placement.Chooser
 
 	plan      plan
 	underWay  []*move
@@ -126,9 +126,9 @@ func (mv *mover) shuns(now mono.Instant, n lease.NodeID) bool {
 	return l.inARow >= shunAfter && now.Sub(l.last) < shunFor
 }
 
-func newMover(office *registry.Office, chooser *placement.Chooser) mover {
+func newMover(leaderState *registry.LeaderState, chooser *placement.Chooser) mover {
 	return mover{
-		office: office, chooser: chooser,
+		leaderState: leaderState, chooser: chooser,
 		byShard: map[lease.ShardID]*move{}, traffic: map[lease.NodeID]traffic{}, rests: map[lease.ShardID]rest{},
 		laggards: map[lease.NodeID]laggard{}, comebacks: comebacks{},
 	}
@@ -177,7 +177,7 @@ func (mv *mover) begin(now mono.Instant, rate int) {
 	idle := !mv.awaitsAny(now)
 	for tries := min(triesPerTick, len(p.moves)); tries > 0 && mv.pacer.Debt(now) == 0 && len(mv.underWay) < rate; tries-- {
 		next := queue.Shift(&p.moves)
-		s, cameBack := mv.office.Shard(next.shard), cameBackAt(mv.office.Node(next.to))
+		s, cameBack := mv.leaderState.Shard(next.shard), cameBackAt(mv.leaderState.Node(next.to))
 		switch {
 		case !mv.stands(now, next), mv.byShard[next.shard] != nil:
 		case cameBack > p.adopted: // It may be in a crash loop.
@@ -208,34 +208,34 @@ func (p *plan) putOff(next planned, stuck bool) {
 
 // stands reports whether a move still makes sense.
 func (mv *mover) stands(now mono.Instant, p planned) bool {
-	s := mv.office.Shard(p.shard)
-	return s.Holder == p.from && movable(mv.office, s) && mv.chooser.Eligible(now, s, s.Candidate(p.to)) && mv.promotion(p) >= 0
+	s := mv.leaderState.Shard(p.shard)
+	return s.Holder == p.from && movable(mv.leaderState, s) && mv.chooser.Eligible(now, s, s.Candidate(p.to)) && mv.promotion(p) >= 0
 }
 
 // promotion is how far the target outranks the holder.
 func (mv *mover) promotion(p planned) int64 {
 	rankOf := func(n lease.NodeID) int64 {
-		s := mv.office.Shard(p.shard)
-		return mv.chooser.Rank(s, s.Candidate(n), preferred(mv.office.Node(n), mv.plan.zone))
+		s := mv.leaderState.Shard(p.shard)
+		return mv.chooser.Rank(s, s.Candidate(n), preferred(mv.leaderState.Node(n), mv.plan.zone))
 	}
 	return rankOf(p.to) - rankOf(p.from)
 }
 
 // hasRoom makes a chain go from its far end. If the last link fails the others are never made, and so need not be undone.
 func (mv *mover) hasRoom(p planned) bool {
-	load := len(mv.office.Node(p.to).Held) + mv.traffic[p.to].in
+	load := len(mv.leaderState.Node(p.to).Held) + mv.traffic[p.to].in
 	switch {
 	case mv.promotion(p) > 0: // Two full nodes may each have the other's shard.
 		return true
 	case p.retry: // It has no chain to make up for it, so it must do good by itself.
-		return load+2 <= len(mv.office.Node(p.from).Held)-mv.traffic[p.from].out
+		return load+2 <= len(mv.leaderState.Node(p.from).Held)-mv.traffic[p.from].out
 	}
 	return load < mv.plan.loads[p.to]
 }
 
 func (mv *mover) hasTime(id lease.NodeID) bool {
 	t := mv.traffic[id]
-	return t.in+t.out < movesPerNode+max(len(mv.office.Node(id).Held), mv.plan.loads[id])/leasesPerMove
+	return t.in+t.out < movesPerNode+max(len(mv.leaderState.Node(id).Held), mv.plan.loads[id])/leasesPerMove
 }
 
 func (mv *mover) count(p planned, by int) {
@@ -247,8 +247,8 @@ func (mv *mover) count(p planned, by int) {
 
 // start asks everybody whom the canvass will wait for, so a node that would hold that up stops the move while the shard is still led.
 func (mv *mover) start(now mono.Instant, p planned) {
-	s := mv.office.Shard(p.shard)
-	m := &move{planned: p, name: s.Name, token: s.Token, since: mv.office.Revision(), until: now.Add(answerWithin)}
+	s := mv.leaderState.Shard(p.shard)
+	m := &move{planned: p, name: s.Name, token: s.Token, since: mv.leaderState.Revision(), until: now.Add(answerWithin)}
 	for i, c := range s.Candidates {
 		if mv.chooser.Eligible(now, s, &s.Candidates[i]) {
 			m.owing = append(m.owing, c.Node)
@@ -257,7 +257,7 @@ func (mv *mover) start(now mono.Instant, p planned) {
 	mv.underWay = append(mv.underWay, m)
 	mv.byShard[p.shard] = m
 	mv.count(p, +1)
-	mv.comebacks.refill(mv.office.Node(p.to))
+	mv.comebacks.refill(mv.leaderState.Node(p.to))
 	mv.notify(now, m)
 }
 
@@ -276,7 +276,7 @@ func (mv *mover) bid(now mono.Instant, n lease.NodeID, bids []*pb.BidRequest_Bid
 		return
 	}
 	for _, answer := range bids {
-		m := mv.byShard[mv.office.ShardNamed(answer.Shard)]
+		m := mv.byShard[mv.leaderState.ShardNamed(answer.Shard)]
 		if m != nil && m.awaits(n, answer) {
 			position, mayWin := mv.chooser.Standing(m.shard, n, answer)
 			m.take(now, n, position, mayWin, answer.CanvassedAt == 0)
@@ -335,7 +335,7 @@ func (mv *mover) follow(now mono.Instant) {
 }
 
 func (mv *mover) advance(now mono.Instant, m *move) (ended bool) {
-	switch s := mv.office.Shard(m.shard); {
+	switch s := mv.leaderState.Shard(m.shard); {
 	case m.phase == yielding && s.Token != m.token:
 		return mv.awaitGrant(now, m, s)
 	case m.phase == failed, now > m.until, s.Token != m.token, m.phase == checking && !mv.stands(now, m.planned):
@@ -355,7 +355,7 @@ func (mv *mover) whyAbandoned(now mono.Instant, m *move) string {
 	case now <= m.until:
 		return "the shard or its candidates changed meanwhile"
 	case len(m.owing) > 0:
-		return mv.office.Node(m.owing[0]).Name + " did not answer"
+		return mv.leaderState.Node(m.owing[0]).Name + " did not answer"
 	}
 	return "the holder did not yield"
 }
@@ -385,7 +385,7 @@ func (mv *mover) endThose(ended func(*move) bool) {
 			return false
 		}
 		delete(mv.byShard, m.shard)
-		mv.chooser.Disinherit(m.shard)
+		mv.chooser.DropTarget(m.shard)
 		mv.count(m.planned, -1)
 		return true
 	})

@@ -103,7 +103,7 @@ func BenchmarkSurvey(b *testing.B) {
 			var s *survey
 			for b.Loop() {
 				began := time.Now()
-				s = newSurvey(f.now, f.office, &f.balancer.mover, "")
+				s = newSurvey(f.now, f.leaderState, &f.balancer.mover, "")
 				for i, done := 0, false; !done; i++ {
 					done = s.advance(f.now)
 					if i == len(ticks) {

@@ -20,11 +20,11 @@ const (
 
 // A survey works out a plan, a slice at a time. The table changes meanwhile, so each move is checked again when it begins.
 type survey struct {
-	office *registry.Office
-	mover  *mover
-	spread spread
-	stage  int // Among stages.
-	next   int // The node or shard that the stage has got to.
+	leaderState *registry.LeaderState
+	mover       *mover
+	spread      spread
+	stage       int // Among stages.
+	next        int // The node or shard that the stage has got to.
 
 	last    lease.ShardID
 	tallies []tally        // By NodeID.
@@ -55,10 +55,10 @@ type report struct {
 	response *pb.RebalanceResponse
 }
 
-func newSurvey(now mono.Instant, office *registry.Office, m *mover, zone string) *survey {
-	nodes := len(office.Nodes()) + 1
+func newSurvey(now mono.Instant, leaderState *registry.LeaderState, m *mover, zone string) *survey {
+	nodes := len(leaderState.Nodes()) + 1
 	return &survey{
-		office: office, mover: m, last: office.LastShard(), tallies: make([]tally, nodes),
+		leaderState: leaderState, mover: m, last: leaderState.LastShard(), tallies: make([]tally, nodes),
 		spread: spread{nodes: make([]node, nodes)}, plan: plan{zone: zone, loads: make([]int, nodes)},
 		report: &report{now, zone, &pb.RebalanceResponse{Balance: &pb.Balance{}}},
 	}
@@ -95,7 +95,7 @@ func (s *survey) slice(count int, visit func(int)) (done bool) {
 
 func (s *survey) meet(now mono.Instant) bool {
 	return s.slice(len(s.tallies)-1, func(i int) {
-		if n := s.office.Nodes()[i]; available(now, s.office, n) && !s.mover.comebacks.flaps(now, n) {
+		if n := s.leaderState.Nodes()[i]; available(now, s.leaderState, n) && !s.mover.comebacks.flaps(now, n) {
 			s.tallies[n.ID] = tally{available: true, preferred: preferred(n, s.plan.zone), counts: len(n.Held) > 0, held: int32(len(n.Held))}
 			s.spread.nodes[n.ID].load = len(n.Held)
 		}
@@ -103,8 +103,8 @@ func (s *survey) meet(now mono.Instant) bool {
 }
 
 // available reports whether a node may be given shards.
-func available(now mono.Instant, office *registry.Office, n *lease.Node) bool {
-	return !n.Drained && office.Glance(now, n.ID).Live
+func available(now mono.Instant, leaderState *registry.LeaderState, n *lease.Node) bool {
+	return !n.Drained && leaderState.Glance(now, n.ID).Live
 }
 
 func preferred(n *lease.Node, zone string) bool { return zone != "" && n.Zone == zone }
@@ -119,17 +119,17 @@ func (s *survey) read(now mono.Instant) bool {
 }
 
 func (s *survey) readShard(now mono.Instant, id lease.ShardID) {
-	sh, balance := s.office.Shard(id), s.report.response.Balance
+	sh, balance := s.leaderState.Shard(id), s.report.response.Balance
 	switch m := s.mover.byShard[id]; {
 	case sh.Token == 0, !s.wasAvailable(sh.Holder): // Where it goes is for a canvass to say.
 		return
 	case m != nil && m.overdue(now):
 		s.expect(m)
 		return
-	case s.office.Paused(sh):
+	case s.leaderState.Paused(sh):
 		balance.Paused++
 		return
-	case !movable(s.office, sh):
+	case !movable(s.leaderState, sh):
 		return
 	}
 	options := s.optionsOf(now, sh)
@@ -160,9 +160,9 @@ func (s *survey) withoutLaggards(now mono.Instant, sh *lease.Shard, options []le
 }
 
 // movable reports whether a shard is ours to move: no operator is moving it, its lease is in use, and its holder could take it back.
-func movable(office *registry.Office, s *lease.Shard) bool {
+func movable(leaderState *registry.LeaderState, s *lease.Shard) bool {
 	holder := s.Candidate(s.Holder)
-	return holder != nil && !holder.Unfit && s.Successor == 0 && office.InUse(s)
+	return holder != nil && !holder.Unfit && s.Successor == 0 && leaderState.InUse(s)
 }
 
 // optionsOf returns those of a shard's eligible candidates that rank highest.
@@ -222,7 +222,7 @@ func (s *survey) judge(mono.Instant) bool {
 		if t.counts {
 			s.plan.loads[id] = share
 			s.worthwhile = s.worthwhile || uneven(int(t.held+t.coming), share)
-			s.report.add(s.office.Node(lease.NodeID(id)).Name, uint32(t.held), uint32(share))
+			s.report.add(s.leaderState.Node(lease.NodeID(id)).Name, uint32(t.held), uint32(share))
 		}
 	})
 }
@@ -256,7 +256,7 @@ func (s *survey) named(list []*pb.RebalanceResponse_Move, p planned, why string)
 	if len(list) == pb.MaxPage {
 		return list
 	}
-	return append(list, &pb.RebalanceResponse_Move{Shard: s.office.Shard(p.shard).Name, From: s.office.Node(p.from).Name, To: s.office.Node(p.to).Name, Why: why})
+	return append(list, &pb.RebalanceResponse_Move{Shard: s.leaderState.Shard(p.shard).Name, From: s.leaderState.Node(p.from).Name, To: s.leaderState.Node(p.to).Name, Why: why})
 }
 
 func (r *report) add(name string, held, share uint32) {

@@ -25,10 +25,10 @@ const (
 // weather tells whether this is a time to be moving shards. Shards that stay unled, for want of a live
 // candidate, do not make a storm: they would keep it up for ever.
 type weather struct {
-	office  *registry.Office
-	chooser *placement.Chooser
-	calmAt  mono.Instant
-	busy    bool
+	leaderState *registry.LeaderState
+	chooser     *placement.Chooser
+	calmAt      mono.Instant
+	busy        bool
 
 	// The vacancies that were not of our making and had been filled when the present second began.
 	filledBefore uint64
@@ -38,8 +38,8 @@ type weather struct {
 	next, doomed int
 }
 
-func newWeather(now mono.Instant, office *registry.Office, chooser *placement.Chooser) weather {
-	return weather{office: office, chooser: chooser, calmAt: now.Add(calmAfter)}
+func newWeather(now mono.Instant, leaderState *registry.LeaderState, chooser *placement.Chooser) weather {
+	return weather{leaderState: leaderState, chooser: chooser, calmAt: now.Add(calmAfter)}
 }
 
 // observe takes how many vacancies we have made.
@@ -47,7 +47,7 @@ func (w *weather) observe(now mono.Instant, ours uint64, busy bool) {
 	w.busy = busy || !w.chooser.MayHandOver(now)
 	w.patrol(now)
 	filled := max(w.chooser.Progress(now).Filled, ours+w.filledBefore) - ours
-	if max(int(filled-w.filledBefore), w.doomed) > max(leastStorm, w.office.Leases()/stormFraction) {
+	if max(int(filled-w.filledBefore), w.doomed) > max(leastStorm, w.leaderState.Leases()/stormFraction) {
 		w.calmAt = now.Add(calmAfter)
 	}
 	if now >= w.secondEnds {
@@ -57,12 +57,12 @@ func (w *weather) observe(now mono.Instant, ours uint64, busy bool) {
 }
 
 func (w *weather) patrol(now mono.Instant) {
-	all := w.office.Nodes()
+	all := w.leaderState.Nodes()
 	if w.next >= len(all) {
 		w.next, w.doomed = 0, 0
 	}
 	for end := min(w.next+nodesPerTick, len(all)); w.next < end; w.next++ {
-		if n := all[w.next]; len(n.Held) > 0 && !w.office.Live(now, n) {
+		if n := all[w.next]; len(n.Held) > 0 && !w.leaderState.Live(now, n) {
 			w.doomed += len(n.Held)
 		}
 	}

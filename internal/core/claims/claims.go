@@ -74,9 +74,9 @@ func (s *OfShard) Entry(n index.NodeID) int {
 // FallsBackOn reports whether the shard may be granted to the node though that is drained.
 func (s *OfShard) FallsBackOn(n index.NodeID) bool { return s.LeftBy == n || s.Candidate(n) != nil }
 
-// Heir is the node that may have a vacant shard at any position, or zero. An operator has named it while the shard was vacant, or has
+// ForcedSuccessor is the node that may have a vacant shard at any position, or zero. An operator has named it while the shard was vacant, or has
 // revoked the lease, and so has accepted the loss. A move with no date may have outlived its holder.
-func (s *OfShard) Heir() index.NodeID {
+func (s *OfShard) ForcedSuccessor() index.NodeID {
 	if s.MovedAt == 0 || s.HandedOver {
 		return 0
 	}

@@ -7,7 +7,7 @@ import (
 
 // A holder that has sponsors leads for as long as they promise, and nothing in this history can have them retract what another has
 // granted. So where nodes have had the failsafe, an embargo's time runs only from an operator's word that the old nodes are stopped.
-// That is line 13 of journal/failsafe.md.
+// That is line 13 of journal/leases/failsafe.md.
 
 // NoteBerth takes that of a registration, which may be zero.
 func (t *Table) NoteBerth(berth uint64) {

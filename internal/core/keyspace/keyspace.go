@@ -9,7 +9,7 @@
 //	   ├──▶ any goroutine reads from that                                                 query.go
 //	   └──▶ a leader keeps the leases alive, and ends them                                leases.go
 //
-// The store is read only at a start (disk.go). Only the latest value of a key is kept. journal/keyspace.md has the reasons.
+// The store is read only at a start (disk.go). Only the latest value of a key is kept. journal/serving/keyspace.md has the reasons.
 package keyspace
 
 import (

@@ -43,7 +43,7 @@ func (r *roll) change(now mono.Instant, l *wire.KeyspaceLease) {
 	delete(r.place, l.Id)
 }
 
-// A Keeper is one leader's term of keeping leases alive and ending them. It is sound under the rules of a lease.Office: begin
+// A Keeper is one leader's term of keeping leases alive and ending them. It is sound under the rules of a lease.LeaderState: begin
 // after applying an entry of the leader's own term; bring it a call only once the store has reached a ReadIndex that began after
 // the call arrived; and put what Sweep returns in the log in this term or never.
 type Keeper struct {

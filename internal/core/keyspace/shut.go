@@ -12,7 +12,7 @@ import (
 
 // After a restore or an accepted loss, the keys may name a holder that has given way since, and may lack a lock of any ttl.
 // No wait can show that either is harmless. So the keyspace is shut: nothing that could tell a caller that it holds a lock is
-// served under a prefix until an operator opens that. See journal/shut-after-a-restore.md.
+// served under a prefix until an operator opens that. See journal/disks/shut-after-a-restore.md.
 
 // opened has the prefixes that have been opened since the history last began, in order, and without those that another covers.
 // It is replaced, and never changed.

@@ -104,7 +104,7 @@ func (n *Node) LastHeard() mono.Instant {
 func (t *Table) noteMissed(now mono.Instant, n *Node) {
 	switch {
 	case !n.Expected():
-	case t.office != nil:
+	case t.leaderState != nil:
 		n.missedSince = n.heard
 	default:
 		n.missedSince = now.Add(-n.patience())
@@ -113,7 +113,7 @@ func (t *Table) noteMissed(now mono.Instant, n *Node) {
 
 // NoteReturn takes a sign of life, before that has changed the node.
 func (t *Table) NoteReturn(now mono.Instant, n *Node) {
-	if length := now.Sub(n.LastHeard()) - n.patience(); length > 0 && (t.office != nil || !n.Expected()) {
+	if length := now.Sub(n.LastHeard()) - n.patience(); length > 0 && (t.leaderState != nil || !n.Expected()) {
 		n.Absence = n.Absence.followedBy(Absence{now, length})
 		t.returns.count(now)
 	}

@@ -31,11 +31,11 @@ func (c *Clock) Served(now mono.Instant) Absence {
 }
 
 // Behind takes for how long the oldest renewal at any server has gone unanswered. A server's own queue is no evidence against a node.
-func (o *Office) Behind(by time.Duration) { o.behind = by }
+func (o *LeaderState) Behind(by time.Duration) { o.behind = by }
 
 // heardThrough is the instant as of which a node is found silent, and its leases to have run out. It is never later than now, so
 // it only puts those off. A node that the log has given up on was silent while we kept up, and its leases end on time.
-func (o *Office) heardThrough(now mono.Instant, n *Node) mono.Instant {
+func (o *LeaderState) heardThrough(now mono.Instant, n *Node) mono.Instant {
 	if !n.Expected() {
 		return now
 	}
@@ -43,7 +43,7 @@ func (o *Office) heardThrough(now mono.Instant, n *Node) mono.Instant {
 }
 
 // onceHeard is when to see whether heardThrough has reached an instant. We may catch up at any moment, so that is not put off for long.
-func (o *Office) onceHeard(now mono.Instant, n *Node, at mono.Instant) mono.Instant {
+func (o *LeaderState) onceHeard(now mono.Instant, n *Node, at mono.Instant) mono.Instant {
 	if !n.Expected() || at > now {
 		return at
 	}

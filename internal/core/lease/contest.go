@@ -68,7 +68,7 @@ func (n *Node) noteLife(now mono.Instant) {
 }
 
 // keepsName is the rule for whether the node's current process counts as live against a successor.
-func (o *Office) keepsName(now mono.Instant, n *Node) bool {
+func (o *LeaderState) keepsName(now mono.Instant, n *Node) bool {
 	switch {
 	case n.Deregistered, n.idle() && !n.stays:
 		return false
@@ -82,13 +82,13 @@ func (o *Office) keepsName(now mono.Instant, n *Node) bool {
 }
 
 // Contested reports whether a registration must wait for the name's current process. A copy of one that has taken effect need not.
-func (o *Office) Contested(now mono.Instant, r *pb.RegisterRequest) bool {
+func (o *LeaderState) Contested(now mono.Instant, r *pb.RegisterRequest) bool {
 	n := o.NodeNamed(r.Node)
 	return n != nil && n.ToldOf(r) == nil && o.keepsName(now, n)
 }
 
 // Contest begins the wait of a registration that is Contested, or resumes that of an earlier copy.
-func (o *Office) Contest(now mono.Instant, r *pb.RegisterRequest) *Contest {
+func (o *LeaderState) Contest(now mono.Instant, r *pb.RegisterRequest) *Contest {
 	n := o.NodeNamed(r.Node)
 	if c := n.contest; c == nil || c.request != r.RequestId || now.Sub(n.awaited) > timing.Promise {
 		n.contest = &Contest{node: n, incarnation: n.Incarnation, request: r.RequestId, began: now}
@@ -98,7 +98,7 @@ func (o *Office) Contest(now mono.Instant, r *pb.RegisterRequest) *Contest {
 
 // Settle returns how much longer a contest lasts if the old process stays silent, or else the refusal that ends it.
 // If it returns neither, the registration must be judged afresh.
-func (o *Office) Settle(now mono.Instant, c *Contest) (left time.Duration, refusal *pb.Refusal) {
+func (o *LeaderState) Settle(now mono.Instant, c *Contest) (left time.Duration, refusal *pb.Refusal) {
 	n := c.node
 	switch {
 	case n.Incarnation != c.incarnation || !o.keepsName(now, n):

@@ -51,9 +51,9 @@ func (t *Table) countDown(now mono.Instant, s *Shard, remaining time.Duration) {
 		return
 	}
 	t.outdateReminder(t.nodes[s.Holder])
-	if t.office != nil {
+	if t.leaderState != nil {
 		s.ownDeadline = t.Deadline(s)
-		t.office.promises.Unrenewable(t.nodes[s.Holder])
+		t.leaderState.promises.Unrenewable(t.nodes[s.Holder])
 	} else {
 		s.ownDeadline = now.Add(s.timeLeft(remaining))
 	}
@@ -112,7 +112,7 @@ func (t *Table) ApplySuspect(now mono.Instant, m *wire.Suspect) {
 	t.noteMissed(now, n)
 	t.EditNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
 	t.survey(n)
-	if t.office != nil {
+	if t.leaderState != nil {
 		t.listDoomed(n)
 	}
 }

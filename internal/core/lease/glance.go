@@ -21,7 +21,7 @@ type Glance struct {
 }
 
 // Glance is good until the next command or call.
-func (o *Office) Glance(now mono.Instant, id NodeID) *Glance {
+func (o *LeaderState) Glance(now mono.Instant, id NodeID) *Glance {
 	g := &o.glances[id]
 	if now >= g.until {
 		o.glanceAgain(now, o.nodes[id], g)
@@ -29,7 +29,7 @@ func (o *Office) Glance(now mono.Instant, id NodeID) *Glance {
 	return g
 }
 
-func (o *Office) glanceAgain(now mono.Instant, n *Node, g *Glance) {
+func (o *LeaderState) glanceAgain(now mono.Instant, n *Node, g *Glance) {
 	*g = Glance{Live: o.Live(now, n) && !n.Unconfirmed, Drained: n.Drained, Held: int32(len(n.Held)), Absence: n.Absence, Restart: n.Restart, Interval: n.Interval()}
 	g.Name = n.Name
 	switch _, saysLate := o.lateness.nodes[n.ID]; {

@@ -19,7 +19,7 @@ type nodeIndex struct {
 	byName     []*Node
 	nodeIDs    index.Names
 	dirtyNodes []NodeID
-	glances    []Glance // By id. Only an Office reads them.
+	glances    []Glance // By id. Only a LeaderState reads them.
 
 	freeNodes  []NodeID // The ids of those that were forgotten, oldest first.
 	RestingIDs int      // So many of them are not used again yet.

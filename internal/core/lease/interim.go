@@ -13,7 +13,7 @@ import (
 //
 // So a leader's word on how long a node's leases have left, which is an Expire or a Suspect, comes in two steps:
 //
-//  1. A leader proposes one only while a warning of the node is applied, and not about to be lifted (Office.forewarn).
+//  1. A leader proposes one only while a warning of the node is applied, and not about to be lifted (LeaderState.forewarn).
 //  2. A leader that is not in office renews only for a node of which its whole log has no warning (Interim.Renew).
 //
 // What is applied is committed, and so is in the log of every later leader. No later leader renews in its interim,
@@ -25,7 +25,7 @@ import (
 // if B's log lacks the entry, that is after B's confirmation. verify/models has searched all of this, in the small.
 
 // forewarn reports whether the node may be suspected, or have its leases expired. If not, it sees to the warning.
-func (o *Office) forewarn(n *Node) (stands bool) {
+func (o *LeaderState) forewarn(n *Node) (stands bool) {
 	switch {
 	case o.warning[n.Name] > 0: // If that is a Clear, a later leader could have it and lack what follows.
 		return false
@@ -36,7 +36,7 @@ func (o *Office) forewarn(n *Node) (stands bool) {
 }
 
 // proposeClear lifts the node's warning, if it has one, and any suspicion with it.
-func (o *Office) proposeClear(n *Node) {
+func (o *LeaderState) proposeClear(n *Node) {
 	if n.Warned && o.warning[n.Name] == 0 {
 		o.Propose(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: n.Name}}})
 	}
@@ -126,7 +126,7 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 }
 
 // Renew answers a Heartbeat or a Renew with what holds whichever of the log's entries commit. It returns nil for one
-// that must wait for the Office: the table may be behind what its caller knows, so it can neither refuse nor call a token stale.
+// that must wait for the LeaderState: the table may be behind what its caller knows, so it can neither refuse nor call a token stale.
 func (i *Interim) Renew(c *pb.Call) *pb.Answer {
 	n := i.renewsFor(c)
 	if n == nil {

@@ -7,7 +7,7 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A lease that has sponsors may outlast its deadline, on their promises (journal/failsafe.md). They promise until the leader has one of
+// A lease that has sponsors may outlast its deadline, on their promises (journal/leases/failsafe.md). They promise until the leader has one of
 // them retract, which it can do only for a lease that the log has made unrenewable. So such a lease expires only when it is
 // unrenewable, its deadline has passed, and a retracted promise has run out. Promises never bring an expiry forward.
 
@@ -24,7 +24,7 @@ type Promises interface {
 }
 
 // PromisedUntil is how long promises may keep a lease, which is zero if it has no sponsors.
-func (o *Office) PromisedUntil(n *Node, s *Shard) mono.Instant {
+func (o *LeaderState) PromisedUntil(n *Node, s *Shard) mono.Instant {
 	switch {
 	case !o.promises.Sponsored(n, s):
 		return 0
@@ -62,7 +62,7 @@ func (t *Table) RestartTTL(now mono.Instant, s *Shard) {
 
 // awaitPromises takes a node with leases that have run out but for promises. It sees that those become unrenewable, and puts
 // the next look off, since the wait may be for an operator.
-func (o *Office) awaitPromises(now mono.Instant, n *Node) {
+func (o *LeaderState) awaitPromises(now mono.Instant, n *Node) {
 	next := now.Add(pb.MinTTL)
 	var renewable []uint64
 	for _, id := range n.Held {
@@ -84,7 +84,7 @@ func (o *Office) awaitPromises(now mono.Instant, n *Node) {
 }
 
 // LookAgain takes a node for which a sponsor has retracted.
-func (o *Office) LookAgain(n *Node) {
+func (o *LeaderState) LookAgain(n *Node) {
 	n.visit.lookedAt = 0
 	o.reschedule(n)
 }

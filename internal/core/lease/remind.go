@@ -21,7 +21,7 @@ func worthStoring(remaining, stored time.Duration) bool {
 }
 
 // Remind has the sweep look at each node that has such leases. If a server has returned, each gets a reminder.
-func (o *Office) Remind(returned bool) {
+func (o *LeaderState) Remind(returned bool) {
 	for _, n := range o.Nodes() {
 		if n.HasUnrenewable() {
 			n.visit.remind = true
@@ -32,7 +32,7 @@ func (o *Office) Remind(returned bool) {
 }
 
 // proposeReminder speaks for every lease that is unrenewable when it is applied. So no proposal ahead of it may add to those.
-func (o *Office) proposeReminder(now mono.Instant, n *Node) {
+func (o *LeaderState) proposeReminder(now mono.Instant, n *Node) {
 	if o.inFlux(n.Name, n.Incarnation) || len(o.revoking[n.Name]) > 0 {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 // A lease is revoked by an operator, or because its holder's answers come too late for it to lead. Revoking takes no
 // time from a holder, which may never hear of it. It only ends the renewals, and the lease expires as any other does:
 //
-//   - from when it is proposed no answer renews the lease (Office.count), so none is later than the command;
+//   - from when it is proposed no answer renews the lease (LeaderState.count), so none is later than the command;
 //   - from when it is applied the lease is not its node's (Shard.HeldBy), just as if the incarnation had been superseded.
 //     Its token is stale, and every server counts its time down, so that elections do not prolong it;
 //   - from the proposal until it has expired, each heartbeat that keeps its node's leases withholds it (Node.mayKeep).
@@ -90,7 +90,7 @@ func inOrder(some, more []uint64) []uint64 {
 }
 
 // countRevocation follows a command from its proposal until it is applied. No two at once have a token in common.
-func (o *Office) countRevocation(m *wire.Revoke, by int) {
+func (o *LeaderState) countRevocation(m *wire.Revoke, by int) {
 	for _, token := range m.Tokens {
 		index.Count(o.ending, Token(token), by)
 		if by > 0 {
@@ -105,7 +105,7 @@ func (o *Office) countRevocation(m *wire.Revoke, by int) {
 }
 
 // Revoke answers an operator. It returns nil if the call must wait for a proposal, which it may have made.
-func (o *Office) Revoke(r *pb.RevokeRequest) *pb.Answer {
+func (o *LeaderState) Revoke(r *pb.RevokeRequest) *pb.Answer {
 	s := o.Shard(o.ShardNamed(r.Shard))
 	switch holder := o.Node(s.Holder); {
 	case r.Token == 0 || s.Token != Token(r.Token):
@@ -119,7 +119,7 @@ func (o *Office) Revoke(r *pb.RevokeRequest) *pb.Answer {
 }
 
 // revokeLate is for leases that their node does not renew in time.
-func (o *Office) revokeLate(n *Node, tokens []uint64) {
+func (o *LeaderState) revokeLate(n *Node, tokens []uint64) {
 	for some := range slices.Chunk(tokens, pb.MaxShards) {
 		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: n.Name, Tokens: some, Late: true}}})
 	}
@@ -169,16 +169,16 @@ func (l *lateness) note(now mono.Instant, n *Node, late bool) {
 
 // ForgiveLateness is for a leader that is behind with its work. Nodes are then late through no fault of their paths, and
 // would resume as soon as it has caught up. A revoked lease would leave its shard unled for a ttl after that.
-func (o *Office) ForgiveLateness() { clear(o.lateness.nodes) }
+func (o *LeaderState) ForgiveLateness() { clear(o.lateness.nodes) }
 
 // Late reports whether the node's answers have been coming too late for so long that it should hold nothing.
-func (o *Office) Late(now mono.Instant, n *Node) bool {
+func (o *LeaderState) Late(now mono.Instant, n *Node) bool {
 	late, found := o.lateness.nodes[n.ID]
 	return found && late.incarnation == n.newest() && late.by(now, n) > lateGrace
 }
 
 // revokeIfLate takes what a heartbeat says, and may propose to revoke the node's leases.
-func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) {
+func (o *LeaderState) revokeIfLate(now mono.Instant, n *Node, late bool) {
 	o.lateness.note(now, n, late)
 	if !o.Late(now, n) || now < o.lateness.nextRevoke || n.usable == 0 || len(o.revoking[n.Name]) > 0 {
 		return
@@ -195,7 +195,7 @@ func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) {
 }
 
 // Unusable counts the leases under which nobody can go on leading: those that are revoked, or are about to be.
-func (o *Office) Unusable(now mono.Instant) int {
+func (o *LeaderState) Unusable(now mono.Instant) int {
 	count := o.revoked
 	for id := range o.lateness.nodes {
 		if n := o.Node(id); o.Late(now, n) {

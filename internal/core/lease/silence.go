@@ -32,7 +32,7 @@ type unheard struct {
 
 // Inherit takes the last leader's Silences, on taking office. A node that could not reach that leader has time to reach us,
 // unless a run of leaders has already given it that much.
-func (o *Office) Inherit(now mono.Instant, silences []*wire.Silence, crowd *wire.Unheard) {
+func (o *LeaderState) Inherit(now mono.Instant, silences []*wire.Silence, crowd *wire.Unheard) {
 	silentFor := map[uint64]time.Duration{}
 	for _, s := range silences {
 		silentFor[s.Incarnation] = time.Duration(s.Nanos)
@@ -51,7 +51,7 @@ func (o *Office) Inherit(now mono.Instant, silences []*wire.Silence, crowd *wire
 }
 
 // silenceIn is zero if nodes have been added or forgotten, so that the places are others'.
-func (o *Office) silenceIn(crowd *wire.Unheard, place int) time.Duration {
+func (o *LeaderState) silenceIn(crowd *wire.Unheard, place int) time.Duration {
 	if crowd.GetNodes() != uint64(o.nodesAtFirst) || place/8 >= len(crowd.Places) || crowd.Places[place/8]&(1<<(place%8)) == 0 {
 		return 0
 	}
@@ -59,7 +59,7 @@ func (o *Office) silenceIn(crowd *wire.Unheard, place int) time.Duration {
 }
 
 // Silences has nothing to say, and costs nothing, once each node has been heard or suspected.
-func (o *Office) Silences(now mono.Instant) (silences []*wire.Silence, crowd *wire.Unheard) {
+func (o *LeaderState) Silences(now mono.Instant) (silences []*wire.Silence, crowd *wire.Unheard) {
 	o.unheard = slices.DeleteFunc(o.unheard, func(u unheard) bool { return o.Node(u.id).heard != u.heard || !o.Node(u.id).Expected() })
 	var seldom []*wire.Silence // Of nodes whose heartbeats are far apart. They would otherwise be the crowd for all that time.
 	crowdSince := mono.Never
@@ -84,7 +84,7 @@ func withSilence(silences []*wire.Silence, n *Node, silence time.Duration) []*wi
 }
 
 // crowd has the nodes that have been silent since just that instant. Each is soon heard or overdue, and then it is the turn of the next.
-func (o *Office) crowd(now, since mono.Instant) *wire.Unheard {
+func (o *LeaderState) crowd(now, since mono.Instant) *wire.Unheard {
 	if since == mono.Never || o.nodesAtFirst > maxUnheard {
 		return nil
 	}

@@ -99,11 +99,11 @@ func (n *Node) nextVisit() mono.Instant {
 // heartbeat does not touch the agenda.
 func (t *Table) reschedule(n *Node) {
 	switch at := n.nextVisit(); {
-	case t.office == nil:
+	case t.leaderState == nil:
 	case !n.visit.booked:
-		heap.Push(&t.office.agenda, appointment{at, n})
-	case at < t.office.agenda[n.visit.index].at:
-		t.office.agenda.move(n, at)
+		heap.Push(&t.leaderState.agenda, appointment{at, n})
+	case at < t.leaderState.agenda[n.visit.index].at:
+		t.leaderState.agenda.move(n, at)
 	}
 }
 
@@ -112,7 +112,7 @@ func (t *Table) reschedule(n *Node) {
 //
 // While the log is slow it suspects only those that are long gone. The silence may be our own lateness, and a live node that is
 // suspected cannot renew until two entries have committed. For a holder, suspicion only saves time.
-func (o *Office) Sweep(now mono.Instant, slowLog bool) {
+func (o *LeaderState) Sweep(now mono.Instant, slowLog bool) {
 	for swept := 0; swept < MaxSwept && o.expiringLeases < MaxExpiring && o.agenda.due(now); {
 		n := o.agenda[0].node
 		heard := o.heardThrough(now, n)
@@ -147,7 +147,7 @@ func (n *Node) longGone(heard mono.Instant) bool {
 
 // proposeExpiry ends all of a node's leases that have run out. That is one command, unless applying it would take
 // longer than applying the largest accept.
-func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
+func (o *LeaderState) proposeExpiry(now mono.Instant, n *Node) {
 	d := n.visit.doomed
 	n.visit.doomed, n.visit.lookedAt = doomed{}, now
 	allRunOut := len(d.tokens) > 0 && len(d.tokens) == len(n.Held) && now > d.by && now > o.promises.AllRunOutBy(n)
@@ -162,7 +162,7 @@ func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 }
 
 // runOut looks at each of the node's leases, and returns in order the tokens of those that may be expired.
-func (o *Office) runOut(now mono.Instant, n *Node) (tokens []uint64) {
+func (o *LeaderState) runOut(now mono.Instant, n *Node) (tokens []uint64) {
 	o.prefetchGrants(n.Held)
 	promised := false
 	for i, id := range n.Held {
@@ -182,7 +182,7 @@ func (o *Office) runOut(now mono.Instant, n *Node) (tokens []uint64) {
 }
 
 // countExpiry follows a command from its proposal until it is applied, at a cost that does not depend on its tokens.
-func (o *Office) countExpiry(m *wire.Expire, by int) {
+func (o *LeaderState) countExpiry(m *wire.Expire, by int) {
 	o.expiringLeases += by * len(m.Tokens)
 	switch all := o.expiring[m.Node]; {
 	case by > 0:
@@ -195,7 +195,7 @@ func (o *Office) countExpiry(m *wire.Expire, by int) {
 }
 
 // Ends reports whether a proposal that is not yet applied may end or revoke the lease.
-func (o *Office) Ends(token Token) bool {
+func (o *LeaderState) Ends(token Token) bool {
 	if o.ending[token] > 0 {
 		return true
 	}
@@ -210,7 +210,7 @@ func Weight(cmd *wire.Command) int {
 	return 1 + (len(cmd.GetExpire().GetTokens())+len(cmd.GetRevoke().GetTokens()))/4
 }
 
-func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
+func (o *LeaderState) proposeSuspect(now mono.Instant, n *Node) {
 	var remaining time.Duration
 	o.prefetchGrants(n.Held)
 	for _, id := range n.Held {
@@ -223,13 +223,13 @@ func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 	}}})
 }
 
-// A visit is a node's place in the agenda of the present Office.
+// A visit is a node's place in the agenda of the present LeaderState.
 type visit struct {
 	lookedAt        mono.Instant
 	doomed          doomed
 	index           int
 	booked          bool
-	remind, awaited bool // See Office.Remind.
+	remind, awaited bool // See LeaderState.Remind.
 	outlasted       bool // It is silent, and has a lease that cannot expire until it is suspected. See promises.go.
 }
 
@@ -267,4 +267,4 @@ func (a *agenda) Push(booked any) {
 func (a *agenda) Pop() any { panic("a node leaves the agenda") }
 
 // Sweeping reports whether more leases have run out than the last sweep could take.
-func (o *Office) Sweeping() bool { return o.sweeping }
+func (o *LeaderState) Sweeping() bool { return o.sweeping }

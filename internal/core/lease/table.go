@@ -2,7 +2,7 @@
 //
 // Ownership is logged and renewals are not, so the rules come in two halves. A Table is the
 // replicated half: every server applies the same commands to it and gets the same grants, tokens and
-// candidacies. An Office is the leader's half: it renews leases in memory, and proposes the suspicions
+// candidacies. A LeaderState is the leader's half: it renews leases in memory, and proposes the suspicions
 // and expiries that the passing of time calls for.
 //
 // Two nodes never hold a shard at once because a shard is granted only while vacant (grant.go), and falls vacant
@@ -161,12 +161,12 @@ type Table struct {
 
 // local is the part of a Table that differs between servers.
 type local struct {
-	observer Observer
-	office   *Office // Nil unless this server leads.
-	returns  returns
-	fetching fetching
-	lastRest *restOfRecord
-	holders  []HolderChange // Since they were last taken.
+	observer    Observer
+	leaderState *LeaderState // Nil unless this server leads.
+	returns     returns
+	fetching    fetching
+	lastRest    *restOfRecord
+	holders     []HolderChange // Since they were last taken.
 }
 
 // An Observer keeps the claims in step with the leases. It can neither prevent what it is told of, nor bring it about.
@@ -220,8 +220,8 @@ func (t *Table) LoadLease(id ShardID, record *wire.Shard) bool {
 // Begin gives the next revision to a command that is about to be applied.
 func (t *Table) Begin(cmd *wire.Command) {
 	t.revision++
-	if t.office != nil {
-		t.office.count(cmd, -1)
+	if t.leaderState != nil {
+		t.leaderState.count(cmd, -1)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // answers are final, and they are all from disks that were there at one moment. Any server whose log has all that they may have
 // committed can then stand, in a later term, and counts the runs that have taken their places. The answers are enough in two cases:
 //
-//   - Seated runs, or their heirs (heirs.go), gave a majority of them. That is an election's majority, from servers that may be unable to store a vote.
+//   - Seated runs, or their continued runs (continued.go), gave a majority of them. That is an election's majority, from servers that may be unable to store a vote.
 //   - Every voter has answered. Each commit is on a majority of disks, and only a minority are bad, so one of the answers has it.
 //     A seated run that was not asked is an original whose copy was. Those are a minority too, and never decide again.
 //

@@ -40,9 +40,9 @@ func acceptsLoss(r *pb.MoveRequest, s *lease.Shard) bool {
 	return s.Token == 0 || s.Revoked()
 }
 
-// NameHeirs is a move that accepts the loss for each of the shards that has not changed since the request's date.
-func (t *Table) NameHeirs(r *pb.AcceptShardLossRequest) *pb.Answer {
-	heirs := make([]string, len(r.Shards))
+// NameForcedSuccessors is a move that accepts the loss for each of the shards that has not changed since the request's date.
+func (t *Table) NameForcedSuccessors(r *pb.AcceptShardLossRequest) *pb.Answer {
+	forcedSuccessors := make([]string, len(r.Shards))
 	for i, id := range t.ShardsNamed(r.Shards[:min(len(r.Shards), len(r.Heirs))]) {
 		s, n := t.Shard(id), t.NodeNamed(r.Heirs[i])
 		if s.Vacant() && n != nil && s.Candidate(n.ID) != nil && !overtaken(r.IfNoneSince, t.dateForMove(s)) {
@@ -50,7 +50,7 @@ func (t *Table) NameHeirs(r *pb.AcceptShardLossRequest) *pb.Answer {
 			s.HandedOver = false
 			s.MovedAt = t.Date()
 		}
-		heirs[i] = t.NameOf(s.Heir())
+		forcedSuccessors[i] = t.NameOf(s.ForcedSuccessor())
 	}
-	return &pb.Answer{Response: &pb.Answer_AcceptShardLoss{AcceptShardLoss: &pb.AcceptShardLossResponse{Heirs: heirs}}}
+	return &pb.Answer{Response: &pb.Answer_AcceptShardLoss{AcceptShardLoss: &pb.AcceptShardLossResponse{Heirs: forcedSuccessors}}}
 }

@@ -18,7 +18,7 @@ type preparation struct {
 func (c *Chooser) prepareAhead(now mono.Instant) {
 	for budget := sliceSize; budget > 0 && c.auctions.ahead.len() > 0; budget-- {
 		p := c.auctions.ahead.first()
-		held := c.office.Node(p.node).Held
+		held := c.leaderState.Node(p.node).Held
 		end := min(*p.left, len(held))
 		*p.left = max(0, end-lease.Batch)
 		c.prefetchAuctions(held[*p.left:end])
@@ -33,7 +33,7 @@ func (c *Chooser) prepareAhead(now mono.Instant) {
 
 // prepare gives a shard an auction if it is held by a node that the log has given up, and its vacancy would be plain.
 func (c *Chooser) prepare(now mono.Instant, id lease.ShardID) {
-	if s := c.office.Shard(id); s.Token != 0 && c.classOf(s.Holder) == givenUp && c.auctions.at(id) == nil {
+	if s := c.leaderState.Shard(id); s.Token != 0 && c.classOf(s.Holder) == givenUp && c.auctions.at(id) == nil {
 		c.newAuction(now, id, 0)
 	}
 }
@@ -41,7 +41,7 @@ func (c *Chooser) prepare(now mono.Instant, id lease.ShardID) {
 // lapsedAsPrepared reports whether all that has happened to a shard is that its holder's lease has run out.
 func (c *Chooser) lapsedAsPrepared(now mono.Instant, a *auction, s *lease.Shard, touch lease.Touch) bool {
 	return s.Vacant() && s.Ending == lease.Lost && s.Successor == 0 && len(s.Candidates) == int(a.candidates) && !touch.Recorded &&
-		!c.auctions.outdated(a) && !c.office.Reporting(touch.Ended) && !c.failed(now, a.shard, touch.Ended)
+		!c.auctions.outdated(a) && !c.leaderState.Reporting(touch.Ended) && !c.failed(now, a.shard, touch.Ended)
 }
 
 // noteLapse takes an auction of which that is so.
@@ -50,6 +50,6 @@ func (c *Chooser) noteLapse(a *auction) {
 		delete(c.offered, a.shard)
 		delete(c.promotions.overdue, a.shard)
 	}
-	a.since = c.office.Revision()
+	a.since = c.leaderState.Revision()
 	c.openAuction(a)
 }

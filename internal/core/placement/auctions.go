@@ -78,7 +78,7 @@ type terms struct {
 
 // noteTerms begins a new era if the terms have changed, or there has been an outage.
 func (c *Chooser) noteTerms(newPolicies bool) {
-	all, terms, outage := &c.auctions, terms{c.office.FirstRevision(), c.paused.changedAt}, c.office.Outage()
+	all, terms, outage := &c.auctions, terms{c.leaderState.FirstRevision(), c.paused.changedAt}, c.leaderState.Outage()
 	switch {
 	case terms != all.terms, newPolicies:
 		all.era, all.outages = all.era+1, 0
@@ -131,7 +131,7 @@ func (c *Chooser) auctionOff(now mono.Instant, v *vacancy) bool {
 
 // newAuction returns nil unless the shard's vacancy is plain. Otherwise it puts the shard in line for its candidates' rosters.
 func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Token) *auction {
-	s, plan := c.office.Shard(id), &c.scratch.plan
+	s, plan := c.leaderState.Shard(id), &c.scratch.plan
 	if !c.plan(now, id, ended, plan) {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 func (c *Chooser) openAuction(a *auction) {
 	a.stage = open
 	c.auctions.vacant++
-	for _, candidate := range c.office.Shard(a.shard).Candidates {
+	for _, candidate := range c.leaderState.Shard(a.shard).Candidates {
 		if c.classOf(candidate.Node) != givenUp {
 			c.awaitRoster(candidate.Node)
 		}
@@ -170,7 +170,7 @@ func (c *Chooser) openAuction(a *auction) {
 
 // followAuction takes a change to a shard that has one, and reports whether the shard needs no more review.
 func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool) {
-	s := c.office.Shard(touch.Shard)
+	s := c.leaderState.Shard(touch.Shard)
 	if c.auctions.sold.has(touch.Shard) && s.Token != 0 && touch.Ended == 0 { // This is the usual end, and the auction is not even read.
 		c.auctions.sold.remove(touch.Shard)
 		c.auctions.forget(touch.Shard)
@@ -209,7 +209,7 @@ func (c *Chooser) followAuction(now mono.Instant, touch lease.Touch) (done bool)
 func (c *Chooser) noteAuctioned(id lease.ShardID) {
 	c.meter.filled++
 	if c.probes.stale.has(id) {
-		c.probes.toVisit = len(c.office.Nodes())
+		c.probes.toVisit = len(c.leaderState.Nodes())
 	}
 }
 
@@ -234,11 +234,11 @@ func (c *Chooser) dissolveFor(now mono.Instant, names []string, bids []*pb.BidRe
 	if c.auctions.vacant+c.dormant.all.count == 0 {
 		return
 	}
-	for i, id := range c.office.ShardsNamed(names) {
+	for i, id := range c.leaderState.ShardsNamed(names) {
 		switch a := c.auctions.at(id); {
-		case a == nil && !c.dormant.all.has(id), predates(bids[i], c.office.Shard(id).LastToken()):
+		case a == nil && !c.dormant.all.has(id), predates(bids[i], c.leaderState.Shard(id).LastToken()):
 		case c.leaveDormancy(id):
-			c.gather(now, c.addVacancy(id, c.office.Revision()))
+			c.gather(now, c.addVacancy(id, c.leaderState.Revision()))
 		case a.stage != prepared && !c.inLog(a):
 			c.dissolve(now, a)
 		}
@@ -252,7 +252,7 @@ func (c *Chooser) dissolve(now mono.Instant, a *auction) { c.reopen(now, a, maxT
 func (c *Chooser) reopen(now mono.Instant, a *auction, tries uint8) {
 	c.endAuction(a)
 	v := c.addVacancy(a.shard, a.since)
-	if v.tries = tries; c.office.Shard(a.shard).Vacant() {
+	if v.tries = tries; c.leaderState.Shard(a.shard).Vacant() {
 		c.canvass(now, v)
 	}
 }

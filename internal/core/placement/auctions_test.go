@@ -33,7 +33,7 @@ func newMarket(f *fleet, rosters bool) *market {
 	m := &market{fleet: f, kind: pb.Offer_PAIRED, offers: map[*Offer]*pb.AcceptRequest{}, sent: map[string]int{}}
 	if rosters {
 		f.chooser.UseRosters(f.now, 7)
-		for _, n := range f.office.Nodes() {
+		for _, n := range f.leaderState.Nodes() {
 			f.chooser.TakesRosters(f.now, n.ID, true)
 		}
 	}
@@ -42,13 +42,13 @@ func newMarket(f *fleet, rosters bool) *market {
 
 func (m *market) suspect(node string) {
 	m.silent = append(m.silent, node)
-	m.commit(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{Node: node, Incarnation: m.incarnation(node), RemainingNs: 1, AsOf: m.office.Revision()}}})
+	m.commit(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{Node: node, Incarnation: m.incarnation(node), RemainingNs: 1, AsOf: m.leaderState.Revision()}}})
 }
 
 func (m *market) expireAll(node string) {
 	expire := &wire.Expire{Node: node}
-	for _, id := range m.office.NodeNamed(node).Held {
-		expire.Tokens = append(expire.Tokens, uint64(m.office.Shard(id).Token))
+	for _, id := range m.leaderState.NodeNamed(node).Held {
+		expire.Tokens = append(expire.Tokens, uint64(m.leaderState.Shard(id).Token))
 	}
 	m.commit(&wire.Command{Kind: &wire.Command_Expire{Expire: expire}})
 }
@@ -57,9 +57,9 @@ func (m *market) expireAll(node string) {
 func (m *market) trade(lasts time.Duration) string {
 	for end := m.now.Add(lasts); m.now < end; {
 		m.now = m.now.Add(tick)
-		for _, n := range m.office.Nodes() {
+		for _, n := range m.leaderState.Nodes() {
 			if !slices.Contains(m.silent, n.Name) {
-				m.office.Renew(m.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}))
+				m.leaderState.Renew(m.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}))
 			}
 		}
 		m.chooser.Tick(m.now)
@@ -69,7 +69,7 @@ func (m *market) trade(lasts time.Duration) string {
 			m.sent["canvass"] += int(min(n.Vacant, 1))
 			m.sent["invite"] += min(len(n.Invite), 1)
 		})
-		m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.office.Node(each.to), each.notice) })
+		m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.leaderState.Node(each.to), each.notice) })
 		m.chooser.TakeReady(m.now, func(o *Offer) {
 			r := m.offers[o]
 			var choices []*wire.Choice
@@ -79,7 +79,7 @@ func (m *market) trade(lasts time.Duration) string {
 		})
 		m.commit()
 	}
-	return m.office.Lease("a").Holder
+	return m.leaderState.Lease("a").Holder
 }
 
 func (m *market) nextAccept(n *lease.Node) *pb.AcceptRequest {
@@ -116,7 +116,7 @@ func (m *market) respond(n *lease.Node, notice *pb.Notice) (answered bool) {
 	if r := m.nextAccept(n); len(notice.Invite) > 0 {
 		var choices []*wire.Choice
 		r.Shards = notice.Invite
-		r = m.office.Narrow(m.now, r, func(shards []lease.ShardID, id lease.NodeID) (verdicts []bool) {
+		r = m.leaderState.Narrow(m.now, r, func(shards []lease.ShardID, id lease.NodeID) (verdicts []bool) {
 			verdicts, choices = m.chooser.Permits(m.now, shards, id)
 			return verdicts
 		})
@@ -149,7 +149,7 @@ func (m *market) ends(holder string, within time.Duration) {
 
 func TestALostHoldersShardIsGrantedInOneRoundTripAndNobodyIsReadBefore(t *testing.T) {
 	m := doomed(t)
-	if a := m.chooser.auctions.at(m.office.ShardNamed("a")); a == nil || len(m.sent) > 0 || m.chooser.Progress(m.now).Unled != 0 {
+	if a := m.chooser.auctions.at(m.leaderState.ShardNamed("a")); a == nil || len(m.sent) > 0 || m.chooser.Progress(m.now).Unled != 0 {
 		t.Fatalf("the auction is %+v, and the notices were %v", a, m.sent)
 	}
 	m.expireAll("n1")
@@ -214,9 +214,9 @@ func TestWhatChangesWhileTheTTLRunsDownCountsInTheChoice(t *testing.T) {
 
 func TestAPositionThatIsLoggedWithTheExpiryMustBeReached(t *testing.T) {
 	m := doomed(t)
-	s := m.office.Shard(m.office.ShardNamed("a"))
+	s := m.leaderState.Shard(m.leaderState.ShardNamed("a"))
 	final := &wire.Reported_Shard{Name: "a", Token: uint64(s.Token), Occasion: wire.Reported_Shard_FINAL, Kind: wire.PositionKind_PAIRED, Epoch: uint64(s.Token), Offset: 30}
-	m.office.Report(&wire.Reported{Node: "n1", Shards: []*wire.Reported_Shard{final}})
+	m.leaderState.Report(&wire.Reported{Node: "n1", Shards: []*wire.Reported_Shard{final}})
 	m.expireAll("n1")
 	m.positions = map[string]int{"n2": 20, "n3": 21}
 	m.ends("", 10*time.Second)
@@ -269,7 +269,7 @@ func TestAnOfferThatHasWonSomeWaitsOnlyBrieflyForTheRestAndIsAskedAgain(t *testi
 	m.suspect("n1")
 	m.expireAll("n1")
 	m.kind, m.positions = pb.Offer_ORDERED, map[string]int{"n2": 20}
-	if m.ends("", 2*offerPatience); m.office.Lease("b").Holder != "n2" {
+	if m.ends("", 2*offerPatience); m.leaderState.Lease("b").Holder != "n2" {
 		t.Fatal("one slow candidate keeps another shard unled")
 	}
 	m.positions["n3"] = 19
@@ -288,7 +288,7 @@ func TestARosterThatIsLostIsSentAgain(t *testing.T) {
 
 func TestANodeThatTakesNoRostersIsCanvassedByName(t *testing.T) {
 	m := doomed(t)
-	m.chooser.TakesRosters(m.now, m.office.NodeNamed("n3").ID, false)
+	m.chooser.TakesRosters(m.now, m.leaderState.NodeNamed("n3").ID, false)
 	m.expireAll("n1")
 	m.positions = map[string]int{"n2": 20, "n3": 21}
 	m.ends("n3", 2*tick)
@@ -300,7 +300,7 @@ func TestWhatAnOfferHasWonAndTheLogHasNotGrantedIsAuctionedAgain(t *testing.T) {
 	m.expireAll("n1")
 	m.trade(tick)
 	m.positions = map[string]int{"n2": 20, "n3": 21}
-	m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.office.Node(each.to), each.notice) })
+	m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.leaderState.Node(each.to), each.notice) })
 	m.chooser.TakeReady(m.now, m.chooser.Drop)
 	m.ends("n3", 3*tick)
 }
@@ -309,7 +309,7 @@ func TestAnOfferIsTakenOnceAndOnlyForItsRoster(t *testing.T) {
 	m := doomed(t)
 	m.expireAll("n1")
 	m.trade(tick)
-	n, id := m.office.Node(m.inbox[0].to), m.inbox[0].notice.Roster.Id
+	n, id := m.leaderState.Node(m.inbox[0].to), m.inbox[0].notice.Roster.Id
 	take := func(roster uint64, places ...uint64) bool {
 		r := m.nextAccept(n)
 		r.Offer = &pb.Offer{Roster: roster, Kind: pb.Offer_PAIRED}
@@ -368,7 +368,7 @@ func randomMarket(t *testing.T, seed uint64, rosters bool) *market {
 	}
 	m.trade(time.Duration(rng.IntN(3)) * time.Second / 2)
 	if chance(10) {
-		m.office.NoteOutage(lease.Absence{Ended: m.now, Length: time.Second})
+		m.leaderState.NoteOutage(lease.Absence{Ended: m.now, Length: time.Second})
 	}
 	if chance(25) { // The holder stops in good order, as one of a whole zone.
 		m.chooser.vacancies.count += 8 * leastOpen
@@ -392,11 +392,11 @@ func TestAnAuctionEndsAsACanvassWould(t *testing.T) {
 	for seed := range uint64(seeds) {
 		byName, m := randomMarket(t, seed, false), randomMarket(t, seed, true)
 		var glanced, ruled plan
-		id := m.office.ShardNamed("a")
-		if m.office.Gist(id).Final && m.chooser.auctions.at(id) != nil {
+		id := m.leaderState.ShardNamed("a")
+		if m.leaderState.Gist(id).Final && m.chooser.auctions.at(id) != nil {
 			finals++
 		}
-		if plain, sure := m.chooser.planAtAGlance(m.now, id, m.office.Shard(id), &glanced); sure {
+		if plain, sure := m.chooser.planAtAGlance(m.now, id, m.leaderState.Shard(id), &glanced); sure {
 			atAGlance++
 			if plain != m.chooser.planByTheRule(m.now, id, 0, &ruled) || plain && !reflect.DeepEqual(glanced, ruled) {
 				t.Fatalf("seed %d: the plan is %+v at a glance, and %+v by the rule", seed, glanced, ruled)
@@ -404,7 +404,7 @@ func TestAnAuctionEndsAsACanvassWould(t *testing.T) {
 		}
 		for _, each := range []*market{byName, m} {
 			if seed%8 == 0 {
-				each.office.NoteOutage(lease.Absence{Ended: each.now, Length: 2 * time.Second})
+				each.leaderState.NoteOutage(lease.Absence{Ended: each.now, Length: 2 * time.Second})
 			}
 			each.expireAll("n1")
 		}
@@ -413,10 +413,10 @@ func TestAnAuctionEndsAsACanvassWould(t *testing.T) {
 				t.Fatalf("seed %d: after %v the holder is %q, and %q by name", seed, wait, got, want)
 			}
 		}
-		if want, got := byName.office.Record(id), m.office.Record(id); want.Kind != got.Kind || want.Known != got.Known || want.Bounded != got.Bounded || len(want.Marks) != len(got.Marks) {
+		if want, got := byName.leaderState.Record(id), m.leaderState.Record(id); want.Kind != got.Kind || want.Known != got.Known || want.Bounded != got.Bounded || len(want.Marks) != len(got.Marks) {
 			t.Fatalf("seed %d: the record is %+v, and %+v by name", seed, got, want)
 		}
-		if m.sent["roster"] > 0 && m.sent["invite"] == 0 && m.office.Lease("a").Holder != "" {
+		if m.sent["roster"] > 0 && m.sent["invite"] == 0 && m.leaderState.Lease("a").Holder != "" {
 			auctioned++
 		}
 	}
@@ -430,7 +430,7 @@ func (m *market) level(a, b string) bool {
 	if a == "" || b == "" {
 		return false
 	}
-	s, x, y := m.office.Shard(m.office.ShardNamed("a")), m.office.NodeNamed(a), m.office.NodeNamed(b)
+	s, x, y := m.leaderState.Shard(m.leaderState.ShardNamed("a")), m.leaderState.NodeNamed(a), m.leaderState.NodeNamed(b)
 	samePosition := m.kind == pb.Offer_KIND_NONE || m.positions[a] == m.positions[b] && (m.epochs[a] == m.epochs[b] || m.kind != pb.Offer_PAIRED)
 	return samePosition && x.Drained == y.Drained && m.chooser.Rank(s, s.Candidate(x.ID), false) == m.chooser.Rank(s, s.Candidate(y.ID), false)
 }
@@ -459,9 +459,9 @@ func TestANodeThatAlwaysHasAnAcquireInTheLogHoldsUpNoAuction(t *testing.T) {
 	m.expireAll("n1")
 	m.trade(tick)
 	m.positions = map[string]int{"n2": 20, "n3": 21}
-	m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.office.Node(each.to), each.notice) })
-	m.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(&pb.AcquireRequest{Shard: "x", Node: "n2", Incarnation: m.incarnation("n2")})}})
-	m.office.TakeProposals()
+	m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.leaderState.Node(each.to), each.notice) })
+	m.leaderState.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(&pb.AcquireRequest{Shard: "x", Node: "n2", Incarnation: m.incarnation("n2")})}})
+	m.leaderState.TakeProposals()
 	m.chooser.TakeReady(m.now, m.chooser.Drop)
 	m.ends("n3", 3*tick)
 }

@@ -41,7 +41,7 @@ type vacancy struct {
 	awaited   lease.NodeID        // Whom the obstacle is about.
 	verdict   *succession.Verdict // The rule's, if that is the obstacle.
 	decliners map[lease.NodeID]declineRun
-	lastBids  *[]bid // Those of the last canvass that led to no invitation. They are shown, and an heir is chosen from them.
+	lastBids  *[]bid // Those of the last canvass that led to no invitation. They are shown, and a forced successor is chosen from them.
 	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -119,13 +119,15 @@ func (c *Chooser) endWaits(now mono.Instant, q *queue[wait], next func(mono.Inst
 	}
 }
 
-func (c *Chooser) halted(v *vacancy) bool { return c.office.Halted(c.office.Shard(v.shard).Name) != "" }
+func (c *Chooser) halted(v *vacancy) bool {
+	return c.leaderState.Halted(c.leaderState.Shard(v.shard).Name) != ""
+}
 
 // gather starts the wait for a vacancy's other candidates, once it has one.
 func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 	switch {
 	case v.in == &c.gathering:
-	case !c.halted(v) && c.hasOther(now, c.office.Shard(v.shard)):
+	case !c.halted(v) && c.hasOther(now, c.leaderState.Shard(v.shard)):
 		v.waitIn(&c.gathering, now.Add(gatherTime))
 	case c.asleep(v):
 		c.sleep(now, v)
@@ -134,9 +136,9 @@ func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 
 // sleep is for a vacancy that has nobody to ask. It costs nothing until the shard changes, or a candidate is heard from.
 func (c *Chooser) sleep(now mono.Instant, v *vacancy) {
-	s := c.office.Shard(v.shard)
+	s := c.leaderState.Shard(v.shard)
 	v.tries = 0
-	if (c.office.PinnedTo(s) != 0 || len(c.office.PolicyOf(s).GetNeverZones()) > 0) && v.in != &c.paused.vacancies {
+	if (c.leaderState.PinnedTo(s) != 0 || len(c.leaderState.PolicyOf(s).GetNeverZones()) > 0) && v.in != &c.paused.vacancies {
 		v.waitIn(&c.paused.vacancies, now)
 	}
 	for _, candidate := range s.Candidates {
@@ -167,7 +169,7 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 func (c *Chooser) noteKind(n *lease.Node, kind succession.Kind) {
 	own := c.node(n.ID)
 	if own.givesAs != n.Incarnation && kind != succession.None && !n.Positioned {
-		c.office.NotePositioned(n)
+		c.leaderState.NotePositioned(n)
 	}
 	own.gives, own.givesAs, own.positioned = kind, n.Incarnation, kind != succession.None
 	if kind == succession.Bare && c.classOf(n.ID) != givenUp {
@@ -200,7 +202,7 @@ func (c *Chooser) takeNews(now mono.Instant, id lease.ShardID, v *vacancy, n *le
 	if id == 0 {
 		return
 	}
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	if !answer.Decline {
 		c.noteKind(n, kindOf(answer))
 	}
@@ -240,7 +242,7 @@ func (c *Chooser) takeAnswer(now mono.Instant, v *vacancy, b *bid, answer *pb.Bi
 		b.reading, b.unsure = c.readingOf(v.shard, answer), answer.Unsure
 		c.enter(now, v, b, offered)
 	}
-	if answer.Decline || !v.has(asked) || c.office.Gist(v.shard).Final || b.node == c.office.Shard(v.shard).Heir() {
+	if answer.Decline || !v.has(asked) || c.leaderState.Gist(v.shard).Final || b.node == c.leaderState.Shard(v.shard).ForcedSuccessor() {
 		c.canvass(now, v)
 	}
 }
@@ -257,7 +259,7 @@ func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
 
 // canvass asks the candidates who have not been asked, and invites the best once all have answered.
 func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
-	s := c.office.Shard(v.shard)
+	s := c.leaderState.Shard(v.shard)
 	for i := range v.bids {
 		switch b := &v.bids[i]; {
 		case !c.counts(now, v.shard, s.Candidate(b.node)):
@@ -272,7 +274,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	if v.has(invited) {
 		return
 	}
-	if b := c.bidOf(now, v, c.heir(now, v, s), asked); b != nil {
+	if b := c.bidOf(now, v, c.forcedSuccessor(now, v, s), asked); b != nil {
 		if b.stage != asked { // Its position becomes the known one, so it is invited only once it has given that.
 			c.enter(now, v, b, invited)
 		}
@@ -328,7 +330,7 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	c.trouble(v.shard).giveATurn(now, all.offers)
 	best := pick(all.offers, verdict)
 	v.obstacle, v.awaited = c.obstacleTo(now, v, all, verdict, best)
-	if best == nil || v.obstacle == noObstacle && c.office.Glance(now, best.node).Drained {
+	if best == nil || v.obstacle == noObstacle && c.leaderState.Glance(now, best.node).Drained {
 		v.spurned = true
 	}
 	if v.obstacle == noObstacle {

@@ -59,10 +59,10 @@ func (b *ballot) place(n lease.NodeID) int {
 // readingOf returns what a bid says of a replica. A cluster that cannot yet log epochs goes by the offsets.
 func (c *Chooser) readingOf(id lease.ShardID, answer *pb.BidRequest_Bid) succession.Reading {
 	r := succession.Reading{Kind: kindOf(answer), Position: succession.Position{Epoch: answer.GetEpoch(), Offset: answer.Position}}
-	if r.Kind == succession.Paired && !c.office.HasEpochs() {
+	if r.Kind == succession.Paired && !c.leaderState.HasEpochs() {
 		r.Kind, r.Epoch = succession.Bare, 0
 	}
-	if r.Kind == succession.Bare && c.office.PolicyOf(c.office.Shard(id)).GetOrdered() {
+	if r.Kind == succession.Bare && c.leaderState.PolicyOf(c.leaderState.Shard(id)).GetOrdered() {
 		r.Kind = succession.Ordered
 	}
 	return r
@@ -84,18 +84,18 @@ func kindOf(answer *pb.BidRequest_Bid) succession.Kind {
 // ceiling returns the highest token that a shard can have had. A history that was given up may have issued any below the first revision.
 func (c *Chooser) ceiling(s *lease.Shard) uint64 {
 	if s.LastToken() == 0 {
-		return c.office.Revision()
+		return c.leaderState.Revision()
 	}
-	return max(uint64(s.LastToken()), c.office.FirstRevision())
+	return max(uint64(s.LastToken()), c.leaderState.FirstRevision())
 }
 
 // ballotOf takes the bids that stand, and also one that has been invited, if that is given. The result is good until the next call.
 func (c *Chooser) ballotOf(now mono.Instant, v *vacancy, bids []bid, invitee *bid) *ballot {
-	s, t, all := c.office.Shard(v.shard), c.trouble(v.shard), &c.scratch.ballot
+	s, t, all := c.leaderState.Shard(v.shard), c.trouble(v.shard), &c.scratch.ballot
 	all.offers = all.offers[:0]
 	all.Vacancy = succession.Vacancy{
-		Record: c.office.CopyRecord(v.shard, &c.scratch.record), Offers: all.Offers[:0], Ceiling: c.ceiling(s), Fresh: s.LastToken() == 0, Lag: c.office.MaxLag(v.shard),
-		NeedsSecond: c.office.PinnedTo(s) != 0 && !s.Continuous && len(s.Candidates)+len(s.Kept()) > 1,
+		Record: c.leaderState.CopyRecord(v.shard, &c.scratch.record), Offers: all.Offers[:0], Ceiling: c.ceiling(s), Fresh: s.LastToken() == 0, Lag: c.leaderState.MaxLag(v.shard),
+		NeedsSecond: c.leaderState.PinnedTo(s) != 0 && !s.Continuous && len(s.Candidates)+len(s.Kept()) > 1,
 	}
 	if all.Lag != nil && c.planned(now, v) && c.hasSay(now, s, s.Candidate(s.LastHolder)) {
 		all.Lag = nil // Planned work loses nothing. The bound takes over only once the last holder has gone.
@@ -116,7 +116,7 @@ func (c *Chooser) ballotOf(now mono.Instant, v *vacancy, bids []bid, invitee *bi
 }
 
 func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.Shard, b *bid, failed failures) {
-	n, candidate := c.office.Glance(now, b.node), s.Candidate(b.node)
+	n, candidate := c.leaderState.Glance(now, b.node), s.Candidate(b.node)
 	o := offer{
 		node: b.node, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
 		priority: c.Rank(s, candidate, false), load: c.load(now, c.node(b.node)), favour: c.favour(v.shard, b.node),
@@ -132,8 +132,8 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 		o.standing = ousted
 	}
 	ruled := succession.Offer{Reading: b.reading, Unsure: b.unsure, Had: failed.had(b.reading)}
-	ruled.Node, ruled.Restarted = n.Name, all.Quorum.Set() && c.office.RestartedSinceRead(all.Record, b.node)
-	ruled.Suspect = n.Drained && all.Fresh && c.office.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.
+	ruled.Node, ruled.Restarted = n.Name, all.Quorum.Set() && c.leaderState.RestartedSinceRead(all.Record, b.node)
+	ruled.Suspect = n.Drained && all.Fresh && c.leaderState.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.
 	switch {
 	case candidate.Unfit:
 		ruled.Role = succession.Unfit
@@ -147,7 +147,7 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 
 // load counts a node's leases, and those that it is about to have.
 func (c *Chooser) load(now mono.Instant, n *node) int {
-	return int(c.office.Glance(now, n.id).Held + n.invited)
+	return int(c.leaderState.Glance(now, n.id).Held + n.invited)
 }
 
 // pick returns the best of the winners, or nil if there are none.
@@ -184,14 +184,14 @@ func (o *offer) setbacks() int {
 
 // choiceFor returns what the log must know of a grant to a bid that has been permitted, or nil.
 func (c *Chooser) choiceFor(now mono.Instant, v *vacancy, s *lease.Shard, b *bid) *wire.Choice {
-	heir, record := b.node == s.Heir(), c.office.Record(v.shard)
+	forcedSuccessor, record := b.node == s.ForcedSuccessor(), c.leaderState.Record(v.shard)
 	steady := record.Kind == b.reading.Kind && (record.Kind == succession.Paired || record.Kind == succession.None && len(v.bids) == 1)
-	if !b.bidden || steady && !heir && record.Settled() && c.office.MaxLag(v.shard) == nil {
+	if !b.bidden || steady && !forcedSuccessor && record.Settled() && c.leaderState.MaxLag(v.shard) == nil {
 		return nil
 	}
 	all := c.ballotOf(now, v, v.bids, b)
-	first := all.Fresh && s.Ending == lease.Unknown && c.office.FirstRevision() == 0 && record.Kind == succession.None && c.office.HasEpochs()
-	choice, needed := all.ChoiceOf(all.of(b.node), heir, first, c.allGiveEpochs(s))
+	first := all.Fresh && s.Ending == lease.Unknown && c.leaderState.FirstRevision() == 0 && record.Kind == succession.None && c.leaderState.HasEpochs()
+	choice, needed := all.ChoiceOf(all.of(b.node), forcedSuccessor, first, c.allGiveEpochs(s))
 	if !needed {
 		return nil
 	}
@@ -207,27 +207,27 @@ func (c *Chooser) allGiveEpochs(s *lease.Shard) bool {
 // Standing returns how much of a led shard's history a bid is sure of, in terms that compare with its other replicas'. It reports
 // false if the rule could not choose the replica at any position: it declines, does not fit, or is beyond its mark.
 func (c *Chooser) Standing(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) (_ succession.Position, ok bool) {
-	s, record, reading := c.office.Shard(id), c.office.Record(id), c.readingOf(id, answer)
+	s, record, reading := c.leaderState.Shard(id), c.leaderState.Record(id), c.readingOf(id, answer)
 	p := reading.Position
 	if record.Kind != succession.Paired {
 		p.Epoch = 0
 	}
-	proven := n == s.Holder || record.Proven(c.office.Node(n).Name, reading) == reading.Offset
+	proven := n == s.Holder || record.Proven(c.leaderState.Node(n).Name, reading) == reading.Offset
 	return p, !answer.Decline && record.Fits(reading, c.ceiling(s)) && proven
 }
 
-// Heir returns the node that should have a waiting shard if its loss is accepted, or nothing if it does not wait or nobody has answered.
-func (c *Chooser) Heir(now mono.Instant, id lease.ShardID) string {
+// ForcedSuccessor returns the node that should have a waiting shard if its loss is accepted, or nothing if it does not wait or nobody has answered.
+func (c *Chooser) ForcedSuccessor(now mono.Instant, id lease.ShardID) string {
 	v := c.vacancies.at(id)
 	if v == nil || v.lastBids == nil || v.obstacle == noObstacle {
 		return ""
 	}
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	live := slices.DeleteFunc(slices.Clone(*v.lastBids), func(b bid) bool { return !c.hasSay(now, s, s.Candidate(b.node)) || c.forbidden(s, b.node) })
 	all := c.ballotOf(now, v, live, nil)
-	for i, heir := 0, all.Heir(); i < len(all.Offers); i++ {
-		if heir == &all.Offers[i] {
-			return c.office.Node(all.offers[i].node).Name
+	for i, forcedSuccessor := 0, all.ForcedSuccessor(); i < len(all.Offers); i++ {
+		if forcedSuccessor == &all.Offers[i] {
+			return c.leaderState.Node(all.offers[i].node).Name
 		}
 	}
 	return ""

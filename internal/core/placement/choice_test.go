@@ -36,13 +36,13 @@ func TestTheOrderAmongWinners(t *testing.T) {
 // commit applies these commands, and those that the Chooser has proposed.
 func (f *fleet) commit(commands ...*wire.Command) (count int) {
 	for _, cmd := range commands {
-		f.office.Propose(cmd)
+		f.leaderState.Propose(cmd)
 	}
-	for _, cmd := range f.office.TakeProposals() {
-		f.office.Apply(f.now, cmd)
+	for _, cmd := range f.leaderState.TakeProposals() {
+		f.leaderState.Apply(f.now, cmd)
 		count++
 	}
-	f.chooser.Changed(f.now, f.office.TakeChanges())
+	f.chooser.Changed(f.now, f.leaderState.TakeChanges())
 	return count
 }
 
@@ -52,8 +52,8 @@ func (f *fleet) fill(positions ...uint64) (holder string) {
 	for end := f.now.Add(3 * time.Second); f.now < end; f.run(tick) {
 		f.bid("a", positions...)
 		f.commit()
-		for _, n := range f.office.Nodes() {
-			if f.chooser.Invites(f.office.ShardNamed("a"), n.ID) {
+		for _, n := range f.leaderState.Nodes() {
+			if f.chooser.Invites(f.leaderState.ShardNamed("a"), n.ID) {
 				f.acquire(n.Name, "a")
 				return n.Name
 			}
@@ -166,7 +166,7 @@ func TestOnlyACrowdThatIsComingBackProlongsTheWait(t *testing.T) {
 		for i := range others {
 			f.apply(pb.CallOf(&pb.RegisterRequest{Node: fmt.Sprint("other", i)}))
 		}
-		for _, n := range f.office.Nodes() {
+		for _, n := range f.leaderState.Nodes() {
 			f.silent = append(f.silent, n.Name)
 		}
 		f.run(10 * time.Second)
@@ -234,7 +234,7 @@ func TestANodeThatHasRestartedIsAwaitedUntilItStands(t *testing.T) {
 	f.silent = []string{"n1", "n2", "n3"}
 	f.run(10 * time.Second)
 	f.silent = nil
-	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n3", IfNoneSince: new(f.office.Revision())}))
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n3", IfNoneSince: new(f.leaderState.Revision())}))
 	if holder := f.fill(5, 4); holder != "" {
 		t.Fatalf("%s is chosen before n3 has stood again", holder)
 	}
@@ -246,7 +246,7 @@ func TestANodeThatHasRestartedIsAwaitedUntilItStands(t *testing.T) {
 
 // restart has a new process of the node stand for "a".
 func (f *fleet) restart(node string) {
-	f.apply(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(f.office.Revision())}))
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(f.leaderState.Revision())}))
 	f.stand(&pb.Candidacy{Shard: "a", MaxLag: f.maxLag}, node)
 }
 

@@ -29,7 +29,7 @@ func (c *Chooser) makeDormant(now mono.Instant, id lease.ShardID, s *lease.Shard
 	live, allJustBack := c.scratch.nodes[:0], true
 	for _, candidate := range s.Candidates {
 		switch class := c.classOf(candidate.Node); {
-		case class == givenUp, class == unsettled && !c.office.Glance(now, candidate.Node).Live:
+		case class == givenUp, class == unsettled && !c.leaderState.Glance(now, candidate.Node).Live:
 			c.column(candidate.Node).missed = true
 		default:
 			live, allJustBack = append(live, candidate.Node), allJustBack && class == justBack
@@ -41,7 +41,7 @@ func (c *Chooser) makeDormant(now mono.Instant, id lease.ShardID, s *lease.Shard
 	c.dormant.all.set(id, true)
 	c.dormant.dozing.set(id, len(live) > 0)
 	if d := &c.dormant; int(id) >= len(d.missing) {
-		d.missing = append(d.missing, make([]uint8, int(c.office.LastShard())+1-len(d.missing))...)
+		d.missing = append(d.missing, make([]uint8, int(c.leaderState.LastShard())+1-len(d.missing))...)
 	}
 	c.dormant.missing[id] = uint8(len(s.Candidates) - len(live))
 	return true
@@ -49,7 +49,7 @@ func (c *Chooser) makeDormant(now mono.Instant, id lease.ShardID, s *lease.Shard
 
 // crowdReturning reports whether many nodes are coming back.
 func (c *Chooser) crowdReturning(now mono.Instant) bool {
-	return c.office.CrowdReturnedAt() != 0 && now.Sub(c.office.CrowdReturnedAt()) < redialTime
+	return c.leaderState.CrowdReturnedAt() != 0 && now.Sub(c.leaderState.CrowdReturnedAt()) < redialTime
 }
 
 // noteReturn takes a dormant shard of which a candidate is back. In a crowd, one that could do without the rest is left to the round.
@@ -68,7 +68,7 @@ func (c *Chooser) awaitsCrowd(now mono.Instant, id lease.ShardID, s *lease.Shard
 	if !c.crowdReturning(now) {
 		return false
 	}
-	if outline, ok := c.office.Outline(id, live); ok && outline.Quorum && !outline.Final {
+	if outline, ok := c.leaderState.Outline(id, live); ok && outline.Quorum && !outline.Final {
 		return !outline.Elects
 	}
 	return c.tooSoonToAsk(now, id, s)
@@ -86,19 +86,19 @@ func (c *Chooser) leaveDormancy(id lease.ShardID) (was bool) {
 
 // rouse takes a dormant shard whose prospects may have changed, and reports whether they have.
 func (c *Chooser) rouse(now mono.Instant, id lease.ShardID) (roused bool) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	if !s.Vacant() || c.makeDormant(now, id, s) { // In the first case, the change that says so is about to be reviewed.
 		return false
 	}
 	c.leaveDormancy(id)
 	if c.allPresent(s) {
 		if a := c.newAuction(now, id, 0); a != nil {
-			a.since = c.office.Revision()
+			a.since = c.leaderState.Revision()
 			c.openAuction(a)
 			return true
 		}
 	}
-	c.gather(now, c.addVacancy(id, c.office.Revision()))
+	c.gather(now, c.addVacancy(id, c.leaderState.Revision()))
 	return true
 }
 

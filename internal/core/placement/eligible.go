@@ -13,20 +13,20 @@ func (c *Chooser) Eligible(now mono.Instant, s *lease.Shard, candidate *lease.Ca
 	if !c.hasSay(now, s, candidate) || c.barred(s, candidate.Node) {
 		return false
 	}
-	return !c.office.Glance(now, candidate.Node).Drained || s.Token == 0 && s.Heir() == candidate.Node || c.lastResort(now, s)
+	return !c.leaderState.Glance(now, candidate.Node).Drained || s.Token == 0 && s.ForcedSuccessor() == candidate.Node || c.lastResort(now, s)
 }
 
 // hasSay reports whether a candidate's position counts. One that a drain or a pause rules out may still show that another is behind.
 func (c *Chooser) hasSay(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
-	return candidate != nil && !candidate.Unfit && !s.Retired && c.office.Glance(now, candidate.Node).Live
+	return candidate != nil && !candidate.Unfit && !s.Retired && c.leaderState.Glance(now, candidate.Node).Live
 }
 
 // counts is hasSay, except that a member of the shard's quorum answers even if it is unfit.
 func (c *Chooser) counts(now mono.Instant, id lease.ShardID, candidate *lease.Candidate) bool {
 	if candidate == nil || !candidate.Unfit {
-		return c.hasSay(now, c.office.Shard(id), candidate)
+		return c.hasSay(now, c.leaderState.Shard(id), candidate)
 	}
-	return c.office.Glance(now, candidate.Node).Live && c.office.Record(id).Quorum.Has(c.office.Node(candidate.Node).Name)
+	return c.leaderState.Glance(now, candidate.Node).Live && c.leaderState.Record(id).Quorum.Has(c.leaderState.Node(candidate.Node).Name)
 }
 
 // lastResort reports whether a shard may go to a drained node that stands for it or has left it: it is vacant, and the others cannot take it,
@@ -35,7 +35,7 @@ func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
 	if s.Token != 0 {
 		return false
 	}
-	if v := c.vacancies.at(c.office.ShardNamed(s.Name)); v != nil && v.spurned {
+	if v := c.vacancies.at(c.leaderState.ShardNamed(s.Name)); v != nil && v.spurned {
 		return true
 	}
 	return c.takers(now, s) == 0
@@ -44,7 +44,7 @@ func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
 // takers counts the candidates that are eligible and not drained.
 func (c *Chooser) takers(now mono.Instant, s *lease.Shard) (count int) {
 	for i := range s.Candidates {
-		if !c.office.Glance(now, s.Candidates[i].Node).Drained && c.Eligible(now, s, &s.Candidates[i]) {
+		if !c.leaderState.Glance(now, s.Candidates[i].Node).Drained && c.Eligible(now, s, &s.Candidates[i]) {
 			count++
 		}
 	}
@@ -61,24 +61,24 @@ func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
 	return false
 }
 
-// heir returns the node for which an operator has accepted the loss, unless that cannot take the shard or has failed to.
+// forced successor returns the node for which an operator has accepted the loss, unless that cannot take the shard or has failed to.
 // One that ignores its canvass may have the shard all the same, if the shard's replicas are not known to keep positions.
-func (c *Chooser) heir(now mono.Instant, v *vacancy, s *lease.Shard) lease.NodeID {
-	b := v.bid(s.Heir())
-	if !c.Eligible(now, s, s.Candidate(s.Heir())) || b != nil && b.stage != out && !b.running() && (b.stage != unheard || c.canLag(v.shard)) {
+func (c *Chooser) forcedSuccessor(now mono.Instant, v *vacancy, s *lease.Shard) lease.NodeID {
+	b := v.bid(s.ForcedSuccessor())
+	if !c.Eligible(now, s, s.Candidate(s.ForcedSuccessor())) || b != nil && b.stage != out && !b.running() && (b.stage != unheard || c.canLag(v.shard)) {
 		return 0
 	}
-	return s.Heir()
+	return s.ForcedSuccessor()
 }
 
 // stillBest reports whether an invitation would be made again, for all that is known now.
 func (c *Chooser) stillBest(now mono.Instant, v *vacancy, s *lease.Shard, b *bid) bool {
-	switch heir := c.heir(now, v, s); {
+	switch forcedSuccessor := c.forcedSuccessor(now, v, s); {
 	case !c.Eligible(now, s, s.Candidate(b.node)):
 		return false
-	case b.node == s.Heir():
+	case b.node == s.ForcedSuccessor():
 		return true
-	case heir != 0, !b.bidden, c.office.Reporting(v.lastToken(s)):
+	case forcedSuccessor != 0, !b.bidden, c.leaderState.Reporting(v.lastToken(s)):
 		return false
 	case !b.positioned() && !c.canLag(v.shard):
 		return true
@@ -100,7 +100,7 @@ func (c *Chooser) Permits(now mono.Instant, shards []lease.ShardID, node lease.N
 	for i, id := range shards {
 		verdicts[i] = c.permits(now, id, node)
 		if v := c.vacancies.at(id); verdicts[i] && v.bid(node).mayAccept() {
-			if choice := c.choiceFor(now, v, c.office.Shard(id), v.bid(node)); choice != nil {
+			if choice := c.choiceFor(now, v, c.leaderState.Shard(id), v.bid(node)); choice != nil {
 				choices = append(choices, choice)
 			}
 		}
@@ -111,11 +111,11 @@ func (c *Chooser) Permits(now mono.Instant, shards []lease.ShardID, node lease.N
 // permits lets no candidate that lives and never answers keep the shard from everybody, itself included.
 func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
-	s := c.office.Shard(shard)
+	s := c.leaderState.Shard(shard)
 	switch {
-	case c.barred(s, node), len(s.Candidates) > 0 && c.office.Moving(s.Name):
+	case c.barred(s, node), len(s.Candidates) > 0 && c.leaderState.Moving(s.Name):
 		return false
-	case c.office.Draining(c.office.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s) && node != s.Heir():
+	case c.leaderState.Draining(c.leaderState.Node(node)) && s.FallsBackOn(node) && !c.lastResort(now, s) && node != s.ForcedSuccessor():
 		return false
 	}
 	if b := v.bid(node); b.mayAccept() {
@@ -127,17 +127,17 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 		b.accepted = true
 		return true
 	}
-	if c.heir(now, v, s) != 0 && !v.isIgnored() {
+	if c.forcedSuccessor(now, v, s) != 0 && !v.isIgnored() {
 		return false
 	}
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
 		return true // It is never canvassed, so it has to ask.
 	}
-	if record := c.office.Record(shard); record.Demands() || !record.Known.IsZero() && (s.Candidate(node) != nil || v.isIgnored()) {
+	if record := c.leaderState.Record(shard); record.Demands() || !record.Known.IsZero() && (s.Candidate(node) != nil || v.isIgnored()) {
 		return false // Only a bid shows that a node is near enough.
 	}
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.
-	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit && !c.office.Node(node).Unconfirmed
+	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit && !c.leaderState.Node(node).Unconfirmed
 	return v.isIgnored() || !c.hasOther(now, s) && !returns
 }
 

@@ -16,8 +16,8 @@ import (
 
 // Explain describes a shard. If it counts as unled, or in any case if asked, it adds the candidates and what keeps it from being led.
 func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
-	id := c.office.ShardNamed(r.Shard)
-	s, l, why := c.office.Shard(id), c.office.Lease(r.Shard), c.whyUnled(now, id)
+	id := c.leaderState.ShardNamed(r.Shard)
+	s, l, why := c.leaderState.Shard(id), c.leaderState.Lease(r.Shard), c.whyUnled(now, id)
 	l.Promoting = r.AskHolder && s.Token != 0 && c.askReign(now, id, 0) != led
 	if r.Explain && r.AskPositions {
 		c.inquire(now, id)
@@ -30,27 +30,27 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 		l.WhyUnled = "it has been retired"
 	}
 	l.HolderExpected = c.expectsHolder(now, id)
-	l.Unknown = !c.office.Known(r.Shard)
-	l.Failover = c.office.OpenFailover(r.Shard)
+	l.Unknown = !c.leaderState.Known(r.Shard)
+	l.Failover = c.leaderState.OpenFailover(r.Shard)
 	l.LastHolder = c.lastHolder(s, l.Failover)
-	record := c.office.Record(id)
-	if lag := c.office.MaxLag(id); lag != nil {
+	record := c.leaderState.Record(id)
+	if lag := c.leaderState.MaxLag(id); lag != nil {
 		l.MaxLag = new(*lag)
 	}
 	l.KnownEpoch, l.KnownPosition, l.Quorum = record.Known.Epoch, record.Known.Offset, records.DescribeQuorum(record.Quorum)
 	l.WhyAtRisk = c.WhyAtRisk(now, id)
 	l.WhyDegraded = c.WhyDegraded(now, id)
-	for _, candidate := range slices.SortedFunc(slices.Values(s.Candidates), c.office.ByName) {
+	for _, candidate := range slices.SortedFunc(slices.Values(s.Candidates), c.leaderState.ByName) {
 		l.Candidates = append(l.Candidates, c.describe(now, id, candidate))
 	}
 	return l
 }
 
 func (c *Chooser) describe(now mono.Instant, id lease.ShardID, candidate lease.Candidate) *pb.Lease_Candidate {
-	s, record, n := c.office.Shard(id), c.office.Record(id), c.office.Node(candidate.Node)
+	s, record, n := c.leaderState.Shard(id), c.leaderState.Record(id), c.leaderState.Node(candidate.Node)
 	described := &pb.Lease_Candidate{
-		Node: n.Name, Live: c.office.Glance(now, n.ID).Live, Failures: uint32(c.trouble(id).by(n.ID).count),
-		Restarted: record.Quorum.Has(n.Name) && c.office.RestartedSinceRead(record, n.ID),
+		Node: n.Name, Live: c.leaderState.Glance(now, n.ID).Live, Failures: uint32(c.trouble(id).by(n.ID).count),
+		Restarted: record.Quorum.Has(n.Name) && c.leaderState.RestartedSinceRead(record, n.ID),
 		Unfit:     candidate.Unfit, Forbidden: c.forbidden(s, n.ID),
 	}
 	if described.Live {
@@ -72,35 +72,35 @@ func (c *Chooser) describe(now mono.Instant, id lease.ShardID, candidate lease.C
 	if reading.Kind == succession.Paired {
 		described.Epoch = &reading.Epoch
 	}
-	if record.HasMark(n.Name) && !c.office.PolicyOf(s).GetOrdered() {
+	if record.HasMark(n.Name) && !c.leaderState.PolicyOf(s).GetOrdered() {
 		described.ProvenTo = new(record.ProvenTo(n.Name))
 	}
 	return described
 }
 
 func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
-	if last := c.office.LastHolder(s); s.Token == 0 && last != 0 {
-		return c.office.Node(last).Name
+	if last := c.leaderState.LastHolder(s); s.Token == 0 && last != 0 {
+		return c.leaderState.Node(last).Name
 	}
 	return f.GetFrom()
 }
 
 // HeldAreLed reports whether only vacant shards count as unled.
 func (c *Chooser) HeldAreLed(now mono.Instant) bool {
-	return len(c.troubles.restless)+len(c.promotions.overdue) == 0 && c.office.Unusable(now) == 0 && len(c.office.Pauses(now)) == 0
+	return len(c.troubles.restless)+len(c.promotions.overdue) == 0 && c.leaderState.Unusable(now) == 0 && len(c.leaderState.Pauses(now)) == 0
 }
 
 // Unled describes a shard that counts as unled and has the prefix, and returns nil for any other.
 func (c *Chooser) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
-	s := c.office.Shard(id)
-	if s.Token == 0 && !s.Vacant() && !c.expectsHolder(now, id) && c.office.StrandedBy(s) == nil ||
+	s := c.leaderState.Shard(id)
+	if s.Token == 0 && !s.Vacant() && !c.expectsHolder(now, id) && c.leaderState.StrandedBy(s) == nil ||
 		s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {
 		return nil
 	}
-	l := c.office.Lease(s.Name)
+	l := c.leaderState.Lease(s.Name)
 	l.WhyUnled = c.whyUnled(now, id)
 	l.HolderExpected = c.expectsHolder(now, id)
-	l.Failover = c.office.OpenFailover(s.Name)
+	l.Failover = c.leaderState.OpenFailover(s.Name)
 	l.LastHolder = c.lastHolder(s, l.Failover)
 	return l
 }
@@ -130,21 +130,21 @@ func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) 
 		}
 	}
 	for _, id := range ids[:min(len(ids), few)] {
-		some = append(some, &pb.StatusResponse_Unled{Shard: c.office.Shard(id).Name, Why: c.whyUnled(now, id)})
+		some = append(some, &pb.StatusResponse_Unled{Shard: c.leaderState.Shard(id).Name, Why: c.whyUnled(now, id)})
 	}
 	return some
 }
 
 func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
-	s := c.office.Shard(id)
-	switch holder := c.office.Node(s.Holder); {
+	s := c.leaderState.Shard(id)
+	switch holder := c.leaderState.Node(s.Holder); {
 	case s.Token == 0:
 		return c.whyVacant(now, id)
 	case s.Revoked():
 		return "its lease has been revoked, and is being waited out"
-	case c.office.Late(now, holder):
+	case c.leaderState.Late(now, holder):
 		return holder.Name + " gets its answers too late to lead"
-	case c.office.Paused(s) && !c.office.InUse(s):
+	case c.leaderState.Paused(s) && !c.leaderState.InUse(s):
 		return "the process that held it has ended, and its lease is being waited out"
 	case c.troubles.restless[id]:
 		return c.trouble(id).String()
@@ -156,21 +156,21 @@ func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
 
 // whyVacant gives the lasting reason before the passing one, since a canvass that fails is begun again and again.
 func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
-	switch s, v, t := c.office.Shard(id), c.vacancies.at(id), c.trouble(id); {
-	case c.office.PinnedTo(s) != 0 && !c.hasOther(now, s):
-		pause := c.office.PauseOf(now, s)
+	switch s, v, t := c.leaderState.Shard(id), c.vacancies.at(id), c.trouble(id); {
+	case c.leaderState.PinnedTo(s) != 0 && !c.hasOther(now, s):
+		pause := c.leaderState.PauseOf(now, s)
 		return fmt.Sprintf("the prefix %q is paused for another %v, so it waits for its last holder, %s",
-			pause.Prefix, pause.Left.AsDuration().Round(time.Second), c.office.Node(c.office.PinnedTo(s)).Name)
-	case c.office.StrandedBy(s) != nil:
-		return fmt.Sprintf("no node stands for it, since %s has died or is restarting; start a replica, or forget its nodes", c.office.StrandedBy(s).Name)
+			pause.Prefix, pause.Left.AsDuration().Round(time.Second), c.leaderState.Node(c.leaderState.PinnedTo(s)).Name)
+	case c.leaderState.StrandedBy(s) != nil:
+		return fmt.Sprintf("no node stands for it, since %s has died or is restarting; start a replica, or forget its nodes", c.leaderState.StrandedBy(s).Name)
 	case len(s.Candidates) == 0:
 		return "no node stands for it"
 	case c.auctions.at(id) != nil:
 		return beingAsked
 	case v == nil && !c.dormant.all.has(id):
 		return "the leader is new, and has yet to look at it"
-	case c.office.Halted(s.Name) != "":
-		return c.office.Halted(s.Name)
+	case c.leaderState.Halted(s.Name) != "":
+		return c.leaderState.Halted(s.Name)
 	case !c.hasOther(now, s) && slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool { return c.forbidden(s, each.Node) }):
 		return "every candidate is silent, late, unfit or in a zone that its policy forbids; start another, or name one with `tenure lease move`"
 	case !c.hasOther(now, s):
@@ -181,11 +181,11 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return c.whyRuledOut(now, v)
 	case v.obstacle == silent:
 		return fmt.Sprintf("it waits for %s, which is live and may be the furthest ahead, but does not answer; "+
-			"mend or stop that node, or accept the loss with `tenure lease move --accept-loss`", c.office.Node(v.awaited).Name)
+			"mend or stop that node, or accept the loss with `tenure lease move --accept-loss`", c.leaderState.Node(v.awaited).Name)
 	case v.obstacle == restarting:
-		return fmt.Sprintf("it waits a few seconds for %s, which is coming back from a restart and may be the furthest ahead", c.office.Node(v.awaited).Name)
+		return fmt.Sprintf("it waits a few seconds for %s, which is coming back from a restart and may be the furthest ahead", c.leaderState.Node(v.awaited).Name)
 	case v.obstacle == catchingUp:
-		return fmt.Sprintf("it was given up by plan, and waits a few seconds for %s to catch up", c.office.Node(v.awaited).Name)
+		return fmt.Sprintf("it was given up by plan, and waits a few seconds for %s to catch up", c.leaderState.Node(v.awaited).Name)
 	case v.obstacle == noOffers && len(v.decliners) == 0:
 		return "its candidates are live, but do not answer when they are offered it"
 	case t != nil && t.total >= restlessAfter:
@@ -195,7 +195,7 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 	case v.obstacle == noOffers:
 		return "the candidates that answer decline it"
 	case v.obstacle == declining:
-		return fmt.Sprintf("it waits a few seconds for %s, which declines it and may be the furthest ahead", c.office.Node(v.awaited).Name)
+		return fmt.Sprintf("it waits a few seconds for %s, which declines it and may be the furthest ahead", c.leaderState.Node(v.awaited).Name)
 	case v.has(invited):
 		return "a candidate has been invited, and has yet to accept"
 	}
@@ -206,7 +206,7 @@ const beingAsked = "its candidates are being asked how far they have got"
 
 // WhyReserved ends a sentence about a vacant shard that a node has asked for, and may not have.
 func (c *Chooser) WhyReserved(now mono.Instant, id lease.ShardID, n lease.NodeID) string {
-	switch s, record := c.office.Shard(id), c.office.Record(id); {
+	switch s, record := c.leaderState.Shard(id), c.leaderState.Record(id); {
 	case c.forbidden(s, n):
 		return "has a policy that forbids this node's zone"
 	case c.hasOther(now, s):
@@ -221,11 +221,11 @@ func (c *Chooser) WhyReserved(now mono.Instant, id lease.ShardID, n lease.NodeID
 // whyRuledOut puts the rule's verdict into words.
 func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
 	const orAccept = ", or accept the loss with `tenure lease move --accept-loss`"
-	s, record, node := c.office.Shard(v.shard), c.office.Record(v.shard), v.verdict.Node
+	s, record, node := c.leaderState.Shard(v.shard), c.leaderState.Record(v.shard), v.verdict.Node
 	switch lag := c.ballotOf(now, v, nil, nil).Lag; v.verdict.Why {
 	case succession.Misfits:
 		var reading succession.Reading
-		if n := c.office.NodeNamed(node); n != nil {
+		if n := c.leaderState.NodeNamed(node); n != nil {
 			reading = v.reading(n.ID)
 		}
 		return c.describeMisfit(v.shard, node, reading) + orAccept
@@ -235,16 +235,16 @@ func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
 		return fmt.Sprintf("%s is the furthest ahead, but perhaps by writes that an earlier failover gave up, which a bare number cannot show; "+
 			"run `tenure node rebuilt %[1]s` if it has followed the last holder, and otherwise stop it%s", node, orAccept)
 	case succession.Outrun:
-		if n := c.office.NodeNamed(node); n != nil && c.forbidden(s, n.ID) {
+		if n := c.leaderState.NodeNamed(node); n != nil && c.forbidden(s, n.ID) {
 			return fmt.Sprintf("%s has writes that the others lack, and its policy forbids zone %s; `tenure lease move %s %[1]s` gives it the shard all the same", node, n.Zone, s.Name)
 		}
-		if c.office.PinnedTo(s) != 0 {
+		if c.leaderState.PinnedTo(s) != 0 {
 			return fmt.Sprintf("it is paused, and its last holder is behind %s; let that catch up, or run `tenure lease resume`", node)
 		}
 		return node + " keeps failing, and has writes that the others lack; mend it" + orAccept
 	case succession.NoQuorum:
 		return c.whyNoQuorum(v, record) + orAccept
-	case succession.Unseconded:
+	case succession.NoSecondAnswer:
 		return fmt.Sprintf("it is paused, and its last holder, %s, has restarted and may have lost writes; start another replica to compare it with%s", node, orAccept)
 	default:
 		if lag != nil && !record.Quorum.Set() {
@@ -263,11 +263,11 @@ func (c *Chooser) whyNoQuorum(v *vacancy, record *succession.Record) string {
 		bids = *v.lastBids
 	}
 	for _, member := range record.Quorum.Members {
-		n := c.office.NodeNamed(member)
+		n := c.leaderState.NodeNamed(member)
 		answered := n != nil && slices.ContainsFunc(bids, func(b bid) bool { return b.node == n.ID && b.stage == offered })
 		if !answered {
 			missing = append(missing, member)
-		} else if c.office.RestartedSinceRead(record, n.ID) {
+		} else if c.leaderState.RestartedSinceRead(record, n.ID) {
 			restarted = append(restarted, member)
 		}
 	}
@@ -277,7 +277,7 @@ func (c *Chooser) whyNoQuorum(v *vacancy, record *succession.Record) string {
 	}
 	if unsure := slices.IndexFunc(bids, func(b bid) bool { return b.stage == offered && b.unsure != 0 }); len(missing) == 0 && unsure >= 0 {
 		return fmt.Sprintf("%s, and %s cannot tell how far it had got, so it may have writes that the furthest lacks; bring back the last holder's data",
-			why, c.office.Node(bids[unsure].node).Name)
+			why, c.leaderState.Node(bids[unsure].node).Name)
 	}
 	if len(missing) == 0 {
 		return why + ", and one that cannot lead is further or gives no epoch; mend that"

@@ -20,7 +20,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/registry"
 	"tenure/internal/core/wire"
-	"tenure/internal/hugepages"
+	"tenure/internal/process/hugepages"
 )
 
 const failoverTTL = 3 * time.Second
@@ -28,12 +28,12 @@ const failoverTTL = 3 * time.Second
 // A failover is a leader whose fleet is in three zones, with a replica of every shard in each. Its nodes answer each notice at once,
 // and it times only what the leader's loop would do.
 type failover struct {
-	now      mono.Instant
-	office   *registry.Office
-	chooser  *Chooser
-	dead     map[lease.NodeID]bool
-	request  uint64
-	tickedAt mono.Instant
+	now         mono.Instant
+	leaderState *registry.LeaderState
+	chooser     *Chooser
+	dead        map[lease.NodeID]bool
+	request     uint64
+	tickedAt    mono.Instant
 
 	mute       bool // No node answers a notice.
 	fixedTurns bool // Each takes a millisecond, however long the processor needs.
@@ -94,25 +94,25 @@ func newFailover(nodes, shards int) *failover {
 	}
 	// Any sooner, the leader would take its start for an outage.
 	f := &failover{now: mono.Instant(time.Second), dead: map[lease.NodeID]bool{}, stands: stands, asked: map[string]int{}, offers: map[*Offer]*pb.AcceptRequest{}}
-	f.office = table.TakeOffice(f.now)
-	f.chooser = New(f.now, f.office, func(lease.NodeID) bool { return true })
+	f.leaderState = table.TakeOffice(f.now)
+	f.chooser = New(f.now, f.leaderState, func(lease.NodeID) bool { return true })
 	return f
 }
 
 // runUntil lets the fleet's time pass as the loop works, and at least a millisecond for each turn.
 func (f *failover) runUntil(done func() bool) {
-	all := f.office.Nodes()
+	all := f.leaderState.Nodes()
 	for beats := int(f.now.Sub(0) * time.Duration(len(all)) / time.Second); !done(); {
 		for ; time.Duration(beats)*time.Second/time.Duration(len(all)) < f.now.Sub(0); beats++ {
 			if n := all[beats*7919%len(all)]; !f.dead[n.ID] {
-				f.office.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
+				f.leaderState.Renew(f.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
 			}
 		}
 		before := f.busy
 		if f.now.Sub(f.tickedAt) >= tick {
 			f.tickedAt = f.now
 			f.loop(func() {
-				f.office.Sweep(f.now, false)
+				f.leaderState.Sweep(f.now, false)
 				f.chooser.Tick(f.now)
 			})
 		}
@@ -157,40 +157,40 @@ func (f *failover) turn() {
 		f.chooser.TakeNotices(f.now, func(to lease.NodeID, n *pb.Notice) { f.notices = append(f.notices, addressed{to, n}) })
 	})
 	for _, n := range f.notices {
-		f.answer(f.office.Node(n.to), n.notice)
+		f.answer(f.leaderState.Node(n.to), n.notice)
 	}
 }
 
 func (f *failover) commit() {
-	commands := f.office.TakeProposals()
+	commands := f.leaderState.TakeProposals()
 	wire.Encode(&wire.Batch{Commands: commands})
 	for entry := range slices.Chunk(commands, 16) {
 		for _, cmd := range entry {
-			f.office.Apply(f.now, cmd)
+			f.leaderState.Apply(f.now, cmd)
 		}
-		f.chooser.Changed(f.now, f.office.TakeChanges())
+		f.chooser.Changed(f.now, f.leaderState.TakeChanges())
 	}
 }
 
 func (f *failover) propose(r *pb.AcceptRequest, choices []*wire.Choice) {
 	cmd := command(pb.CallOf(r))
 	if len(choices) > 0 {
-		f.office.Attach(cmd, choices)
+		f.leaderState.Attach(cmd, choices)
 	}
-	f.office.Propose(cmd)
+	f.leaderState.Propose(cmd)
 }
 
 func (f *failover) serve(c *pb.Call) {
 	switch r := c.GetAccept(); {
 	case c.GetBid() != nil:
-		f.chooser.Bid(f.now, f.office.NodeNamed(c.GetBid().Node), c.GetBid().Bids)
+		f.chooser.Bid(f.now, f.leaderState.NodeNamed(c.GetBid().Node), c.GetBid().Bids)
 	case r == nil:
-		f.office.Propose(command(c))
+		f.leaderState.Propose(command(c))
 	case r.Offer != nil:
-		f.offers[f.chooser.TakeOffer(f.now, f.office.NodeNamed(r.Node), r)] = r
-	case !f.office.Repeats(c):
+		f.offers[f.chooser.TakeOffer(f.now, f.leaderState.NodeNamed(r.Node), r)] = r
+	case !f.leaderState.Repeats(c):
 		var choices []*wire.Choice
-		r = f.office.Narrow(f.now, r, func(shards []lease.ShardID, n lease.NodeID) (verdicts []bool) {
+		r = f.leaderState.Narrow(f.now, r, func(shards []lease.ShardID, n lease.NodeID) (verdicts []bool) {
 			verdicts, choices = f.chooser.Permits(f.now, shards, n)
 			return verdicts
 		})
@@ -216,7 +216,9 @@ func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
 		f.request++
 		f.send(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(failoverTTL), RequestId: f.request})
 	}
-	epochOf := func(shard string) uint64 { return uint64(f.office.Shard(f.office.ShardNamed(shard)).LastToken()) }
+	epochOf := func(shard string) uint64 {
+		return uint64(f.leaderState.Shard(f.leaderState.ShardNamed(shard)).LastToken())
+	}
 	if notice.Roster != nil {
 		offer := &pb.Offer{Roster: notice.Roster.Id, Kind: pb.Offer_PAIRED}
 		for place, shard := range notice.Roster.Names() {
@@ -247,14 +249,14 @@ func (f *failover) answer(n *lease.Node, notice *pb.Notice) {
 
 func (f *failover) useRosters() {
 	f.chooser.UseRosters(f.now, 1)
-	for _, n := range f.office.Nodes() {
+	for _, n := range f.leaderState.Nodes() {
 		f.chooser.TakesRosters(f.now, n.ID, true)
 	}
 }
 
 // kill returns how many leases the first so many nodes had.
 func (f *failover) kill(nodes int) (leases int) {
-	for _, n := range f.office.Nodes()[:nodes] {
+	for _, n := range f.leaderState.Nodes()[:nodes] {
 		f.dead[n.ID] = true
 		leases += len(n.Held)
 	}
@@ -285,10 +287,10 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 func (f *failover) loseZone(b *testing.B) {
-	lost, began, leases := f.kill(len(f.office.Nodes())/3), f.now, f.office.Leases()
+	lost, began, leases := f.kill(len(f.leaderState.Nodes())/3), f.now, f.leaderState.Leases()
 	runtime.GC()
 	f.busy, f.part = 0, "ahead"
-	f.runUntil(func() bool { return f.office.Leases() < leases })
+	f.runUntil(func() bool { return f.leaderState.Leases() < leases })
 	b.ReportMetric(float64(f.busy.Nanoseconds())/float64(lost), "ns/shard-ahead")
 	f.part = "loop"
 	var before, after runtime.MemStats

@@ -94,7 +94,7 @@ func (c *Chooser) noteOffer(id lease.ShardID, won *bid) {
 
 // trouble returns the shard's record, or nil.
 func (c *Chooser) trouble(id lease.ShardID) *trouble {
-	if t := c.troubles.of[id]; t != nil && t.name == c.office.Shard(id).Name {
+	if t := c.troubles.of[id]; t != nil && t.name == c.leaderState.Shard(id).Name {
 		return t
 	}
 	return nil
@@ -162,7 +162,7 @@ func (c *Chooser) noteRecovery(id lease.ShardID, n lease.NodeID, answer *pb.BidR
 // askTheDown canvasses the live candidates that are down, and reports whether there are any. At the next failover one that has been
 // mended must be waited for, and one that is still hung must not.
 func (c *Chooser) askTheDown(now mono.Instant, id lease.ShardID) (some bool) {
-	s, t := c.office.Shard(id), c.trouble(id)
+	s, t := c.leaderState.Shard(id), c.trouble(id)
 	due := t != nil && now.Sub(t.askedAt) >= probeEvery
 	for _, f := range t.all() {
 		if f.down && f.node != s.Holder && c.hasSay(now, s, s.Candidate(f.node)) {
@@ -200,7 +200,7 @@ func (t *trouble) giveATurn(now mono.Instant, offers []offer) {
 
 // noteEnding takes a shard that has just fallen vacant, and the token that it had.
 func (c *Chooser) noteEnding(now mono.Instant, id lease.ShardID, token lease.Token) {
-	s, t, failed := c.office.Shard(id), c.trouble(id), c.failed(now, id, token)
+	s, t, failed := c.leaderState.Shard(id), c.trouble(id), c.failed(now, id, token)
 	defer delete(c.offered, id)
 	switch {
 	case t == nil, s.Ending == lease.NeverLed:
@@ -227,12 +227,12 @@ func (t *trouble) reprieve() {
 
 // failed reports whether a vacant shard's last lease, which had the token, ended in a failure that is worth a record.
 func (c *Chooser) failed(now mono.Instant, id lease.ShardID, token lease.Token) bool {
-	switch s := c.office.Shard(id); {
+	switch s := c.leaderState.Shard(id); {
 	case s.Ending == lease.Unknown, s.Ending == lease.HandedOver, s.Ending == lease.Ousted:
 		return false
 	case s.Ending == lease.Lost, s.Candidate(s.LastHolder) == nil: // Whoever releases for a dead node withdraws it too, and it may be restarted.
 		// If every candidate is silent, the fault is not the holder's.
-		return c.node(s.LastHolder).losses.repeated(now, token, c.office.Revision()) && c.hasOther(now, s)
+		return c.node(s.LastHolder).losses.repeated(now, token, c.leaderState.Revision()) && c.hasOther(now, s)
 	case s.Ending == lease.Released: // It may have shared a call with one that nobody had asked for.
 		return !c.askedFor(now, id, s.LastHolder, token)
 	default:
@@ -262,7 +262,7 @@ func (l *losses) repeated(now mono.Instant, token lease.Token, revision uint64) 
 
 // noteFailure takes a vacant shard whose last lease had the token.
 func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.Token) {
-	s, t := c.office.Shard(id), c.trouble(id)
+	s, t := c.leaderState.Shard(id), c.trouble(id)
 	if t == nil {
 		if c.troubles.of[id] == nil {
 			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
@@ -274,7 +274,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 	}
 	t.total++
 	t.failedAt = now
-	t.revision = c.office.Revision()
+	t.revision = c.leaderState.Revision()
 	t.lastReign = now.Sub(t.changedAt)
 	t.neverLed = s.Ending == lease.NeverLed
 	t.changedAt = now
@@ -307,7 +307,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 
 // noteReign keeps the count of restless shards true for one that has changed, or has had time to settle.
 func (c *Chooser) noteReign(now mono.Instant, id lease.ShardID) {
-	s, t := c.office.Shard(id), c.trouble(id)
+	s, t := c.leaderState.Shard(id), c.trouble(id)
 	if t != nil && s.Token > t.token {
 		t.token = s.Token
 		t.changedAt = now
@@ -322,7 +322,7 @@ func (c *Chooser) noteReign(now mono.Instant, id lease.ShardID) {
 func (c *Chooser) reviewTroubles(now mono.Instant) {
 	for id := range due(&c.troubles.rounds, now, sliceSize/8) {
 		t, down := c.troubles.of[id], c.askTheDown(now, id)
-		if since := now.Sub(t.failedAt); since < forgetAfter || t.neverLed && c.office.Shard(id).Token != 0 && since < longestPromotion {
+		if since := now.Sub(t.failedAt); since < forgetAfter || t.neverLed && c.leaderState.Shard(id).Token != 0 && since < longestPromotion {
 			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
 		} else if down {
 			t.forget()

@@ -27,7 +27,7 @@ func paired(t *testing.T) *fleet {
 func (f *fleet) store(nodes ...string) {
 	for _, node := range nodes {
 		if f.epochs != nil {
-			f.epochs[node] = uint64(f.office.Shard(f.office.ShardNamed("a")).LastToken())
+			f.epochs[node] = uint64(f.leaderState.Shard(f.leaderState.ShardNamed("a")).LastToken())
 		}
 	}
 }
@@ -44,14 +44,14 @@ func (f *fleet) failOver() *fleet {
 func failedOver(t *testing.T) *fleet { return held(t).failOver() }
 
 func (f *fleet) marked(node string) bool {
-	return f.office.Record(f.office.ShardNamed("a")).HasMark(node)
+	return f.leaderState.Record(f.leaderState.ShardNamed("a")).HasMark(node)
 }
 
 // name accepts the loss for a node.
-func (f *fleet) name(heir string, positions ...int) {
+func (f *fleet) name(forcedSuccessor string, positions ...int) {
 	f.t.Helper()
-	f.moveAccepting(heir, true)
-	f.goesTo(heir, time.Second, positions...)
+	f.moveAccepting(forcedSuccessor, true)
+	f.goesTo(forcedSuccessor, time.Second, positions...)
 }
 
 // A fork is a story that ends with a vacancy. With epochs the right replica wins. With bare numbers that one wins too, or the shard
@@ -164,7 +164,7 @@ var forks = map[string]fork{
 	"an heir has been restored to less than it offered before": {func(f *fleet) {
 		f.stop(1000)
 		f.answer(time.Second, mute, 800, 790)
-		for len(f.chooser.vacancies.at(f.office.ShardNamed("a")).bids) > 0 { // The move comes between two canvasses.
+		for len(f.chooser.vacancies.at(f.leaderState.ShardNamed("a")).bids) > 0 { // The move comes between two canvasses.
 			f.answer(tick, mute, 800, 790)
 		}
 		f.name("n2", mute, 100, mute)
@@ -195,12 +195,12 @@ func TestNoForkWinsInAnUpgrade(t *testing.T) {
 		for _, upgrades := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				f := newFleet(t)
-				f.office.GoBy(wire.RulesOf9)
+				f.leaderState.GoBy(wire.RulesOf9)
 				f.acquire("n1", "a")
 				f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
 				if story.play(f); upgrades {
 					f.commit()
-					f.office.GoBy(wire.Rules)
+					f.leaderState.GoBy(wire.Rules)
 					f.elect()
 				}
 				story.endsWithBareNumbers(f)
@@ -212,7 +212,7 @@ func TestNoForkWinsInAnUpgrade(t *testing.T) {
 func TestAWordEndsAMark(t *testing.T) {
 	for name, word := range map[string]func(*fleet){
 		"an operator's": func(f *fleet) {
-			f.apply(pb.CallOf(&pb.RebuiltRequest{Node: "n1", IfNoneSince: new(f.office.Revision())}))
+			f.apply(pb.CallOf(&pb.RebuiltRequest{Node: "n1", IfNoneSince: new(f.leaderState.Revision())}))
 		},
 		"the node's": func(f *fleet) {
 			f.apply(pb.CallOf(&pb.FollowsRequest{Node: "n1", Incarnation: f.incarnation("n1"), Shards: []string{"a"}, Tokens: []uint64{f.explain().Token}}))
@@ -244,7 +244,7 @@ func TestAWordEndsAMark(t *testing.T) {
 
 func TestAWordFromBeforeAFailoverEndsNoMarkOfIt(t *testing.T) {
 	f := held(t)
-	date, token := f.office.Revision(), f.explain().Token
+	date, token := f.leaderState.Revision(), f.explain().Token
 	f.failOver().restart("n1")
 	f.apply(pb.CallOf(&pb.RebuiltRequest{Node: "n1", IfNoneSince: &date}))
 	f.apply(pb.CallOf(&pb.FollowsRequest{Node: "n1", Incarnation: f.incarnation("n1"), Shards: []string{"a", "a"}, Tokens: []uint64{token, 1 << 40}}))
@@ -274,7 +274,7 @@ func TestAFirstGrantAndAHandoverMarkNobody(t *testing.T) {
 	f.goesTo("n1", 2*time.Second, 9, 8)
 	f.stop(20)
 	f.goesTo("n2", time.Second, mute, 20)
-	if f.office.Record(f.office.ShardNamed("a")).Marked() {
+	if f.leaderState.Record(f.leaderState.ShardNamed("a")).Marked() {
 		t.Error(f.explain())
 	}
 }
@@ -282,7 +282,7 @@ func TestAFirstGrantAndAHandoverMarkNobody(t *testing.T) {
 func TestAReplicaThatTheTableHasLostSightOfIsMarked(t *testing.T) {
 	forget := func(f *fleet, node string) {
 		f.proveDead(node)
-		f.apply(pb.CallOf(&pb.ForgetRequest{Node: node, IfNoneSince: new(f.office.Revision())}))
+		f.apply(pb.CallOf(&pb.ForgetRequest{Node: node, IfNoneSince: new(f.leaderState.Revision())}))
 	}
 	for name, c := range map[string]struct {
 		lose func(*fleet)
@@ -297,11 +297,11 @@ func TestAReplicaThatTheTableHasLostSightOfIsMarked(t *testing.T) {
 		f.elect()
 		for end := f.now.Add(10 * time.Second); f.now < end && !f.permits("a", "n2"); f.run(tick) {
 			f.send("n2", &pb.BidRequest_Bid{Position: 800})
-			if f.office.NodeNamed("n3") != nil {
+			if f.leaderState.NodeNamed("n3") != nil {
 				f.send("n3", &pb.BidRequest_Bid{Position: 700})
 			}
 		}
-		if f.acquire("n2", "a"); f.office.Record(f.office.ShardNamed("a")).ProvenTo(c.node) != 800 {
+		if f.acquire("n2", "a"); f.leaderState.Record(f.leaderState.ShardNamed("a")).ProvenTo(c.node) != 800 {
 			t.Errorf("%s, and may come back with writes that n2 lacks: %v", name, f.explain())
 		}
 	}
@@ -318,7 +318,7 @@ func TestNobodyYieldsToAMarkedReplica(t *testing.T) {
 
 func TestADrainedReplicaIsUnprovenAfterARestore(t *testing.T) {
 	f := newFleet(t)
-	f.office = registry.NewTable(&wire.Head{Revision: 100, FirstRevision: 100}).TakeOffice(f.now)
+	f.leaderState = registry.NewTable(&wire.Head{Revision: 100, FirstRevision: 100}).TakeOffice(f.now)
 	f.elect()
 	for _, node := range []string{"n1", "n2", "n3"} {
 		f.restart(node)
@@ -328,7 +328,7 @@ func TestADrainedReplicaIsUnprovenAfterARestore(t *testing.T) {
 	f.goesTo("n2", time.Second, 950, 950, 940)
 }
 
-func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
+func TestALossIsAcceptedOnlyDownToTheForcedSuccessor(t *testing.T) {
 	for _, f := range []*fleet{held(t), paired(t)} {
 		f.stop(1000)
 		f.name("n2", mute, 990, 700)
@@ -337,7 +337,7 @@ func TestALossIsAcceptedOnlyDownToTheHeir(t *testing.T) {
 	}
 }
 
-func TestAHolderThatCrashedIsChosenOnceItsHeirHasFailed(t *testing.T) {
+func TestAHolderThatCrashedIsChosenOnceItsForcedSuccessorHasFailed(t *testing.T) {
 	paused, bounded := held(t), bounded(t)
 	paused.pause()
 	paused.proveDead("n1")
@@ -358,12 +358,12 @@ func TestAnAcceptedLossGoesToTheReplicaThatIsSureOfTheMost(t *testing.T) {
 	f := failedOver(t)
 	f.restart("n1")
 	f.proveDead("n2")
-	if heir := f.chooser.Heir(f.now, f.office.ShardNamed("a")); heir != "" {
-		t.Errorf("%s is the heir of a shard that does not wait", heir)
+	if forcedSuccessor := f.chooser.ForcedSuccessor(f.now, f.leaderState.ShardNamed("a")); forcedSuccessor != "" {
+		t.Errorf("%s is the heir of a shard that does not wait", forcedSuccessor)
 	}
 	f.waits(gaveUp, time.Second, 1000, mute, 50)
-	heir := f.chooser.Heir(f.now, f.office.ShardNamed("a"))
-	f.apply(pb.CallOf(&pb.AcceptShardLossRequest{Shards: []string{"a"}, Heirs: []string{heir}, IfNoneSince: new(f.office.Revision())}))
+	forcedSuccessor := f.chooser.ForcedSuccessor(f.now, f.leaderState.ShardNamed("a"))
+	f.apply(pb.CallOf(&pb.AcceptShardLossRequest{Shards: []string{"a"}, Heirs: []string{forcedSuccessor}, IfNoneSince: new(f.leaderState.Revision())}))
 	f.goesTo("n3", time.Second, 1000, mute, 50)
 }
 
@@ -385,7 +385,7 @@ func TestAnEmptyReplicaDoesNotWinBecauseTheClusterIsNew(t *testing.T) {
 	f := canvassed(t)
 	f.epochs = map[string]uint64{"n1": 0, "n2": 0, "n3": 9000}
 	f.waits("n3 gives epoch 9000", 20*time.Second, 0, 0, 77)
-	f.name(f.chooser.Heir(f.now, f.office.ShardNamed("a")), 0, 0, 77)
+	f.name(f.chooser.ForcedSuccessor(f.now, f.leaderState.ShardNamed("a")), 0, 0, 77)
 	f.store("n1", "n2", "n3")
 	f.proveDead("n3")
 	f.goesTo("n2", time.Second, 78, 79, mute)
@@ -476,7 +476,7 @@ func TestReplicasThatCannotLagWaitForNoLastPosition(t *testing.T) {
 	f.send("n1", &pb.BidRequest_Bid{Last: true, Decline: true, Unread: true, CanvassedAt: f.explain().Token})
 	f.stop()
 	for _, node := range []string{"n2", "n3"} {
-		f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: "a"}}) // One with no date has no position.
+		f.chooser.Bid(f.now, f.leaderState.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: "a"}}) // One with no date has no position.
 	}
 	if f.run(time.Second); !f.permits("a", "n2") && !f.permits("a", "n3") {
 		t.Errorf("neither may have the shard: %v", f.explain())
@@ -504,16 +504,16 @@ func TestAHolderThatCannotFinishSteppingDownCountsAsUnled(t *testing.T) {
 
 func TestAShardThatIsVacantInAnUpgradeMarksItsLastHolder(t *testing.T) {
 	f := newFleet(t)
-	f.office.GoBy(wire.RulesOf9)
+	f.leaderState.GoBy(wire.RulesOf9)
 	f.acquire("n1", "a")
 	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
 	f.proveDead("n1")
-	if f.office.NoteUpgrade(9); f.office.Shard(f.office.ShardNamed("a")).LastToken() != 0 {
+	if f.leaderState.NoteUpgrade(9); f.leaderState.Shard(f.leaderState.ShardNamed("a")).LastToken() != 0 {
 		t.Error("the entry that raised a cluster to version 9 has gained an effect")
 	}
-	f.office.NoteUpgrade(10)
-	f.office.GoBy(wire.Rules)
-	f.office.Shard(f.office.ShardNamed("a")).Ending = lease.Unknown // As after a restart of the servers.
+	f.leaderState.NoteUpgrade(10)
+	f.leaderState.GoBy(wire.Rules)
+	f.leaderState.Shard(f.leaderState.ShardNamed("a")).Ending = lease.Unknown // As after a restart of the servers.
 	f.elect()
 	if f.goesTo("n2", 20*time.Second, mute, 5, 4); !f.marked("n1") {
 		t.Error(f.explain())
@@ -524,7 +524,7 @@ func TestEpochsDoNotTakeOverFromAHolderThatStoredNoToken(t *testing.T) {
 	f := held(t)
 	f.epochs = map[string]uint64{"n2": 0, "n3": 0}
 	f.failOver().restart("n1")
-	f.apply(pb.CallOf(&pb.RebuiltRequest{Node: "n1", IfNoneSince: new(f.office.Revision())}))
+	f.apply(pb.CallOf(&pb.RebuiltRequest{Node: "n1", IfNoneSince: new(f.leaderState.Revision())}))
 	f.proveDead("n2")
 	f.goesTo("n1", 10*time.Second, 60, mute, 50)
 }
@@ -555,8 +555,8 @@ func TestAPausedHolderThatRestartsUnderItsLeaseWaitsForAStandby(t *testing.T) {
 	f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN)
 	f.waits("has restarted and may have lost writes", 30*time.Second, 0, declines, mute)
 	f.answer(10*time.Second, 0, 8, mute)
-	if heir := f.chooser.Heir(f.now, f.office.ShardNamed("a")); heir != "" {
-		t.Errorf("an accepted loss would go to %s, though the end of the pause would lose less", heir)
+	if forcedSuccessor := f.chooser.ForcedSuccessor(f.now, f.leaderState.ShardNamed("a")); forcedSuccessor != "" {
+		t.Errorf("an accepted loss would go to %s, though the end of the pause would lose less", forcedSuccessor)
 	}
 }
 
@@ -576,7 +576,7 @@ func TestNoPositionIsFinalOnceALossOfHistoryIsAccepted(t *testing.T) {
 	f.send("n1", &pb.BidRequest_Bid{Position: 20, CanvassedAt: f.explain().Token, Last: true})
 	f.commit()
 	f.releaseAs(pb.ReleaseRequest_PLANNED)
-	f.commit(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1 << 40, IfNoneSince: f.office.Revision()}}})
+	f.commit(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1 << 40, IfNoneSince: f.leaderState.Revision()}}})
 	f.proveDead("n1")
 	f.proveDead("n2")
 	f.waits("its quorum needs", 20*time.Second, mute, mute, 20)

@@ -14,10 +14,10 @@ import (
 
 // goalOf takes a vacancy that has a final position. Writes that have not arrived after some seconds are not worth watching for.
 func (c *Chooser) goalOf(now mono.Instant, v *vacancy) *pb.Goal {
-	if now.Sub(c.office.Shard(v.shard).VacatedAt()) >= timing.ReplicaWait {
+	if now.Sub(c.leaderState.Shard(v.shard).VacatedAt()) >= timing.ReplicaWait {
 		return &pb.Goal{}
 	}
-	known := c.office.Gist(v.shard).Known
+	known := c.leaderState.Gist(v.shard).Known
 	return &pb.Goal{Epoch: known.Epoch, Position: known.Offset}
 }
 
@@ -41,7 +41,7 @@ func (c *Chooser) concludeEarly(now mono.Instant, v *vacancy, s *lease.Shard) {
 	worthAWait := func(b bid) bool {
 		return b.stage == asked && (b.node == s.Successor || b.lost == 0 && !v.hurried && !c.aboutToStand(now, s, *s.Candidate(b.node)))
 	}
-	if !c.office.Gist(v.shard).Final || slices.ContainsFunc(v.bids, worthAWait) {
+	if !c.leaderState.Gist(v.shard).Final || slices.ContainsFunc(v.bids, worthAWait) {
 		return
 	}
 	all := c.ballotOf(now, v, v.bids, nil)

@@ -9,10 +9,10 @@ import (
 )
 
 // handedOver is a fleet in which n1 has given "a" up at position 9, and is still willing. The others are at 5, and are catching up.
-func handedOver(t *testing.T, heir string) *fleet {
+func handedOver(t *testing.T, forcedSuccessor string) *fleet {
 	f := held(t)
-	if heir != "" {
-		f.chooser.HandOver(f.now, f.office.ShardNamed("a"), f.office.NodeNamed(heir).ID)
+	if forcedSuccessor != "" {
+		f.chooser.HandOver(f.now, f.leaderState.ShardNamed("a"), f.leaderState.NodeNamed(forcedSuccessor).ID)
 		f.expect("n1 yield 1")
 	}
 	f.send("n1", &pb.BidRequest_Bid{Position: 9, CanvassedAt: f.explain().Token, Last: true})
@@ -63,11 +63,11 @@ func TestAVacancyDoesNotWaitBehindOtherNodesProbes(t *testing.T) {
 	f.acquire("n3", "a")
 	f.stand(&pb.Candidacy{Shard: "a"}, "n3")
 	for _, node := range []string{"n1", "n2"} {
-		f.chooser.askHolder(f.now, f.office.Shard(f.office.ShardNamed("of-"+node)))
+		f.chooser.askHolder(f.now, f.leaderState.Shard(f.leaderState.ShardNamed("of-"+node)))
 	}
 	f.release("a")
 	var order []string
-	f.chooser.TakeNotices(f.now, func(id lease.NodeID, _ *pb.Notice) { order = append(order, f.office.Node(id).Name) })
+	f.chooser.TakeNotices(f.now, func(id lease.NodeID, _ *pb.Notice) { order = append(order, f.leaderState.Node(id).Name) })
 	if len(order) != 3 || slices.Index(order, "n3") > 1 {
 		t.Errorf("the turns went to %v", order)
 	}

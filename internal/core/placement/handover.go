@@ -40,13 +40,13 @@ type handovers struct {
 
 	shedders map[lease.NodeID]*shedder
 	line     queue[*shedder]
-	heirs    map[lease.ShardID]bequest
+	targets  map[lease.ShardID]plannedMove
 }
 
 // A bequest is a lease that has been asked for, for one node's sake.
-type bequest struct {
-	token lease.Token
-	heir  lease.NodeID
+type plannedMove struct {
+	token  lease.Token
+	target lease.NodeID
 }
 
 // A handover is open from the request to yield until the next grant.
@@ -119,29 +119,29 @@ func (c *Chooser) shed(now mono.Instant) {
 		}
 		if s.left > 0 {
 			h.line.push(s)
-		} else if s.leaving != 0 && !c.office.Node(s.node).Drained {
+		} else if s.leaving != 0 && !c.leaderState.Node(s.node).Drained {
 			s.asked, s.askedBefore = nil, nil // It gets no second pass.
 		}
 	}
 }
 
 func (c *Chooser) shedSome(now mono.Instant, s *shedder) (looked int) {
-	n := c.office.Node(s.node)
+	n := c.leaderState.Node(s.node)
 	if !n.Drained && s.leaving != n.Incarnation {
 		s.left = 0
 	}
 	for s.left = min(s.left, len(n.Held)); s.left > 0 && looked < maxNamed && s.open < s.room; looked++ {
 		s.left--
 		id := n.Held[s.left]
-		switch token := c.office.Shard(id).Token; {
+		switch token := c.leaderState.Shard(id).Token; {
 		case s.asked[token], !c.mayPassOn(now, id):
 		case s.askedBefore[token]:
 			s.asked[token] = true
-			c.askToYield(now, c.office.Shard(id))
+			c.askToYield(now, c.leaderState.Shard(id))
 		case s.leaving != n.Incarnation && !c.soundOut(now, id):
 		default:
 			s.asked[token] = true
-			s.noteYield(n, c.office.Shard(id))
+			s.noteYield(n, c.leaderState.Shard(id))
 			s.open++
 			c.openHandover(now, id, s)
 		}
@@ -160,7 +160,7 @@ func (s *shedder) noteYield(n *lease.Node, shard *lease.Shard) {
 }
 
 func (c *Chooser) openHandover(now mono.Instant, id lease.ShardID, from *shedder) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	c.handovers.open = append(c.handovers.open, handover{id, s.Token, now, from})
 	c.handovers.places++
 	c.askToYield(now, s)
@@ -190,7 +190,7 @@ func (c *Chooser) followHandovers(now mono.Instant) {
 
 // isOver also gives up on a holder that has yet to stop when the request would be repeated, and on a shard that nobody takes.
 func (c *Chooser) isOver(now mono.Instant, o handover) bool {
-	switch token := c.office.Shard(o.shard).Token; {
+	switch token := c.leaderState.Shard(o.shard).Token; {
 	case token == o.token && now.Sub(o.askedAt) >= repeatEvery && !c.reports.at(o.shard).stopped:
 		return true
 	case token == o.token, token == 0:
@@ -201,38 +201,38 @@ func (c *Chooser) isOver(now mono.Instant, o handover) bool {
 
 // takesPlace reports whether a handover is work for the cluster at present. It is none while a holder finishes its own work, or a standby lags.
 func (c *Chooser) takesPlace(now mono.Instant, o handover) bool {
-	if c.office.Shard(o.shard).Token == o.token {
+	if c.leaderState.Shard(o.shard).Token == o.token {
 		return now.Sub(o.askedAt) < holderPatience || c.reports.at(o.shard).stopped
 	}
 	v := c.vacancies.at(o.shard)
 	return v == nil || !v.lingers || v.has(invited)
 }
 
-// HandOver asks a shard's holder to yield, and favours an heir until Disinherit. The vacancy is canvassed all the same, so the heir
+// HandOver asks a shard's holder to yield, and favours a target until DropTarget. The vacancy is canvassed all the same, so the target
 // wins only among those that are furthest once the holder has stopped writing.
-func (c *Chooser) HandOver(now mono.Instant, id lease.ShardID, heir lease.NodeID) {
+func (c *Chooser) HandOver(now mono.Instant, id lease.ShardID, target lease.NodeID) {
 	h := &c.handovers
-	b := bequest{c.office.Shard(id).Token, heir}
-	if h.heirs[id] == b {
-		c.askToYield(now, c.office.Shard(id))
+	b := plannedMove{c.leaderState.Shard(id).Token, target}
+	if h.targets[id] == b {
+		c.askToYield(now, c.leaderState.Shard(id))
 		return
 	}
-	if h.heirs == nil {
-		h.heirs = map[lease.ShardID]bequest{}
+	if h.targets == nil {
+		h.targets = map[lease.ShardID]plannedMove{}
 	}
-	h.heirs[id] = b
-	if t := c.trouble(id); t != nil { // The caller has forgiven the heir's failures, which would send the shard back.
-		t.failures = t.without(heir)
+	h.targets[id] = b
+	if t := c.trouble(id); t != nil { // The caller has forgiven the target's failures, which would send the shard back.
+		t.failures = t.without(target)
 	}
 	c.openHandover(now, id, nil)
 }
 
-// favour puts the heir first, and then the last holder, so that a move which fails leaves the loads as they were.
+// favour puts the target first, and then the last holder, so that a move which fails leaves the loads as they were.
 func (c *Chooser) favour(id lease.ShardID, n lease.NodeID) int {
-	switch heir := c.handovers.heirs[id].heir; {
-	case heir == n:
+	switch target := c.handovers.targets[id].target; {
+	case target == n:
 		return 2
-	case heir != 0 && c.office.Shard(id).LastHolder == n:
+	case target != 0 && c.leaderState.Shard(id).LastHolder == n:
 		return 1
 	}
 	return 0
@@ -244,8 +244,8 @@ func (c *Chooser) HasFailed(id lease.ShardID, n lease.NodeID, since mono.Instant
 	return f.count > 0 && f.last >= since
 }
 
-// Disinherit ends what HandOver began. A request to yield cannot be taken back.
-func (c *Chooser) Disinherit(id lease.ShardID) { delete(c.handovers.heirs, id) }
+// DropTarget ends what HandOver began. A request to yield cannot be taken back.
+func (c *Chooser) DropTarget(id lease.ShardID) { delete(c.handovers.targets, id) }
 
 // AskPosition canvasses one node once. The answer is for the caller to look for.
 func (c *Chooser) AskPosition(now mono.Instant, id lease.NodeID, shard string) {

@@ -31,10 +31,10 @@ func newWave(nodes, shards, drained int) *wave {
 		w.turn()
 	}
 	w.yields = w.yield
-	w.drained = w.office.Nodes()[:drained]
+	w.drained = w.leaderState.Nodes()[:drained]
 	for _, n := range w.drained {
 		for _, id := range n.Held {
-			w.shards[uint64(w.office.Shard(id).Token)] = id
+			w.shards[uint64(w.leaderState.Shard(id).Token)] = id
 		}
 	}
 	return w
@@ -45,7 +45,7 @@ func (w *wave) yield(n *lease.Node, tokens []uint64) {
 	for _, token := range tokens {
 		if id := w.shards[token]; id != 0 && !w.stubborn[n.ID] {
 			delete(w.shards, token)
-			release.Shards, release.Tokens = append(release.Shards, w.office.Shard(id).Name), append(release.Tokens, token)
+			release.Shards, release.Tokens = append(release.Shards, w.leaderState.Shard(id).Name), append(release.Tokens, token)
 		}
 	}
 	if len(release.Tokens) > 0 {
@@ -57,7 +57,7 @@ func (w *wave) turn() {
 	for ; len(w.stopping) > 0 && w.stopping[0].at <= w.now; w.stopping = w.stopping[1:] {
 		w.send(w.stopping[0].item)
 		for _, shard := range w.stopping[0].item.GetReleaseMany().Shards {
-			w.stoppedAt[w.office.ShardNamed(shard)] = w.now
+			w.stoppedAt[w.leaderState.ShardNamed(shard)] = w.now
 		}
 	}
 	w.storm.turn()
@@ -66,7 +66,7 @@ func (w *wave) turn() {
 	}
 	for id, at := range w.stoppedAt {
 		w.longest = max(w.longest, w.now.Sub(at))
-		if s := w.office.Shard(id); s.Token != 0 && int(s.Holder) > len(w.drained) {
+		if s := w.leaderState.Shard(id); s.Token != 0 && int(s.Holder) > len(w.drained) {
 			delete(w.stoppedAt, id)
 		}
 	}
@@ -75,10 +75,10 @@ func (w *wave) turn() {
 // drain returns how long it takes until the willing nodes have only what nobody else can take.
 func (w *wave) drain() time.Duration {
 	for _, n := range w.drained {
-		w.office.Propose(command(pb.CallOf(&pb.DrainRequest{Node: n.Name})))
+		w.leaderState.Propose(command(pb.CallOf(&pb.DrainRequest{Node: n.Name})))
 	}
 	keeps := func(n *lease.Node) bool {
-		return !w.stubborn[n.ID] && slices.ContainsFunc(n.Held, func(id lease.ShardID) bool { return w.chooser.hasOther(w.now, w.office.Shard(id)) })
+		return !w.stubborn[n.ID] && slices.ContainsFunc(n.Held, func(id lease.ShardID) bool { return w.chooser.hasOther(w.now, w.leaderState.Shard(id)) })
 	}
 	began := w.now
 	for w.now.Sub(began) < 2*time.Minute && (len(w.stoppedAt) > 0 || slices.ContainsFunc(w.drained, keeps)) {
@@ -105,7 +105,7 @@ func TestANodeThatIsSlowToAnswerIsAskedForFewLeasesAtATime(t *testing.T) {
 			asked[token] = true
 		}
 	}
-	w.office.Propose(command(pb.CallOf(&pb.DrainRequest{Node: n.Name})))
+	w.leaderState.Propose(command(pb.CallOf(&pb.DrainRequest{Node: n.Name})))
 	for end := w.now.Add(5 * time.Second); len(asked) == 0 && w.now < end; {
 		w.turn()
 	}
@@ -139,7 +139,7 @@ func TestHoldersThatWillNotYieldSlowOthersOnlyOnce(t *testing.T) {
 func TestALeavingNodeIsAskedOnceForWhatOthersCanTake(t *testing.T) {
 	f := held(t)
 	f.acquire("n1", "alone")
-	n := f.office.NodeNamed("n1")
+	n := f.leaderState.NodeNamed("n1")
 	if f.chooser.Leave(n) {
 		t.Fatal("it is done before it has been asked for anything")
 	}
@@ -155,7 +155,7 @@ func TestAnInvitationPassesOnAsSoonAsItsNodeIsDrained(t *testing.T) {
 	f.bid("a", 9, 9, 7)
 	f.expect("n1 invite a")
 	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
-	f.chooser.Drain(f.now, f.office.NodeNamed("n1"))
+	f.chooser.Drain(f.now, f.leaderState.NodeNamed("n1"))
 	f.expect("n2 invite a")
 }
 

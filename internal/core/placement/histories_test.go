@@ -54,7 +54,7 @@ func (d *database) note(format string, args ...any) {
 	for _, r := range d.replicas {
 		line += fmt.Sprintf(" %d/%d", shared(r.log, d.history), len(r.log))
 	}
-	d.story = append(d.story, fmt.Sprint(line, " ", *d.office.Record(d.office.ShardNamed("a"))))
+	d.story = append(d.story, fmt.Sprint(line, " ", *d.leaderState.Record(d.leaderState.ShardNamed("a"))))
 }
 
 func (d *database) position(r *replica) uint64 {
@@ -172,10 +172,10 @@ func (d *database) befall() {
 	case event < 6:
 		r.lag = []int{0, 7, 300, -1}[d.rng.IntN(4)]
 	case event == 6:
-		undo := d.office.NodeNamed(r.name).Drained
+		undo := d.leaderState.NodeNamed(r.name).Drained
 		d.note("%s is drained: %v", r.name, !undo)
 		d.apply(pb.CallOf(&pb.DrainRequest{Node: r.name, Undo: undo}))
-	case event == 7 && !d.office.NodeNamed(r.name).Drained:
+	case event == 7 && !d.leaderState.NodeNamed(r.name).Drained:
 		d.note("a move to %s", r.name)
 		d.moveAccepting(r.name, false)
 	case event == 8:
@@ -203,7 +203,7 @@ type kind struct {
 
 func playHistory(t *testing.T, seed uint64, k kind) *database {
 	d := &database{fleet: newFleet(t), rng: rand.New(rand.NewPCG(seed, 0)), kind: k, busy: true, history: []int{0}}
-	for _, n := range d.office.Nodes() {
+	for _, n := range d.leaderState.Nodes() {
 		d.replicas = append(d.replicas, &replica{name: n.Name, log: []int{0}, up: true, lag: d.rng.IntN(400)})
 		d.stand(&pb.Candidacy{Shard: "a"}, n.Name)
 	}

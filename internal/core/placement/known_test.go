@@ -124,7 +124,7 @@ func TestTheSilenceOfADeadHolderStopsNoFailover(t *testing.T) {
 
 func TestTheSilenceOfADeadHolderWithALongHeartbeatStopsNoFailover(t *testing.T) {
 	f := bounded(t)
-	f.office.NodeNamed("n1").HeartbeatIntervalNs = 10e9
+	f.leaderState.NodeNamed("n1").HeartbeatIntervalNs = 10e9
 	f.silent = []string{"n1"}
 	f.answer(50 * time.Second)
 	f.expire()
@@ -268,7 +268,7 @@ func TestABoundThatNobodyAsksForOutlastsAPromotion(t *testing.T) {
 func TestAPositionThatCrossesAFailureIsNoKnownPosition(t *testing.T) {
 	f := held(t)
 	token := f.explain().Token
-	f.office.Propose(command(pb.CallOf(&pb.ReleaseRequest{Shard: "a", Token: token, Node: "n1", Incarnation: f.incarnation("n1")})))
+	f.leaderState.Propose(command(pb.CallOf(&pb.ReleaseRequest{Shard: "a", Token: token, Node: "n1", Incarnation: f.incarnation("n1")})))
 	f.send("n1", &pb.BidRequest_Bid{Position: 9, CanvassedAt: token})
 	f.commit()
 	f.goesTo("n2", 3*time.Second, declines, 8, 1)

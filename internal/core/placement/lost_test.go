@@ -23,7 +23,7 @@ func (f *fleet) play(bidders [3]bidder) string {
 	var busy [3]time.Duration
 	for range 10 * time.Second / tick {
 		for i, b := range bidders {
-			n := f.office.Nodes()[i]
+			n := f.leaderState.Nodes()[i]
 			invited, canvassed := slices.Contains(f.told, n.Name+" invite a"), slices.Contains(f.told, n.Name+" canvass a")
 			if busy[i] -= tick; busy[i] > 0 || !invited && !canvassed {
 				continue
@@ -35,7 +35,7 @@ func (f *fleet) play(bidders [3]bidder) string {
 			case invited && f.permits("a", n.Name):
 				return n.Name
 			case canvassed:
-				f.chooser.Bid(f.now, n, []*pb.BidRequest_Bid{{Shard: "a", Position: b.position, CanvassedAt: f.office.Revision()}})
+				f.chooser.Bid(f.now, n, []*pb.BidRequest_Bid{{Shard: "a", Position: b.position, CanvassedAt: f.leaderState.Revision()}})
 			}
 		}
 		f.run(tick)

@@ -12,12 +12,12 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
-	"tenure/internal/hugepages"
+	"tenure/internal/process/hugepages"
 )
 
 // restart has the first so many nodes register and stand again, in no order, at an even rate over some time. It returns once all have.
 func (f *failover) restart(nodes int, over time.Duration) {
-	all, began, next := f.office.Nodes()[:nodes], f.now, 0
+	all, began, next := f.leaderState.Nodes()[:nodes], f.now, 0
 	digests := make([]*pb.CandidacyDigest, nodes)
 	for i := range all {
 		digests[i] = pb.DigestOf(f.stands[i])
@@ -36,7 +36,7 @@ func (f *failover) restart(nodes int, over time.Duration) {
 		}
 		for registering = waiting; next < nodes && f.now.Sub(began) >= over*time.Duration(next)/time.Duration(nodes); next++ {
 			i := next * 7919 % nodes
-			f.send(&pb.RegisterRequest{Node: all[i].Name, IfNoneSince: new(f.office.Revision()), HeartbeatInterval: durationpb.New(time.Second)})
+			f.send(&pb.RegisterRequest{Node: all[i].Name, IfNoneSince: new(f.leaderState.Revision()), HeartbeatInterval: durationpb.New(time.Second)})
 			registering = append(registering, i)
 		}
 		return next == nodes && len(registering) == 0
@@ -60,8 +60,8 @@ func darkFleet(nodes, shards int) *failover {
 
 // unmeasured counts the shards of which some member has restarted since the known position was read.
 func (f *failover) unmeasured() (count int) {
-	for id := range f.office.LastShard() {
-		if !f.office.Uneventful(id + 1) {
+	for id := range f.leaderState.LastShard() {
+		if !f.leaderState.Uneventful(id + 1) {
 			count++
 		}
 	}
@@ -69,16 +69,16 @@ func (f *failover) unmeasured() (count int) {
 }
 
 func (f *failover) idle() bool {
-	return f.chooser.probes.toVisit == 0 && len(f.inbox) == 0 && f.office.MayMeasure()
+	return f.chooser.probes.toVisit == 0 && len(f.inbox) == 0 && f.leaderState.MayMeasure()
 }
 
 // drain has the first so many nodes drained, and returns how many leases they had.
 func (f *failover) drain(nodes int) (leases int) {
 	f.yieldable = map[uint64]string{}
-	for _, n := range f.office.Nodes()[:nodes] {
+	for _, n := range f.leaderState.Nodes()[:nodes] {
 		f.send(&pb.DrainRequest{Node: n.Name})
 		for _, id := range n.Held {
-			f.yieldable[uint64(f.office.Shard(id).Token)] = f.office.Shard(id).Name
+			f.yieldable[uint64(f.leaderState.Shard(id).Token)] = f.leaderState.Shard(id).Name
 		}
 	}
 	return len(f.yieldable)
@@ -108,14 +108,14 @@ func (f *failover) within(t *testing.T, limit time.Duration, what string, done f
 func TestAFleetThatRestartsIsAuctionedWithFewCallsAndThenReadAfresh(t *testing.T) {
 	const nodes, shards = 600, 30_000
 	f := darkFleet(nodes, shards)
-	f.within(t, 5*time.Second, "the expiry", func() bool { return f.office.Leases() == 0 })
+	f.within(t, 5*time.Second, "the expiry", func() bool { return f.leaderState.Leases() == 0 })
 	if p := f.chooser.Progress(f.now); p.Unled != shards || f.chooser.vacancies.count > 0 || len(f.chooser.SomeUnled(f.now)) == 0 {
 		t.Fatalf("%d shards count as unled, and %d have vacancies", p.Unled, f.chooser.vacancies.count)
 	}
 	f.wait(5 * time.Second)
 	f.calls = 0
 	f.restart(nodes, time.Second)
-	f.within(t, time.Second/2, "the grants", func() bool { return f.office.Leases() == shards })
+	f.within(t, time.Second/2, "the grants", func() bool { return f.leaderState.Leases() == shards })
 	if f.asked["roster"] > 3*shards*11/10 || f.calls > shards {
 		t.Errorf("it took %d calls, and these questions: %v", f.calls, f.asked)
 	}
@@ -125,23 +125,23 @@ func TestAFleetThatRestartsIsAuctionedWithFewCallsAndThenReadAfresh(t *testing.T
 	}
 }
 
-func TestAShardWhoseMemberStaysAwayFromACrowdSaysSoAndHasAnHeir(t *testing.T) {
+func TestAShardWhoseMemberStaysAwayFromACrowdSaysSoAndHasAForcedSuccessor(t *testing.T) {
 	const nodes, shards = 600, 6000
 	f := darkFleet(nodes, shards)
-	f.within(t, 5*time.Second, "the expiry", func() bool { return f.office.Leases() == 0 })
+	f.within(t, 5*time.Second, "the expiry", func() bool { return f.leaderState.Leases() == 0 })
 	f.wait(5 * time.Second)
 	f.restart(nodes-1, time.Second)
-	missing := f.office.Nodes()[nodes-1]
+	missing := f.leaderState.Nodes()[nodes-1]
 	if why := f.chooser.whyUnled(f.now, missing.Stands[0]); !strings.Contains(why, "coming back") {
 		t.Errorf("while the crowd returns, %s", why)
 	}
 	f.within(t, returnGap+time.Second, "the explanation", func() bool {
 		return !slices.ContainsFunc(missing.Stands, func(id lease.ShardID) bool {
-			return !strings.Contains(f.chooser.whyUnled(f.now, id), "it waits for "+missing.Name) || f.chooser.Heir(f.now, id) == ""
+			return !strings.Contains(f.chooser.whyUnled(f.now, id), "it waits for "+missing.Name) || f.chooser.ForcedSuccessor(f.now, id) == ""
 		})
 	})
-	if unled := f.chooser.Progress(f.now).Unled; unled != len(missing.Stands) || f.office.Leases() != shards-unled {
-		t.Errorf("%d shards count as unled and %d are led, and the missing node has %d", unled, f.office.Leases(), len(missing.Stands))
+	if unled := f.chooser.Progress(f.now).Unled; unled != len(missing.Stands) || f.leaderState.Leases() != shards-unled {
+		t.Errorf("%d shards count as unled and %d are led, and the missing node has %d", unled, f.leaderState.Leases(), len(missing.Stands))
 	}
 }
 
@@ -149,20 +149,20 @@ func TestAShardWhoseMemberStaysAwayFromACrowdSaysSoAndHasAnHeir(t *testing.T) {
 func TestAFleetThatWasCutOffIsLedAgainThoughAZoneStaysAway(t *testing.T) {
 	const nodes, shards = 600, 30_000
 	f := darkFleet(nodes, shards)
-	f.within(t, 5*time.Second, "the expiry", func() bool { return f.office.Leases() == 0 })
+	f.within(t, 5*time.Second, "the expiry", func() bool { return f.leaderState.Leases() == 0 })
 	f.wait(5 * time.Second)
 	clear(f.dead)
 	f.kill(nodes / 3)
-	f.within(t, 3*time.Second, "the grants", func() bool { return f.office.Leases() == shards })
+	f.within(t, 3*time.Second, "the grants", func() bool { return f.leaderState.Leases() == shards })
 }
 
 // stop has the first so many nodes withdraw and give up their leases in good order, all at once. It returns how many those were.
 func (f *failover) stop(nodes int) (leases int) {
 	f.yieldable = map[uint64]string{}
-	for _, n := range f.office.Nodes()[:nodes] {
+	for _, n := range f.leaderState.Nodes()[:nodes] {
 		all := &pb.Notice{}
 		for _, id := range n.Held {
-			s := f.office.Shard(id)
+			s := f.leaderState.Shard(id)
 			f.yieldable[uint64(s.Token)], all.Yield = s.Name, append(all.Yield, uint64(s.Token))
 		}
 		f.send(&pb.StandRequest{Node: n.Name, Incarnation: n.Incarnation, WithdrawAll: true})
@@ -197,7 +197,7 @@ func TestADrainOfAZoneSoundsOutNoFasterThanItIsAnswered(t *testing.T) {
 		t.Errorf("%d questions have been put, and none has been answered", asked)
 	}
 	f.mute = false
-	f.within(t, 5*time.Second, "the drain", func() bool { return len(f.yieldable) == 0 && f.office.Leases() == shards })
+	f.within(t, 5*time.Second, "the drain", func() bool { return len(f.yieldable) == 0 && f.leaderState.Leases() == shards })
 }
 
 // BenchmarkMassEvents times the leader's loop in the mass events other than a lost zone, in a wide fleet and in a dense one. Use -benchtime 1x.
@@ -208,11 +208,11 @@ func BenchmarkMassEvents(b *testing.B) {
 		b.Run(fmt.Sprint("restart/", nodes), func(b *testing.B) {
 			for b.Loop() {
 				f := darkFleet(nodes, shards)
-				f.measure(b, "expiry", shards, func() { f.runUntil(func() bool { return f.office.Leases() == 0 }) })
+				f.measure(b, "expiry", shards, func() { f.runUntil(func() bool { return f.leaderState.Leases() == 0 }) })
 				f.wait(5 * time.Second)
 				f.measure(b, "return", shards, func() {
 					f.restart(nodes, 3*time.Second)
-					f.runUntil(func() bool { return f.office.Leases() == shards })
+					f.runUntil(func() bool { return f.leaderState.Leases() == shards })
 				})
 				f.measure(b, "reading", shards, func() { f.runUntil(f.idle) })
 			}

@@ -149,7 +149,7 @@ func (c *Chooser) hasLine() bool { return c.turns.len()+c.rosters.line.len() > 0
 
 // backlog leaves out the accepts of offers. Those are paced already, and each roster that they held up would make other offers wait.
 func (c *Chooser) backlog() registry.Backlog {
-	log := c.office.Backlog()
+	log := c.leaderState.Backlog()
 	log.Weight = max(0, log.Weight-c.offers.inLog)
 	return log
 }
@@ -192,7 +192,7 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		sent.open++
 		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
-			if c.office.Gist(v.shard).Final {
+			if c.leaderState.Gist(v.shard).Final {
 				catchingUp, message.Goals = append(catchingUp, v.name), append(message.Goals, c.goalOf(now, v))
 				continue
 			}
@@ -206,10 +206,10 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	c.AddCanvass(message, c.takeProbes(now, n))
 	message.Canvass = slices.Insert(message.Canvass, int(message.Vacant), catchingUp...)
 	if asks || len(message.Canvass) > 0 {
-		message.Revision = c.office.Revision()
+		message.Revision = c.leaderState.Revision()
 	}
 	reachable := c.reachable(n.id)
-	if reachable && c.office.Live(now, c.office.Node(n.id)) {
+	if reachable && c.leaderState.Live(now, c.leaderState.Node(n.id)) {
 		sent.weight = weigh(message)
 	}
 	if asks {
@@ -226,7 +226,7 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 func (c *Chooser) AddCanvass(message *pb.Notice, shards []string) {
 	for _, shard := range shards {
 		message.Canvass = append(message.Canvass, shard)
-		if c.vacancies.count > 0 && c.vacancies.at(c.office.ShardNamed(shard)) != nil {
+		if c.vacancies.count > 0 && c.vacancies.at(c.leaderState.ShardNamed(shard)) != nil {
 			message.Canvass[len(message.Canvass)-1], message.Canvass[message.Vacant] = message.Canvass[message.Vacant], shard
 			message.Vacant++
 		}
@@ -262,7 +262,7 @@ func (c *Chooser) repeat(now mono.Instant) {
 		}
 		switch budget--; {
 		case sent.open == 0:
-		case sent.roster != nil && c.flooded(now), c.office.Accepting(c.office.Node(sent.node)):
+		case sent.roster != nil && c.flooded(now), c.leaderState.Accepting(c.leaderState.Node(sent.node)):
 			// It is our log that is slow. The node has answered, or will when its last accept is through.
 			c.window.extend(now, sent)
 		case sent.roster != nil:
@@ -317,7 +317,7 @@ func (c *Chooser) followReroutes(now mono.Instant) {
 		if r.node.answered < r.upTo {
 			c.retellRosters(now, r.node)
 			if r.node.awaited > 0 {
-				c.startWalk(&r.node.retell, len(c.office.Node(r.node.id).Stands))
+				c.startWalk(&r.node.retell, len(c.leaderState.Node(r.node.id).Stands))
 			}
 		}
 	}

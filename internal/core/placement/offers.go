@@ -202,7 +202,7 @@ func (c *Chooser) decide(now mono.Instant, a *auction) {
 		c.reconsider(now, a)
 	case t.closed:
 		a.awaited, a.tries = 1, a.tries+1
-		c.addLot(t.node, lot{auction: a, shard: a.shard, rank: a.rank, final: a.leader.final}, c.office.Shard(a.shard))
+		c.addLot(t.node, lot{auction: a, shard: a.shard, rank: a.rank, final: a.leader.final}, c.leaderState.Shard(a.shard))
 		c.awaitRoster(t.node)
 	default:
 		if a.stage, a.leader.state = won, winning; a.choice || a.probe {
@@ -259,7 +259,7 @@ func (c *Chooser) TakeReady(now mono.Instant, proceed func(*Offer)) {
 }
 
 func (c *Chooser) isProposed(o *Offer) bool {
-	return c.office.AcceptInLog(c.office.NameOf(o.node.id), o.Request.incarnation, o.Request.id)
+	return c.leaderState.AcceptInLog(c.leaderState.NameOf(o.node.id), o.Request.incarnation, o.Request.id)
 }
 
 // followOffers ends the waits that are over.
@@ -340,8 +340,8 @@ func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []
 		return nil, nil
 	}
 	c.Drop(o)
-	n := c.office.Node(o.node.id)
-	if !c.tally(o.id).won || !c.office.Live(now, n) || c.office.Draining(n) {
+	n := c.leaderState.Node(o.node.id)
+	if !c.tally(o.id).won || !c.leaderState.Live(now, n) || c.leaderState.Draining(n) {
 		return nil, nil
 	}
 	count := 0
@@ -357,7 +357,7 @@ func (c *Chooser) Award(now mono.Instant, o *Offer) (shards []string, choices []
 			continue
 		}
 		name := o.roster.name(int(place))
-		if c.office.Moving(name) || c.office.Halted(name) != "" || o.era != c.auctions.era && c.auctions.outdated(l.auction) {
+		if c.leaderState.Moving(name) || c.leaderState.Halted(name) != "" || o.era != c.auctions.era && c.auctions.outdated(l.auction) {
 			continue
 		}
 		if l.state == winning && !o.node.tells {
@@ -379,7 +379,7 @@ func (c *Chooser) choiceOfAuction(now mono.Instant, a *auction) *wire.Choice {
 	if !a.choice {
 		return nil
 	}
-	s, v := c.office.Shard(a.shard), &c.scratch.vacancy
+	s, v := c.leaderState.Shard(a.shard), &c.scratch.vacancy
 	*v = vacancy{name: s.Name, shard: a.shard}
 	v.bids = append(v.room[:0], bid{node: c.tally(a.offer).node, stage: invited, bidden: true, reading: succession.Reading{Position: a.best, Kind: a.kind}})
 	return c.choiceFor(now, v, s, &v.bids[0])

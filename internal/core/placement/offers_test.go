@@ -12,7 +12,7 @@ import (
 // answerAll has the nodes that have positions answer, and lets nothing go to the log.
 func (m *market) answerAll(positions map[string]int) {
 	m.positions = positions
-	m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.office.Node(each.to), each.notice) })
+	m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.leaderState.Node(each.to), each.notice) })
 }
 
 func (m *market) awarded() (shards []string) {
@@ -46,12 +46,12 @@ func TestAnOfferThatHasWonIsJudgedAgainAsItGoesToTheLog(t *testing.T) {
 		t.Fatalf("with no change it is awarded %v", got)
 	}
 	for name, change := range map[string]func(*market){
-		"a drain is in the log": func(m *market) { m.office.Propose(commandFor(pb.CallOf(&pb.DrainRequest{Node: "n4"}))) },
-		"a move is in the log":  func(m *market) { m.office.Propose(commandFor(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n2"}))) },
+		"a drain is in the log": func(m *market) { m.leaderState.Propose(commandFor(pb.CallOf(&pb.DrainRequest{Node: "n4"}))) },
+		"a move is in the log":  func(m *market) { m.leaderState.Propose(commandFor(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n2"}))) },
 		"its zone is forbidden": func(m *market) {
 			m.apply(pb.CallOf(&pb.PolicyRequest{Policy: &pb.Policy{NeverZones: []string{"far"}}}))
 		},
-		"a lost history shows": func(m *market) { m.office.SetParted(true) },
+		"a lost history shows": func(m *market) { m.leaderState.SetParted(true) },
 		"its node is silent":   func(m *market) { m.now = m.now.Add(5 * time.Second) },
 		"a replica restarts":   func(m *market) { m.restartReplica("n4") },
 	} {
@@ -67,9 +67,9 @@ func TestNobodyIsAskedAgainWhileAnAcceptIsInTheLog(t *testing.T) {
 	m.chooser.TakeReady(m.now, func(o *Offer) {
 		r := m.offers[o]
 		r.Shards, _ = m.chooser.Award(m.now, o)
-		m.office.Propose(commandFor(pb.CallOf(r)))
+		m.leaderState.Propose(commandFor(pb.CallOf(r)))
 	})
-	m.office.TakeProposals()
+	m.leaderState.TakeProposals()
 	m.ends("", time.Second)
 	m.hasSent(3, 0, 0)
 }
@@ -79,7 +79,7 @@ func TestAnAuctionGoesByWhatIsLoggedWithTheExpiry(t *testing.T) {
 		m := doomed(t)
 		m.positions = map[string]int{"n2": 20, "n3": 21}
 		m.apply(pb.CallOf(&pb.RegisterRequest{Node: "n4"}))
-		m.office.Propose(commandFor(pb.CallOf(&pb.StandRequest{Node: "n4", Incarnation: m.incarnation("n4"), Candidacies: []*pb.Candidacy{{Shard: "a"}}})))
+		m.leaderState.Propose(commandFor(pb.CallOf(&pb.StandRequest{Node: "n4", Incarnation: m.incarnation("n4"), Candidacies: []*pb.Candidacy{{Shard: "a"}}})))
 		m.store("n4")
 		m.positions["n4"] = 30
 		m.expireAll("n1")
@@ -88,7 +88,7 @@ func TestAnAuctionGoesByWhatIsLoggedWithTheExpiry(t *testing.T) {
 	t.Run("a last position is still on its way", func(t *testing.T) {
 		m := doomed(t)
 		m.send("n1", &pb.BidRequest_Bid{Position: 30, CanvassedAt: m.explain().Token, Last: true})
-		m.office.TakeProposals()
+		m.leaderState.TakeProposals()
 		m.expireAll("n1")
 		m.positions = map[string]int{"n2": 20, "n3": 21}
 		m.ends("", time.Second)
@@ -96,7 +96,7 @@ func TestAnAuctionGoesByWhatIsLoggedWithTheExpiry(t *testing.T) {
 	t.Run("a lost history is accepted", func(t *testing.T) {
 		m := doomed(t)
 		m.positions = map[string]int{"n2": 20, "n3": 21}
-		m.office.Propose(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1000}}})
+		m.leaderState.Propose(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1000}}})
 		m.expireAll("n1")
 		m.ends("", time.Second)
 	})
@@ -141,10 +141,10 @@ func TestANodesNextProcessCannotAnswerTheRosterOfTheLast(t *testing.T) {
 	m.expireAll("n1")
 	m.trade(tick)
 	old := m.inbox[0]
-	m.restart(m.office.NameOf(old.to))
-	r := m.nextAccept(m.office.Node(old.to))
+	m.restart(m.leaderState.NameOf(old.to))
+	r := m.nextAccept(m.leaderState.Node(old.to))
 	r.Offer = &pb.Offer{Roster: old.notice.Roster.Id, Readings: []byte{0, 0, 0}}
-	if m.chooser.TakeOffer(m.now, m.office.Node(old.to), r) != nil {
+	if m.chooser.TakeOffer(m.now, m.leaderState.Node(old.to), r) != nil {
 		t.Error("its offer is taken")
 	}
 }

@@ -38,12 +38,12 @@ func (c *Chooser) asleep(v *vacancy) bool { return v.in == nil || v.in == &c.pau
 // expectsHolder reports whether a paused shard is unled, and its last holder may be about to take it back: that has only just gone,
 // or is live and has only just restarted.
 func (c *Chooser) expectsHolder(now mono.Instant, id lease.ShardID) bool {
-	s, v := c.office.Shard(id), c.vacancies.at(id)
-	if c.office.PinnedTo(s) == 0 || s.Retired || c.office.InUse(s) || v != nil && v.obstacle == ruledOut {
+	s, v := c.leaderState.Shard(id), c.vacancies.at(id)
+	if c.leaderState.PinnedTo(s) == 0 || s.Retired || c.leaderState.InUse(s) || v != nil && v.obstacle == ruledOut {
 		return false
 	}
-	n := c.office.Node(c.office.PinnedTo(s))
-	if !c.office.Live(now, n) {
+	n := c.leaderState.Node(c.leaderState.PinnedTo(s))
+	if !c.leaderState.Live(now, n) {
 		return now.Sub(n.LastHeard()) < maxReturnWait
 	}
 	return s.Token != 0 || now.Sub(max(s.VacatedAt(), n.Restart.At)) < timing.HolderWait

@@ -47,7 +47,7 @@ const (
 // A Chooser fills vacancies during one leader's term. Once it has surveyed the table, a shard has a vacancy or an open
 // auction, or is dormant, just if it has candidates and no holder.
 type Chooser struct {
-	office *registry.Office
+	leaderState *registry.LeaderState
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool
 	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
@@ -103,17 +103,17 @@ type wait struct {
 }
 
 // New returns a Chooser that will find the table's vacancies, moves and bounds over its first few calls.
-func New(now mono.Instant, office *registry.Office, reachable func(lease.NodeID) bool) *Chooser {
+func New(now mono.Instant, leaderState *registry.LeaderState, reachable func(lease.NodeID) bool) *Chooser {
 	c := &Chooser{
-		office: office, reachable: reachable, unseen: office.LastShard(), history: office.FirstRevision(), meter: meter{keptUpAt: now},
+		leaderState: leaderState, reachable: reachable, unseen: leaderState.LastShard(), history: leaderState.FirstRevision(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
 		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
 		wishes:   map[lease.ShardID]*wish{}, inquiries: map[lease.ShardID]*inquiry{}, news: &wire.Reported{},
 		offered:    map[lease.ShardID]succession.Position{},
 		promotions: promotions{since: map[lease.ShardID]mono.Instant{}, overdue: map[lease.ShardID]bool{}},
 	}
-	office.History().SkipUnexplained()
-	for _, n := range office.Nodes() {
+	leaderState.History().SkipUnexplained()
+	for _, n := range leaderState.Nodes() {
 		if n.Positioned {
 			c.node(n.ID).positioned = true
 		}
@@ -128,12 +128,12 @@ func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 	c.paused.note(now, changes)
 	c.noteTerms(changes.Policies != nil)
 	for _, page := range changes.Pages { // Its node may have left a shard, and the end of that auction would not find it.
-		if n := c.office.NodeNamed(page.Node); n != nil {
+		if n := c.leaderState.NodeNamed(page.Node); n != nil {
 			c.column(n.ID).staleLots = true
 		}
 	}
 	for _, record := range changes.Nodes {
-		if n := c.office.NodeNamed(record.Name); n != nil {
+		if n := c.leaderState.NodeNamed(record.Name); n != nil {
 			c.noteStanding(now, n)
 		}
 	}
@@ -157,7 +157,7 @@ func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 // review catches up with a change to a shard. One that has just lost its holder has its candidates
 // already, and need not gather them. The token that has ended is zero if that was before this term.
 func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended lease.Token) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	if c.leaveDormancy(id) && (!vacant(s) || vacated) {
 		c.addVacancy(id, 0) // It is filled below.
 	}
@@ -180,7 +180,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 			c.meter.filled++
 			c.noteFilled(now, v)
 			c.notePromotion(now, id, true)
-			c.office.Granted(id)
+			c.leaderState.Granted(id)
 		}
 	}
 	if s.Token == 0 && len(s.Candidates) == 0 {
@@ -197,7 +197,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 		return
 	}
 	if v == nil {
-		v = c.addVacancy(id, c.office.Revision())
+		v = c.addVacancy(id, c.leaderState.Revision())
 		v.ended = ended
 		c.noteRelease(now, v)
 	}
@@ -210,7 +210,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 }
 
 func (c *Chooser) addVacancy(id lease.ShardID, since uint64) *vacancy {
-	v := &vacancy{name: c.office.Shard(id).Name, shard: id, since: since}
+	v := &vacancy{name: c.leaderState.Shard(id).Name, shard: id, since: since}
 	v.bids = v.room[:0]
 	v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
 	c.vacancies.add(id, v)
@@ -221,7 +221,7 @@ func (c *Chooser) forgetEarlierLeases(id lease.ShardID, token lease.Token) {
 	if c.reports.at(id).token != token {
 		c.reports.remove(id)
 	}
-	if found := c.soundings.at(id); found.token != token || found.target != c.office.Shard(id).Successor {
+	if found := c.soundings.at(id); found.token != token || found.target != c.leaderState.Shard(id).Successor {
 		c.soundings.remove(id)
 	}
 }
@@ -230,11 +230,11 @@ func vacant(s *lease.Shard) bool { return s.Vacant() }
 
 // Tick looks for what no event announces: notices that are lost, and nodes that have fallen silent or come back.
 func (c *Chooser) Tick(now mono.Instant) {
-	if first := c.office.FirstRevision(); first != c.history { // Every quorum needs a fresh reading.
-		c.history, c.unseen = first, c.office.LastShard()
+	if first := c.leaderState.FirstRevision(); first != c.history { // Every quorum needs a fresh reading.
+		c.history, c.unseen = first, c.leaderState.LastShard()
 	}
 	c.noteTerms(false)
-	c.window.expire(now, c.office.Backlog())
+	c.window.expire(now, c.leaderState.Backlog())
 	c.expireProbes(now)
 	c.followOffers(now)
 	c.auctions.tidy()
@@ -279,30 +279,30 @@ func (c *Chooser) survey(now mono.Instant) {
 	for budget := sliceSize * skipsPerStep; budget > 0 && c.unseen > 0; budget-- {
 		id := c.unseen
 		c.unseen--
-		switch s, v := c.office.Shard(id), c.vacancies.at(id); {
+		switch s, v := c.leaderState.Shard(id), c.vacancies.at(id); {
 		case v != nil, c.dormant.all.has(id), vacant(s) && c.auctions.at(id) != nil:
-		case s.Token != 0 && s.Successor == 0 && c.office.Uneventful(id):
-		case vacant(s), s.Successor != 0, c.office.MaxLag(id) != nil, c.office.Gist(id).Kind == succession.Bare:
+		case s.Token != 0 && s.Successor == 0 && c.leaderState.Uneventful(id):
+		case vacant(s), s.Successor != 0, c.leaderState.MaxLag(id) != nil, c.leaderState.Gist(id).Kind == succession.Bare:
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
 		default:
 			c.probes.stale.add(id)
-			c.probes.toVisit = len(c.office.Nodes())
+			c.probes.toVisit = len(c.leaderState.Nodes())
 		}
 	}
 }
 
 func (c *Chooser) watchNodes(now mono.Instant) {
-	all := c.office.Nodes()
+	all := c.leaderState.Nodes()
 	for range min(nodesPerTick, len(all)) {
 		c.lastSeen = (c.lastSeen + 1) % len(all)
 		record := all[c.lastSeen]
 		n := c.node(record.ID)
-		if n.awaited > 0 && !c.office.Live(now, record) {
+		if n.awaited > 0 && !c.leaderState.Live(now, record) {
 			c.startWalk(&n.recheck, len(record.Stands))
 		}
 		c.classify(now, n)
-		c.noteLife(n, c.office.Glance(now, n.id).Live)
+		c.noteLife(n, c.leaderState.Glance(now, n.id).Live)
 		c.watchLots(now, n, record)
 		if record.Drained && now >= n.drainAt {
 			c.askToDrain(now, record)
@@ -331,7 +331,7 @@ func (c *Chooser) startWalk(w *walk, shards int) {
 func (c *Chooser) continueWalks(now mono.Instant) {
 	for budget := sliceSize; budget > 0 && c.walks.len() > 0; budget-- {
 		w := c.walks.pop()
-		shards := c.office.Node(w.node.id).Stands
+		shards := c.leaderState.Node(w.node.id).Stands
 		w.left = min(w.left, len(shards))
 		c.vacanciesOf(shards[max(0, w.left-budget):w.left])
 		for ; w.left > 0 && budget > 0; budget-- {

@@ -21,13 +21,13 @@ const tick = 5 * time.Millisecond
 
 // A fleet is the nodes n1 to n3 under one leader. They stay alive until they are silenced.
 type fleet struct {
-	notices []*pb.Notice // The first and the latest.
-	t       *testing.T
-	now     mono.Instant
-	office  *registry.Office
-	chooser *Chooser
-	silent  []string
-	told    []string // Since the last expect.
+	notices     []*pb.Notice // The first and the latest.
+	t           *testing.T
+	now         mono.Instant
+	leaderState *registry.LeaderState
+	chooser     *Chooser
+	silent      []string
+	told        []string // Since the last expect.
 
 	epochs      map[string]uint64 // By node, if the fleet gives them.
 	maxLag      *uint64           // That of every candidacy which restart makes.
@@ -35,7 +35,7 @@ type fleet struct {
 }
 
 func newFleet(t *testing.T) *fleet {
-	f := &fleet{t: t, office: registry.NewTable(&wire.Head{}).TakeOffice(0)}
+	f := &fleet{t: t, leaderState: registry.NewTable(&wire.Head{}).TakeOffice(0)}
 	f.elect()
 	for _, node := range []string{"n1", "n2", "n3"} {
 		f.apply(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}})
@@ -70,25 +70,25 @@ func lenient(t *testing.T) *fleet {
 }
 
 func (f *fleet) elect() {
-	f.chooser = New(f.now, f.office, func(lease.NodeID) bool { return true })
+	f.chooser = New(f.now, f.leaderState, func(lease.NodeID) bool { return true })
 }
 
 func (f *fleet) apply(c *pb.Call, choices ...*wire.Choice) {
 	f.t.Helper()
 	cmd := &wire.Command{Kind: &wire.Command_Call{Call: c}}
 	if len(choices) > 0 {
-		f.office.Attach(cmd, choices)
+		f.leaderState.Attach(cmd, choices)
 	}
-	f.office.Propose(cmd)
-	for _, cmd := range f.office.TakeProposals() {
-		if refusal := f.office.Apply(f.now, cmd).GetRefusal(); refusal != nil {
+	f.leaderState.Propose(cmd)
+	for _, cmd := range f.leaderState.TakeProposals() {
+		if refusal := f.leaderState.Apply(f.now, cmd).GetRefusal(); refusal != nil {
 			f.t.Fatal(refusal)
 		}
 	}
-	f.chooser.Changed(f.now, f.office.TakeChanges())
+	f.chooser.Changed(f.now, f.leaderState.TakeChanges())
 }
 
-func (f *fleet) incarnation(node string) uint64 { return f.office.NodeNamed(node).Incarnation }
+func (f *fleet) incarnation(node string) uint64 { return f.leaderState.NodeNamed(node).Incarnation }
 
 func (f *fleet) stand(c *pb.Candidacy, nodes ...string) {
 	for _, node := range nodes {
@@ -97,36 +97,36 @@ func (f *fleet) stand(c *pb.Candidacy, nodes ...string) {
 }
 
 func (f *fleet) acquire(node, shard string) {
-	_, choices := f.chooser.Permits(f.now, []lease.ShardID{f.office.ShardNamed(shard)}, f.office.NodeNamed(node).ID)
+	_, choices := f.chooser.Permits(f.now, []lease.ShardID{f.leaderState.ShardNamed(shard)}, f.leaderState.NodeNamed(node).ID)
 	f.apply(pb.CallOf(&pb.AcquireRequest{Shard: shard, Node: node, Incarnation: f.incarnation(node), Ttl: durationpb.New(pb.MaxTTL)}), choices...)
 }
 
 func (f *fleet) release(shard string) {
-	l := f.office.Lease(shard)
+	l := f.leaderState.Lease(shard)
 	f.apply(&pb.Call{Request: &pb.Call_Release{Release: &pb.ReleaseRequest{Shard: shard, Token: l.Token, Node: l.Holder, Incarnation: f.incarnation(l.Holder)}}})
 }
 
 // bid answers for n1, n2 and so on, with these positions.
 func (f *fleet) bid(shard string, positions ...uint64) {
 	for i, position := range positions {
-		f.chooser.Bid(f.now, f.office.Nodes()[i], []*pb.BidRequest_Bid{{Shard: shard, Position: position, CanvassedAt: f.office.Revision()}})
+		f.chooser.Bid(f.now, f.leaderState.Nodes()[i], []*pb.BidRequest_Bid{{Shard: shard, Position: position, CanvassedAt: f.leaderState.Revision()}})
 	}
 }
 
 func (f *fleet) permits(shard, node string) bool {
-	return f.chooser.permits(f.now, f.office.ShardNamed(shard), f.office.NodeNamed(node).ID)
+	return f.chooser.permits(f.now, f.leaderState.ShardNamed(shard), f.leaderState.NodeNamed(node).ID)
 }
 
 func (f *fleet) decline(node, shard string) {
-	f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: shard, Decline: true, CanvassedAt: f.office.Revision()}})
+	f.chooser.Bid(f.now, f.leaderState.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: shard, Decline: true, CanvassedAt: f.leaderState.Revision()}})
 }
 
 func (f *fleet) run(d time.Duration) {
 	for end := f.now.Add(d); f.now < end; {
 		f.now = f.now.Add(tick)
-		for _, n := range f.office.Nodes() {
+		for _, n := range f.leaderState.Nodes() {
 			if !slices.Contains(f.silent, n.Name) {
-				f.office.Renew(f.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
+				f.leaderState.Renew(f.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
 			}
 		}
 		f.chooser.Tick(f.now)
@@ -136,7 +136,7 @@ func (f *fleet) run(d time.Duration) {
 
 func (f *fleet) takeNotices() {
 	f.chooser.TakeNotices(f.now, func(id lease.NodeID, n *pb.Notice) {
-		name := f.office.Node(id).Name
+		name := f.leaderState.Node(id).Name
 		f.notices = append(f.notices[:min(len(f.notices), 1)], proto.CloneOf(n))
 		for _, shard := range n.Canvass {
 			f.told = append(f.told, name+" canvass "+shard)
@@ -197,7 +197,7 @@ func TestABidForAnEarlierVacancyDoesNotCount(t *testing.T) {
 	f := canvassed(t)
 	first := f.canvassedAt
 	bid := func(position, canvassedAt uint64) {
-		f.chooser.Bid(f.now, f.office.NodeNamed("n3"), []*pb.BidRequest_Bid{{Shard: "a", Position: position, CanvassedAt: canvassedAt}})
+		f.chooser.Bid(f.now, f.leaderState.NodeNamed("n3"), []*pb.BidRequest_Bid{{Shard: "a", Position: position, CanvassedAt: canvassedAt}})
 	}
 	f.bid("a", 3, 2)
 	bid(1, first)
@@ -207,7 +207,7 @@ func TestABidForAnEarlierVacancyDoesNotCount(t *testing.T) {
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
 	bid(1, first) // A copy that was delayed.
 	bid(1, 0)
-	f.chooser.Bid(f.now, f.office.NodeNamed("n3"), []*pb.BidRequest_Bid{{Shard: "a", Decline: true, CanvassedAt: first}})
+	f.chooser.Bid(f.now, f.leaderState.NodeNamed("n3"), []*pb.BidRequest_Bid{{Shard: "a", Decline: true, CanvassedAt: first}})
 	f.bid("a", 9, 8)
 	f.expect()
 	bid(9, f.canvassedAt)
@@ -221,7 +221,7 @@ func TestANodeWithNoPositionsNeedNotDateItsBids(t *testing.T) {
 		if refusal := pb.CallOf(r).Validate(); refusal != nil {
 			t.Fatal(refusal)
 		}
-		f.chooser.Bid(f.now, f.office.NodeNamed(node), r.Bids)
+		f.chooser.Bid(f.now, f.leaderState.NodeNamed(node), r.Bids)
 	}
 	f.bid("a", 0, 1)
 	undated("n3", true) // It may be a late copy, from when the node could not lead.
@@ -328,7 +328,7 @@ func TestANewLeaderAsksForPositionsAgain(t *testing.T) {
 func TestANodeOnANewSessionIsToldAgainAtOnce(t *testing.T) {
 	f := canvassed(t)
 	f.bid("a", 1)
-	for _, n := range f.office.Nodes()[:2] {
+	for _, n := range f.leaderState.Nodes()[:2] {
 		f.chooser.Rerouted(n.ID)
 	}
 	f.expect("n2 canvass a")
@@ -341,7 +341,7 @@ func TestANodeThatKeepsChangingSessionsCostsLittleAndIsPassedOver(t *testing.T) 
 		if len(f.told) > 2*timesTold {
 			t.Fatalf("the notices are %v, and n2 is still not invited", f.told)
 		}
-		f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
+		f.chooser.Rerouted(f.leaderState.NodeNamed("n1").ID)
 		f.run(tick)
 	}
 }
@@ -349,7 +349,7 @@ func TestANodeThatKeepsChangingSessionsCostsLittleAndIsPassedOver(t *testing.T) 
 func TestManyChangesOfSessionCostOneWalk(t *testing.T) {
 	f := canvassed(t)
 	for range 1000 {
-		f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
+		f.chooser.Rerouted(f.leaderState.NodeNamed("n1").ID)
 	}
 	if reroutes := f.chooser.reroutes.len(); reroutes != 1 {
 		t.Errorf("%d changes are queued", reroutes)
@@ -374,11 +374,11 @@ func TestAMoveOutlivesAnElectionAndBeatsEveryEqual(t *testing.T) {
 
 func TestAMoveEndsWithAHolderThatDidNotYield(t *testing.T) {
 	command := func(f *fleet, cmd *wire.Command) {
-		f.office.Propose(cmd)
-		f.office.Apply(f.now, f.office.TakeProposals()[0])
-		f.chooser.Changed(f.now, f.office.TakeChanges())
+		f.leaderState.Propose(cmd)
+		f.leaderState.Apply(f.now, f.leaderState.TakeProposals()[0])
+		f.chooser.Changed(f.now, f.leaderState.TakeChanges())
 	}
-	tokens := func(f *fleet) []uint64 { return []uint64{f.office.Lease("a").Token} }
+	tokens := func(f *fleet) []uint64 { return []uint64{f.leaderState.Lease("a").Token} }
 	expire := func(f *fleet) {
 		command(f, &wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: "n1", Tokens: tokens(f)}}})
 	}
@@ -412,11 +412,11 @@ func TestAMoveEndsWithAHolderThatDidNotYield(t *testing.T) {
 
 func TestAMoveThatOutlivedItsHolderUnderFormat5SkipsNoCanvass(t *testing.T) {
 	f := held(t)
-	f.office.GoBy(0)
+	f.leaderState.GoBy(0)
 	f.silent = []string{"n1"}
 	f.apply(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n3"}))
 	f.apply(pb.CallOf(&pb.DeregisterRequest{Node: "n1", Incarnation: f.incarnation("n1"), Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}))
-	f.office.GoBy(wire.Rules)
+	f.leaderState.GoBy(wire.Rules)
 	f.elect()
 	f.run(gatherTime + tick)
 	f.bid("a", 0, 1000, 5)
@@ -431,7 +431,7 @@ func (f *fleet) drainedInVain() {
 	f.seemWilling("n2")
 	f.expect("n1 yield 1")
 	f.release("a")
-	if !f.chooser.node(f.office.NodeNamed("n1").ID).positioned { // Otherwise it is asked at once, since it may be ahead.
+	if !f.chooser.node(f.leaderState.NodeNamed("n1").ID).positioned { // Otherwise it is asked at once, since it may be ahead.
 		f.expect("n2 canvass a", "n3 canvass a")
 		f.decline("n2", "a")
 		f.decline("n3", "a")
@@ -454,7 +454,7 @@ func TestAShardThatTheOthersDeclineGoesBackToItsDrainedHolderForEverLonger(t *te
 	f.run(tick)
 	for _, respite := range []time.Duration{minRespite, 2 * minRespite} {
 		f.drainedInVain()
-		if stranded := f.chooser.Drain(f.now, f.office.NodeNamed("n1")); stranded != 1 {
+		if stranded := f.chooser.Drain(f.now, f.leaderState.NodeNamed("n1")); stranded != 1 {
 			t.Errorf("%d leases are stranded, want 1", stranded)
 		}
 		if f.run(respite - tick); slices.Contains(f.told, "n1 yield 1") {
@@ -528,7 +528,7 @@ func TestADrainThatFollowsAnUndoOffersAShardThatHadComeBack(t *testing.T) {
 	f.acquire("n1", "a")
 	drain := func(undo bool) (stranded int) {
 		f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1", Undo: undo}))
-		return f.chooser.Drain(f.now, f.office.NodeNamed("n1"))
+		return f.chooser.Drain(f.now, f.leaderState.NodeNamed("n1"))
 	}
 	if drain(false) != 1 {
 		t.Error("a drain that is only repeated costs another failover")
@@ -559,7 +559,7 @@ func TestAnInvitationDoesNotOvertakeADrain(t *testing.T) {
 	f := canvassed(t)
 	f.bid("a", 9, 8, 7)
 	f.expect("n1 invite a")
-	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(&pb.DrainRequest{Node: "n1"})}})
+	f.leaderState.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(&pb.DrainRequest{Node: "n1"})}})
 	if f.permits("a", "n1") {
 		t.Error("it would be granted the shard after its drain had been answered")
 	}
@@ -579,7 +579,7 @@ func TestADrainedNodeKeepsWhatNobodyElseCanTake(t *testing.T) {
 	f := held(t)
 	f.acquire("n1", "lonely")
 	f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: "n1"}}})
-	if stranded := f.chooser.Drain(f.now, f.office.NodeNamed("n1")); stranded != 1 {
+	if stranded := f.chooser.Drain(f.now, f.leaderState.NodeNamed("n1")); stranded != 1 {
 		t.Errorf("%d leases are stranded, want 1", stranded)
 	}
 	f.expect("n1 yield 1")
@@ -589,7 +589,7 @@ func TestAShardYieldedToNodesThatAreThenDrainedIsLedAgain(t *testing.T) {
 	f := held(t)
 	for _, node := range []string{"n1", "n2", "n3"} {
 		f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node}}})
-		f.chooser.Drain(f.now, f.office.NodeNamed(node))
+		f.chooser.Drain(f.now, f.leaderState.NodeNamed(node))
 		f.takeNotices()
 	}
 	f.expect("n1 yield 1")
@@ -639,6 +639,6 @@ func TestCandidatesThatIgnoreTheirNoticesReserveNothing(t *testing.T) {
 }
 
 func (f *fleet) unsettled(node string) int {
-	unled, _ := f.chooser.Unsettled(f.now, f.office.NodeNamed(node))
+	unled, _ := f.chooser.Unsettled(f.now, f.leaderState.NodeNamed(node))
 	return unled
 }

@@ -25,11 +25,11 @@ type plan struct {
 
 // plan reports whether a shard's vacancy is plain, or would be if its lease ran out. The token is that of the vacancy.
 func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p *plan) bool {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	switch {
-	case !c.rosters.enabled, !c.office.HasEpochs(), s.Retired, s.Successor != 0, s.LeftBy != 0, c.office.Paused(s), c.office.Halted(s.Name) != "":
+	case !c.rosters.enabled, !c.leaderState.HasEpochs(), s.Retired, s.Successor != 0, s.LeftBy != 0, c.leaderState.Paused(s), c.leaderState.Halted(s.Name) != "":
 		return false
-	case c.trouble(id) != nil, c.misfit(id) != nil, c.handovers.heirs[id].heir != 0, c.office.Reporting(s.LastToken()):
+	case c.trouble(id) != nil, c.misfit(id) != nil, c.handovers.targets[id].target != 0, c.leaderState.Reporting(s.LastToken()):
 		return false
 	}
 	plain, sure := c.planAtAGlance(now, id, s, p)
@@ -37,7 +37,7 @@ func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p 
 		plain = c.planByTheRule(now, id, ended, p)
 	}
 	if plain {
-		p.probe, p.stale = p.bounded || c.hasNotes(id), !c.office.Uneventful(id)
+		p.probe, p.stale = p.bounded || c.hasNotes(id), !c.leaderState.Uneventful(id)
 	}
 	return plain
 }
@@ -57,7 +57,7 @@ func (c *Chooser) hasNotes(id lease.ShardID) bool {
 
 // planByTheRule puts the supposed offers to the rule, and to all that can put a choice off.
 func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.Token, p *plan) bool {
-	s, record, v := c.office.Shard(id), c.office.Record(id), &c.scratch.vacancy
+	s, record, v := c.leaderState.Shard(id), c.leaderState.Record(id), &c.scratch.vacancy
 	*v = vacancy{name: s.Name, shard: id, ended: ended}
 	supposed := succession.Reading{Position: record.Known, Kind: record.Kind}
 	switch {
@@ -101,7 +101,7 @@ func (c *Chooser) supposeOffers(now mono.Instant, v *vacancy, s *lease.Shard, re
 	for i, candidate := range s.Candidates {
 		switch n := c.node(candidate.Node); {
 		case n.standing.givenUp:
-		case !c.office.Glance(now, n.id).Live:
+		case !c.leaderState.Glance(now, n.id).Live:
 			return false
 		case !c.counts(now, v.shard, &s.Candidates[i]):
 		case candidate.Unfit, !c.takesRosters(now, n), n.gives == succession.Bare:
@@ -153,15 +153,15 @@ func (c *Chooser) planAtAGlance(now mono.Instant, id lease.ShardID, s *lease.Sha
 		}
 		p.asked, p.ranks, worst = append(p.asked, candidate.Node), append(p.ranks, r), min(worst, class)
 	}
-	outline, ok := c.office.Outline(id, p.asked)
+	outline, ok := c.leaderState.Outline(id, p.asked)
 	switch {
 	case len(p.asked) == 0, ok && !outline.Elects, outline.Final && !c.auctionsFinals(s):
 		return false, true
-	case !ok, worst == unsettled, c.office.PolicyOf(s) != nil:
+	case !ok, worst == unsettled, c.leaderState.PolicyOf(s) != nil:
 		return false, false
 	case (s.Ending > lease.Lost || len(s.Kept()) > 0) && !(outline.Final && s.Ending == lease.HandedOver):
 		return false, false
-	case !outline.Quorum && (worst == justBack || justOver(now, c.office.Outage())):
+	case !outline.Quorum && (worst == justBack || justOver(now, c.leaderState.Outage())):
 		return false, false
 	}
 	p.known, p.final, p.quorum = outline.Known, outline.Final, outline.Quorum
@@ -193,20 +193,20 @@ func (c *Chooser) classOf(id lease.NodeID) class { return c.column(id).class }
 
 // classify also wakes the shards that have been waiting for the node.
 func (c *Chooser) classify(now mono.Instant, n *node) {
-	g, column := c.office.Glance(now, n.id), c.column(n.id)
+	g, column := c.leaderState.Glance(now, n.id), c.column(n.id)
 	restarted := g.Restart.Company > 0 && now.Sub(g.Restart.At) < maxReturnWait
 	switch {
 	case n.standing.givenUp:
 		column.class = givenUp
-	case !g.Live, g.Drained, c.office.Readmitted(now, n.id, maxReturnWait), !c.takesRosters(now, n), n.gives == succession.Bare:
+	case !g.Live, g.Drained, c.leaderState.Readmitted(now, n.id, maxReturnWait), !c.takesRosters(now, n), n.gives == succession.Bare:
 		column.class = unsettled
 	case justOver(now, g.Absence), restarted:
 		column.class = justBack
 	default:
 		column.class = calm
 	}
-	if column.missed && g.Live && !c.office.Embargoed() && !n.wake.queued {
+	if column.missed && g.Live && !c.leaderState.Embargoed() && !n.wake.queued {
 		column.missed = false
-		c.startWalk(&n.wake, len(c.office.Node(n.id).Stands))
+		c.startWalk(&n.wake, len(c.leaderState.Node(n.id).Stands))
 	}
 }

@@ -44,7 +44,7 @@ func (c *Chooser) vacanciesOf(shards []lease.ShardID) []*vacancy {
 
 // vacanciesNamed returns the shard of each name and its vacancy. A vacancy has its name, so it spares a look at the shard.
 func (c *Chooser) vacanciesNamed(names []string) ([]lease.ShardID, []*vacancy) {
-	ids := c.office.LikelyShards(names)
+	ids := c.leaderState.LikelyShards(names)
 	found := c.vacanciesOf(ids)
 	for _, v := range found {
 		if v != nil {
@@ -53,7 +53,7 @@ func (c *Chooser) vacanciesNamed(names []string) ([]lease.ShardID, []*vacancy) {
 	}
 	for i, v := range found {
 		if v == nil || v.name != names[i] {
-			ids[i] = c.office.ShardNamed(names[i])
+			ids[i] = c.leaderState.ShardNamed(names[i])
 			found[i] = c.vacancies.at(ids[i])
 		}
 	}
@@ -105,16 +105,16 @@ func (c *Chooser) prefetchNoted(o *Offer) {
 			}
 		}
 	}
-	c.office.PrefetchChoices(shards)
+	c.leaderState.PrefetchChoices(shards)
 	c.scratch.shards, c.scratch.sum = shards, sum
 }
 
 // prefetchAuctions fetches what it takes to prepare those of some shards.
 func (c *Chooser) prefetchAuctions(shards []lease.ShardID) {
-	c.office.PrefetchChoices(shards)
+	c.leaderState.PrefetchChoices(shards)
 	sum, nodes := 0, c.scratch.nodes[:0]
 	for _, id := range shards {
-		for _, candidate := range c.office.Shard(id).Candidates {
+		for _, candidate := range c.leaderState.Shard(id).Candidates {
 			if c.classOf(candidate.Node) != givenUp {
 				nodes = append(nodes, candidate.Node)
 			}
@@ -132,7 +132,7 @@ func (c *Chooser) prefetchAuctions(shards []lease.ShardID) {
 }
 
 func (c *Chooser) prefetchCandidates(shards []lease.ShardID) {
-	c.scratch.nodes = c.office.PrefetchCandidates(shards, c.scratch.nodes[:0])
+	c.scratch.nodes = c.leaderState.PrefetchCandidates(shards, c.scratch.nodes[:0])
 	sum := 0
 	for _, id := range c.scratch.nodes {
 		n := c.node(id)

@@ -47,7 +47,7 @@ type probe struct {
 
 // noteProbes takes a led shard that has changed. It asks at once if the shard has only now come to need that, or has a new holder.
 func (c *Chooser) noteProbes(now mono.Instant, id lease.ShardID) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	p, listed := c.probes.of.find(id)
 	if s.Token == 0 || p.token == s.Token || !c.ask(now, id) || listed {
 		return
@@ -57,28 +57,28 @@ func (c *Chooser) noteProbes(now mono.Instant, id lease.ShardID) {
 
 // noteProbesSoon leaves a shard to the round while the leader is busy, unless a max_lag or a caller is waiting for its reading.
 func (c *Chooser) noteProbesSoon(now mono.Instant, id lease.ShardID) {
-	busy := c.probes.queued+c.vacancies.count+c.auctions.vacant+c.office.Backlog().Weight > 2*leastOpen
-	if !busy || c.office.MaxLag(id) != nil || c.wishes[id] != nil {
+	busy := c.probes.queued+c.vacancies.count+c.auctions.vacant+c.leaderState.Backlog().Weight > 2*leastOpen
+	if !busy || c.leaderState.MaxLag(id) != nil || c.wishes[id] != nil {
 		c.noteProbes(now, id)
-	} else if c.office.Shard(id).Token != 0 {
+	} else if c.leaderState.Shard(id).Token != 0 {
 		c.probes.stale.add(id)
-		c.probes.toVisit = len(c.office.Nodes())
+		c.probes.toVisit = len(c.leaderState.Nodes())
 	}
 }
 
 // noteRestart takes a node that has restarted and left its candidacies in place.
 func (c *Chooser) noteRestart(id lease.NodeID) {
-	for _, shard := range c.office.Node(id).Stands {
+	for _, shard := range c.leaderState.Node(id).Stands {
 		c.probes.stale.add(shard)
 	}
-	c.probes.toVisit = len(c.office.Nodes())
+	c.probes.toVisit = len(c.leaderState.Nodes())
 }
 
 // remeasure goes on with the round, in time that nothing else wants. A shard can wait for this, since it is led, and by going
 // from holder to holder it asks each once for all of its shards.
 func (c *Chooser) remeasure(now mono.Instant) {
-	p, nodes := &c.probes, c.office.Nodes()
-	if c.auctions.vacant+c.dormant.dozing.count >= sliceSize || c.hasLine() || c.probeTurns.len() > 0 || c.window.weight+c.office.Backlog().Weight >= busyBacklog/2 || !c.office.MayMeasure() {
+	p, nodes := &c.probes, c.leaderState.Nodes()
+	if c.auctions.vacant+c.dormant.dozing.count >= sliceSize || c.hasLine() || c.probeTurns.len() > 0 || c.window.weight+c.leaderState.Backlog().Weight >= busyBacklog/2 || !c.leaderState.MayMeasure() {
 		return
 	}
 	for budget := skipsPerStep * probesPerTick; budget > 0 && p.toVisit > 0; p.toVisit-- {
@@ -92,7 +92,7 @@ func (c *Chooser) remeasure(now mono.Instant) {
 		}
 		budget -= skipsPerStep/4*(1+len(shards)) + len(nodes[p.visited].Held)/skipsPerStep
 		c.scratch.shards = shards
-		c.office.PrefetchChoices(shards)
+		c.leaderState.PrefetchChoices(shards)
 		for _, id := range shards {
 			c.noteProbes(now, id)
 		}
@@ -104,7 +104,7 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 	q := &c.probes.rounds
 	for budget := sliceSize; budget > 0 && q.len() > 0 && now >= q.first().until; {
 		batch := slices.AppendSeq(c.scratch.shards[:0], due(q, now, probesPerTick))
-		c.office.PrefetchChoices(batch)
+		c.leaderState.PrefetchChoices(batch)
 		for _, id := range batch {
 			if budget--; c.repeatProbe(now, id) {
 				budget -= sliceSize/probesPerTick - 1
@@ -115,8 +115,8 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 }
 
 func (c *Chooser) repeatProbe(now mono.Instant, id lease.ShardID) (goesOn bool) {
-	s, p := c.office.Shard(id), c.probes.of.at(id)
-	if p.open && p.token == s.Token && c.office.InUse(s) && c.office.Live(now, c.office.Node(s.Holder)) {
+	s, p := c.leaderState.Shard(id), c.probes.of.at(id)
+	if p.open && p.token == s.Token && c.leaderState.InUse(s) && c.leaderState.Live(now, c.leaderState.Node(s.Holder)) {
 		c.countMiss(now, id, c.reports.at(id))
 		c.logFor(s.Holder)
 	}
@@ -130,7 +130,7 @@ func (c *Chooser) repeatProbe(now mono.Instant, id lease.ShardID) (goesOn bool) 
 
 // ask puts the questions that a led shard has, and reports whether there are any.
 func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
-	s, record := c.office.Shard(id), c.office.Record(id)
+	s, record := c.leaderState.Shard(id), c.leaderState.Record(id)
 	w := c.wishOf(now, id)
 	holder := c.measuredByLag(id) || w != nil && record.NeedsReading(w.quorum) || record.Quorum.Set() && c.needsFreshReading(s, record)
 	standbys := c.askStandbys(now, id, s, record)
@@ -152,23 +152,23 @@ func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
 
 // measuredByLag reports whether the shard has a max_lag that counts. Under a quorum a probe could only report a write that nobody else has.
 func (c *Chooser) measuredByLag(id lease.ShardID) bool {
-	return c.office.MaxLag(id) != nil && !c.office.Gist(id).Quorum
+	return c.leaderState.MaxLag(id) != nil && !c.leaderState.Gist(id).Quorum
 }
 
 // needsFreshReading reports whether a member of the quorum has restarted since the known position was read, and the holder can mend that.
 func (c *Chooser) needsFreshReading(s *lease.Shard, record *succession.Record) bool {
-	return c.memberRestarted(s, record) && record.Intact(c.office.Node(s.Holder).Name, uint64(s.Token))
+	return c.memberRestarted(s, record) && record.Intact(c.leaderState.Node(s.Holder).Name, uint64(s.Token))
 }
 
 func (c *Chooser) memberRestarted(s *lease.Shard, record *succession.Record) bool {
 	return slices.ContainsFunc(s.Candidates, func(each lease.Candidate) bool {
-		return c.office.RestartedSinceRead(record, each.Node) && record.Quorum.Has(c.office.Node(each.Node).Name)
+		return c.leaderState.RestartedSinceRead(record, each.Node) && record.Quorum.Has(c.leaderState.Node(each.Node).Name)
 	})
 }
 
 // askHolder gives up if the holder's turn is so slow in coming that questions are piling up.
 func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
-	if n := c.node(s.Holder); len(n.probe) < len(c.office.Node(n.id).Held) {
+	if n := c.node(s.Holder); len(n.probe) < len(c.leaderState.Node(n.id).Held) {
 		c.queueProbe(n, s.Name)
 	}
 }
@@ -190,7 +190,7 @@ func (c *Chooser) takeProbes(now mono.Instant, n *node) []string {
 		return nil
 	}
 	shards, w := takeSome(&n.probe), &c.probes.window
-	if c.probes.queued -= len(shards); c.reachable(n.id) && c.office.Glance(now, n.id).Live {
+	if c.probes.queued -= len(shards); c.reachable(n.id) && c.leaderState.Glance(now, n.id).Live {
 		n.probed = w.nextID()
 		w.add(&notice{id: n.probed, since: now, weight: weigh(&pb.Notice{Canvass: shards})})
 	}
@@ -199,18 +199,18 @@ func (c *Chooser) takeProbes(now mono.Instant, n *node) []string {
 
 // expireProbes makes room in their window when nobody answers. They are repeated by the clock, and not by that.
 func (c *Chooser) expireProbes(now mono.Instant) {
-	c.probes.window.expire(now, c.office.Backlog())
+	c.probes.window.expire(now, c.leaderState.Backlog())
 	c.probes.window.landed = queue[*notice]{}
 }
 
 // takeMeasurement takes a bid that the holder has made under the shard's present lease, and its report with that.
 // It reports whether the reading has gone to the log for a quorum.
 func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, answer *pb.BidRequest_Bid) (vouches bool) {
-	s, p := c.office.Shard(id), c.probes.of.at(id)
+	s, p := c.leaderState.Shard(id), c.probes.of.at(id)
 	if !p.open || p.token != s.Token {
 		return false
 	}
-	record := c.office.Record(id)
+	record := c.leaderState.Record(id)
 	p.open = false
 	c.probes.of.set(id, p)
 	reading := c.readingOf(id, answer)
@@ -226,14 +226,14 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, 
 		p.missed = 0
 		c.probes.of.set(id, p)
 	}
-	lag := c.office.LagToLog(id)
+	lag := c.leaderState.LagToLog(id)
 	sameLag := record.Bounded == (lag != nil) && (lag == nil || *lag == record.MaxLag)
 	idle := sameLag && (lag == nil || !record.Known.Below(position)) && record.Unmeasured == "" && !record.Quorum.Set()
-	if wished == nil && (idle || !c.office.MayMeasure()) {
+	if wished == nil && (idle || !c.leaderState.MayMeasure()) {
 		return false
 	}
 	news := c.log(id, s.Token, wire.Reported_Shard_MEASURED, reading)
-	news.ReadAt, news.MaxLag = min(answer.CanvassedAt, c.office.Revision()), lag
+	news.ReadAt, news.MaxLag = min(answer.CanvassedAt, c.leaderState.Revision()), lag
 	if wished != nil {
 		news.Quorum, news.IfNoneSince = records.DescribeQuorum(wished.quorum), &wished.date
 	}
@@ -242,14 +242,14 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, 
 
 // countMiss takes a probe that has brought no position.
 func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID, r report) {
-	s, p := c.office.Shard(id), c.probes.of.at(id)
+	s, p := c.leaderState.Shard(id), c.probes.of.at(id)
 	if !c.measuredByLag(id) || r.token == s.Token && (r.reign == promoting || r.stopped) {
 		return
 	}
 	p.missed++
 	c.probes.of.set(id, p)
-	running := now.Sub(c.office.Node(s.Holder).LastHeard()) <= 2*probeEvery // A dead node passes for live for two heartbeats, which may be many probes.
-	if p.missed >= maxMissed && running && c.office.Record(id).Unmeasured == "" {
+	running := now.Sub(c.leaderState.Node(s.Holder).LastHeard()) <= 2*probeEvery // A dead node passes for live for two heartbeats, which may be many probes.
+	if p.missed >= maxMissed && running && c.leaderState.Record(id).Unmeasured == "" {
 		c.log(id, s.Token, wire.Reported_Shard_UNMEASURED, succession.Reading{})
 	}
 }

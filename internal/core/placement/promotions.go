@@ -27,14 +27,14 @@ type promotions struct {
 
 // notePromotion takes a shard that has just been granted, or that was led before this leader.
 func (c *Chooser) notePromotion(now mono.Instant, id lease.ShardID, granted bool) {
-	if s := c.office.Shard(id); granted && c.node(s.Holder).tells || c.awaitsReign(id) {
+	if s := c.leaderState.Shard(id); granted && c.node(s.Holder).tells || c.awaitsReign(id) {
 		c.awaitPromotion(now, id)
 	}
 }
 
 func (c *Chooser) awaitsReign(id lease.ShardID) bool {
-	s := c.office.Shard(id)
-	return s.Token != 0 && c.office.Gist(id).Kind == succession.Bare && c.office.Record(id).AwaitsReign(c.office.Node(s.Holder).Name) && !c.office.PolicyOf(s).GetOrdered()
+	s := c.leaderState.Shard(id)
+	return s.Token != 0 && c.leaderState.Gist(id).Kind == succession.Bare && c.leaderState.Record(id).AwaitsReign(c.leaderState.Node(s.Holder).Name) && !c.leaderState.PolicyOf(s).GetOrdered()
 }
 
 func (c *Chooser) awaitPromotion(now mono.Instant, id lease.ShardID) {
@@ -47,7 +47,7 @@ func (c *Chooser) awaitPromotion(now mono.Instant, id lease.ShardID) {
 func (c *Chooser) followPromotions(now mono.Instant) {
 	p := &c.promotions
 	for id := range due(&p.rounds, now, probesPerTick) {
-		s, state, took, logs := c.office.Shard(id), inDoubt, now.Sub(p.since[id]), c.awaitsReign(id)
+		s, state, took, logs := c.leaderState.Shard(id), inDoubt, now.Sub(p.since[id]), c.awaitsReign(id)
 		tells := c.node(s.Holder).tells
 		if took >= promotionOverdue || logs && tells {
 			state = c.askReign(now, id, 0)

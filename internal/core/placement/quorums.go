@@ -36,7 +36,7 @@ type order struct {
 // wishOf returns nil unless the shard has a wish that may yet be logged.
 func (c *Chooser) wishOf(now mono.Instant, id lease.ShardID) *wish {
 	w := c.wishes[id]
-	if w != nil && (now >= w.until || w.token != c.office.Shard(id).Token || c.office.Record(id).QuorumSetAt > w.date) {
+	if w != nil && (now >= w.until || w.token != c.leaderState.Shard(id).Token || c.leaderState.Record(id).QuorumSetAt > w.date) {
 		delete(c.wishes, id)
 		return nil
 	}
@@ -46,42 +46,42 @@ func (c *Chooser) wishOf(now mono.Instant, id lease.ShardID) *wish {
 // SetQuorums takes a call, again and again until it is done or refused. While the call's wishes are open, each time costs one step.
 func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, _ *pb.Refusal) {
 	date := r.GetIfNoneSince()
-	if date > c.office.Revision() {
-		return false, pb.Refuse(pb.Reason_INVALID, "if_none_since is %d, and the cluster is only at revision %d", date, c.office.Revision())
+	if date > c.leaderState.Revision() {
+		return false, pb.Refuse(pb.Reason_INVALID, "if_none_since is %d, and the cluster is only at revision %d", date, c.leaderState.Revision())
 	}
 	var wishes []*wish
-	o := &order{date: date, byNode: r.Node != "", after: c.office.Revision(), until: now.Add(timing.ReplicaWait)}
+	o := &order{date: date, byNode: r.Node != "", after: c.leaderState.Revision(), until: now.Add(timing.ReplicaWait)}
 	for _, each := range r.Shards {
-		id := c.office.ShardNamed(each.Shard)
-		quorum, record := records.QuorumOf(each.Quorum, func(name string) string { return name }), c.office.Record(id)
+		id := c.leaderState.ShardNamed(each.Shard)
+		quorum, record := records.QuorumOf(each.Quorum, func(name string) string { return name }), c.leaderState.Record(id)
 		switch w := c.wishOf(now, id); {
 		case record.QuorumSetAt > date && record.Quorum.Equal(quorum):
 			continue
 		case record.QuorumSetAt > date:
 			refusal := pb.Refuse(pb.Reason_TOO_OLD, "the quorum of shard %s has been set since the revision given; ask again with a later one", each.Shard)
-			refusal.Revision = c.office.Revision()
+			refusal.Revision = c.leaderState.Revision()
 			return false, refusal
 		case w != nil && w.date == date && w.quorum.Equal(quorum):
 			return false, c.pursue(now, w.order)
 		case w != nil: // Another call is ahead of this one, and will outdate it or be given up.
 			return false, nil
 		}
-		if refusal := c.refuseQuorum(r, each, c.office.Shard(id)); refusal != nil {
+		if refusal := c.refuseQuorum(r, each, c.leaderState.Shard(id)); refusal != nil {
 			return false, refusal
 		}
-		wishes, o.shards = append(wishes, &wish{o, c.office.Shard(id).Token, quorum}), append(o.shards, id)
+		wishes, o.shards = append(wishes, &wish{o, c.leaderState.Shard(id).Token, quorum}), append(o.shards, id)
 	}
 	if len(wishes) == 0 {
 		return true, nil
 	}
 	for i, id := range o.shards {
 		c.wishes[id] = wishes[i]
-		if w := wishes[i]; !c.office.Record(id).NeedsReading(w.quorum) {
+		if w := wishes[i]; !c.leaderState.Record(id).NeedsReading(w.quorum) {
 			news := c.log(id, w.token, wire.Reported_Shard_MEASURED, succession.Reading{})
 			news.Quorum, news.IfNoneSince = records.DescribeQuorum(w.quorum), &o.date
 		}
 	}
-	c.office.Report(c.news) // Even if it is empty: it takes the revision past that of any reading which is under way.
+	c.leaderState.Report(c.news) // Even if it is empty: it takes the revision past that of any reading which is under way.
 	c.news = &wire.Reported{}
 	c.orders.push(o)
 	return false, nil
@@ -90,21 +90,21 @@ func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, 
 func (c *Chooser) refuseQuorum(r *pb.QuorumRequest, each *pb.QuorumRequest_Shard, s *lease.Shard) *pb.Refusal {
 	if r.Node != "" {
 		claim := &pb.ReleaseRequest{Shard: each.Shard, Token: each.Token, Node: r.Node, Incarnation: r.Incarnation}
-		if refusal := c.office.Fence(claim); refusal != nil {
+		if refusal := c.leaderState.Fence(claim); refusal != nil {
 			return refusal
 		}
 	}
 	switch {
 	case s.Name == "":
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", each.Shard)
-	case !c.office.InUse(s):
+	case !c.leaderState.InUse(s):
 		return pb.Refuse(pb.Reason_CONFLICT, "shard %s is not led, and a quorum is set only with its holder's position; try again once it is", each.Shard)
 	}
-	present := c.office.Record(c.office.ShardNamed(each.Shard)).Quorum
+	present := c.leaderState.Record(c.leaderState.ShardNamed(each.Shard)).Quorum
 	// A member is replaced by way of a quorum that has both the old and the new, and the old may have left by then.
 	keepsAll := !slices.ContainsFunc(present.Members, func(member string) bool { return !slices.Contains(each.Quorum.GetMembers(), member) })
 	for _, member := range each.Quorum.GetMembers() {
-		if n := c.office.NodeNamed(member); (n == nil || !s.Has(n.ID)) && !(keepsAll && present.Has(member)) {
+		if n := c.leaderState.NodeNamed(member); (n == nil || !s.Has(n.ID)) && !(keepsAll && present.Has(member)) {
 			return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s, so it cannot be a member of its quorum", member, each.Shard)
 		}
 	}
@@ -118,12 +118,12 @@ func (c *Chooser) pursue(now mono.Instant, o *order) *pb.Refusal {
 		return o.refusal
 	}
 	o.until = now.Add(timing.ReplicaWait)
-	if o.asked || c.office.Revision() == o.after {
+	if o.asked || c.leaderState.Revision() == o.after {
 		return nil
 	}
 	o.asked = true
 	for _, id := range o.shards {
-		if _, listed := c.probes.of.find(id); c.office.Shard(id).Token != 0 && c.ask(now, id) && !listed {
+		if _, listed := c.probes.of.find(id); c.leaderState.Shard(id).Token != 0 && c.ask(now, id) && !listed {
 			c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 		}
 	}
@@ -132,16 +132,16 @@ func (c *Chooser) pursue(now mono.Instant, o *order) *pb.Refusal {
 
 // takeWish takes the holder's answer to a probe, and returns the wish that can be logged with it, or nil.
 func (c *Chooser) takeWish(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid, reading succession.Reading) *wish {
-	w, s := c.wishOf(now, id), c.office.Shard(id)
+	w, s := c.wishOf(now, id), c.leaderState.Shard(id)
 	switch {
-	case w == nil, !c.office.Record(id).NeedsReading(w.quorum), answer.Decline, answer.Following, answer.Last:
+	case w == nil, !c.leaderState.Record(id).NeedsReading(w.quorum), answer.Decline, answer.Following, answer.Last:
 	case answer.OwnsQuorum && !w.byNode:
 		w.refusal = pb.Refuse(pb.Reason_CONFLICT, "the holder of shard %s sets its database's quorum itself, and would not keep this one; "+
 			"under tenure hold, give copies and members in the shards file, and send SIGHUP", s.Name)
 	case answer.Epoch == nil && !answer.Ordered: // A policy will not do: a node that knows of neither reports no restarts.
 		w.refusal = pb.Refuse(pb.Reason_INVALID, "the holder of shard %s gives no epoch, and a quorum needs one; "+
 			"have its nodes give an epoch, or have them say that their numbers are ordered", s.Name)
-	case !c.office.Record(id).Intact(c.office.Node(s.Holder).Name, uint64(s.Token)):
+	case !c.leaderState.Record(id).Intact(c.leaderState.Node(s.Holder).Name, uint64(s.Token)):
 		w.refusal = pb.Refuse(pb.Reason_CONFLICT, "the holder of shard %s has restarted since its lease began, and may lack writes that it has confirmed; "+
 			"move the shard, and try again", s.Name)
 	case answer.CanvassedAt <= w.after:
@@ -170,9 +170,9 @@ func (c *Chooser) dropOrders(now mono.Instant) {
 // liveMembers counts the live members of the shard's quorum other than its holder: first those that have not restarted, and then all.
 func (c *Chooser) liveMembers(now mono.Instant, s *lease.Shard, record *succession.Record) (sound, all int) {
 	for _, each := range s.Candidates {
-		if n := c.office.Glance(now, each.Node); each.Node != s.Holder && n.Live && record.Quorum.Has(n.Name) {
+		if n := c.leaderState.Glance(now, each.Node); each.Node != s.Holder && n.Live && record.Quorum.Has(n.Name) {
 			all++
-			if !c.office.RestartedSinceRead(record, each.Node) {
+			if !c.leaderState.RestartedSinceRead(record, each.Node) {
 				sound++
 			}
 		}

@@ -15,10 +15,10 @@ func (f *fleet) quorumOf(copies uint32, members ...string) *pb.QuorumRequest {
 	if copies > 0 {
 		shard.Quorum = &pb.Quorum{Members: members, Copies: copies}
 	}
-	return &pb.QuorumRequest{Shards: []*pb.QuorumRequest_Shard{shard}, IfNoneSince: new(f.office.Revision())}
+	return &pb.QuorumRequest{Shards: []*pb.QuorumRequest_Shard{shard}, IfNoneSince: new(f.leaderState.Revision())}
 }
 
-// set repeats a call as the leader's desk does, while the nodes give these positions.
+// set repeats a call as the leader's dispatcher does, while the nodes give these positions.
 func (f *fleet) set(r *pb.QuorumRequest, positions ...int) *pb.Refusal {
 	for range 400 {
 		if done, refusal := f.chooser.SetQuorums(f.now, r); done || refusal != nil {
@@ -70,7 +70,7 @@ func TestAMemberThatHasRestartedCountsOnceTheHolderHasBeenReadAgain(t *testing.T
 		for _, read := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				f := synchronous(t)
-				before := f.office.Revision()
+				before := f.leaderState.Revision()
 				restart(f)
 				f.send("n1", &pb.BidRequest_Bid{Position: 11, CanvassedAt: before})
 				if f.commit(); read {
@@ -91,7 +91,7 @@ func TestANodeThatKeepsItsGenerationHasNotRestarted(t *testing.T) {
 	for generation, want := range map[uint64]string{7: "n3", 8: ""} {
 		f := synchronous(t)
 		register := func(generation uint64) {
-			f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n2", Generation: generation, IfNoneSince: new(f.office.Revision())}))
+			f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n2", Generation: generation, IfNoneSince: new(f.leaderState.Revision())}))
 			f.stand(&pb.Candidacy{Shard: "a"}, "n2")
 		}
 		register(7)
@@ -149,7 +149,7 @@ func TestAQuorumLetsAReplicaThatHasHadItsTriesBePassedOver(t *testing.T) {
 func TestAQuorumIsLoggedOnlyWithAReadingThatBeganAfterItsCall(t *testing.T) {
 	f := synchronous(t)
 	f.restart("n3") // The holder is asked, and is slow.
-	before, r := f.office.Revision(), f.quorumOf(3, "n1", "n2", "n3")
+	before, r := f.leaderState.Revision(), f.quorumOf(3, "n1", "n2", "n3")
 	f.chooser.SetQuorums(f.now, r)
 	f.commit()
 	f.send("n1", &pb.BidRequest_Bid{Position: 11, CanvassedAt: before})
@@ -267,7 +267,7 @@ func TestAQuorumIsReadAfreshThoughOtherShardsAreProbedAtEveryTick(t *testing.T) 
 		f.run(tick)
 	}
 	newMarket(f, false).suspect("n2")
-	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n2", IfNoneSince: new(f.office.Revision())}))
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n2", IfNoneSince: new(f.leaderState.Revision())}))
 	f.told = nil
 	if f.run(5 * time.Second); !slices.Contains(f.told, "n1 canvass a") {
 		t.Error("the holder is not asked, though a member has restarted")

@@ -11,7 +11,7 @@ import (
 func TestTheFirstNodeBackAfterAnAcceptedLossWaitsForTheOthers(t *testing.T) {
 	f := newFleet(t)
 	f.run(time.Minute)
-	f.office.Propose(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1000}}})
+	f.leaderState.Propose(&wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: 1000}}})
 	f.commit()
 	comeBack := func(node string) {
 		f.apply(pb.CallOf(&pb.RegisterRequest{Node: node}))

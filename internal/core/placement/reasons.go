@@ -16,15 +16,15 @@ import (
 
 // explainGrants takes the lines that commands have just added. It needs their canvasses, so it comes before the shards are reviewed.
 func (c *Chooser) explainGrants(now mono.Instant) {
-	for line, choice := range c.office.History().Unexplained {
-		if id := c.office.ShardNamed(line.Shard); uint64(c.office.Shard(id).Token) == line.Token {
+	for line, choice := range c.leaderState.History().Unexplained {
+		if id := c.leaderState.ShardNamed(line.Shard); uint64(c.leaderState.Shard(id).Token) == line.Token {
 			c.explainGrant(now, id, choice)
 		}
 	}
 }
 
 func (c *Chooser) explainGrant(now mono.Instant, id lease.ShardID, choice *failovers.Choice) {
-	s, record := c.office.Shard(id), c.office.Record(id)
+	s, record := c.leaderState.Shard(id), c.leaderState.Record(id)
 	won, wasOffered := c.partOf(id, s.Holder)
 	won.Note = ""
 	choice.Add(won)
@@ -55,7 +55,7 @@ func (c *Chooser) explainGrant(now mono.Instant, id lease.ShardID, choice *failo
 		}
 	}
 	for _, each := range s.Kept() {
-		choice.Add(failovers.Candidate{Node: c.office.Node(each.Node).Name, Note: "stopped"})
+		choice.Add(failovers.Candidate{Node: c.leaderState.Node(each.Node).Name, Note: "stopped"})
 	}
 	switch {
 	case record.ReadAt == uint64(s.Token): // Only an accepted loss dates the known position by the grant.
@@ -79,8 +79,8 @@ const farBehind = "far behind, or in an earlier epoch"
 
 // partOf returns what a node has answered in the auction or the canvass that has just ended, and whether that was an offer.
 func (c *Chooser) partOf(id lease.ShardID, n lease.NodeID) (_ failovers.Candidate, hasOffered bool) {
-	s, a, v := c.office.Shard(id), c.auctions.at(id), c.vacancies.at(id)
-	part := failovers.Candidate{Node: c.office.Node(n).Name, Reading: v.reading(n)}
+	s, a, v := c.leaderState.Shard(id), c.auctions.at(id), c.vacancies.at(id)
+	part := failovers.Candidate{Node: c.leaderState.Node(n).Name, Reading: v.reading(n)}
 	took := func(each lease.Candidate) bool { return !c.node(each.Node).standing.givenUp && !each.Unfit }
 	switch b := v.bid(n); {
 	case a != nil && a.stage == won && n == s.Holder:
@@ -101,7 +101,7 @@ func (c *Chooser) partOf(id lease.ShardID, n lease.NodeID) (_ failovers.Candidat
 	case b == nil || !b.bidden:
 		part.Note = "did not answer"
 		return part, false
-	case !c.office.Record(id).Fits(b.reading, c.ceiling(s)):
+	case !c.leaderState.Record(id).Fits(b.reading, c.ceiling(s)):
 		part.Note = "not comparable"
 	}
 	return part, true
@@ -109,14 +109,14 @@ func (c *Chooser) partOf(id lease.ShardID, n lease.NodeID) (_ failovers.Candidat
 
 // noteOn says what counted against a candidate, besides its answer.
 func (c *Chooser) noteOn(now mono.Instant, id lease.ShardID, candidate lease.Candidate) string {
-	switch n := c.office.Glance(now, candidate.Node); {
+	switch n := c.leaderState.Glance(now, candidate.Node); {
 	case !n.Live:
 		return "silent"
 	case candidate.Condition != 0:
 		return conditions[candidate.Condition]
 	case candidate.Unfit:
 		return "unfit"
-	case c.forbidden(c.office.Shard(id), candidate.Node):
+	case c.forbidden(c.leaderState.Shard(id), candidate.Node):
 		return "in a forbidden zone"
 	case n.Drained:
 		return "drained"

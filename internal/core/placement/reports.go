@@ -33,7 +33,7 @@ const (
 // log gathers what the node whose bids are being taken has said under a token. Bid proposes all of it together.
 func (c *Chooser) log(id lease.ShardID, token lease.Token, occasion wire.Reported_Shard_Occasion, r succession.Reading) *wire.Reported_Shard {
 	news := &wire.Reported_Shard{
-		Name: c.office.Shard(id).Name, Token: uint64(token), Occasion: occasion, Kind: wire.PositionKind(r.Kind), Epoch: r.Epoch, Offset: r.Offset,
+		Name: c.leaderState.Shard(id).Name, Token: uint64(token), Occasion: occasion, Kind: wire.PositionKind(r.Kind), Epoch: r.Epoch, Offset: r.Offset,
 	}
 	c.news.Shards = append(c.news.Shards, news)
 	return news
@@ -42,15 +42,15 @@ func (c *Chooser) log(id lease.ShardID, token lease.Token, occasion wire.Reporte
 // logFor proposes what has gathered, as that node's.
 func (c *Chooser) logFor(n lease.NodeID) {
 	if len(c.news.Shards)+len(c.news.Proven) > 0 {
-		c.news.Node, c.news.ProvenAt = c.office.Node(n).Name, c.office.Revision()
-		c.office.Report(c.news)
+		c.news.Node, c.news.ProvenAt = c.leaderState.Node(n).Name, c.leaderState.Revision()
+		c.leaderState.Report(c.news)
 		c.news = &wire.Reported{}
 	}
 }
 
 // takeReport takes a bid that the holder has made under the shard's present lease.
 func (c *Chooser) takeReport(now mono.Instant, id lease.ShardID, answer *pb.BidRequest_Bid) {
-	s, r := c.office.Shard(id), c.reports.at(id)
+	s, r := c.leaderState.Shard(id), c.reports.at(id)
 	first := r.token != s.Token
 	if first {
 		r = report{token: s.Token}
@@ -100,20 +100,20 @@ func (c *Chooser) noteRelease(now mono.Instant, v *vacancy) {
 	if r.token != v.ended || r.stopped || r.reading.IsZero() || !c.planned(now, v) {
 		return
 	}
-	if record := c.office.Gist(v.shard); record.Known.Below(r.reading.Position) && !record.Final {
+	if record := c.leaderState.Gist(v.shard); record.Known.Below(r.reading.Position) && !record.Final {
 		c.log(v.shard, r.token, wire.Reported_Shard_LEFT, r.reading)
-		c.logFor(c.office.Shard(v.shard).LastHolder)
+		c.logFor(c.leaderState.Shard(v.shard).LastHolder)
 	}
 }
 
 // takeLateReport takes a bid for a vacant shard. The last holder's release may have overtaken its last position. Or it has given the
 // shard up by plan and now makes an offer, which says the same, unless a quorum has confirmed writes that its demotion may have cost it.
 func (c *Chooser) takeLateReport(now mono.Instant, v *vacancy, n lease.NodeID, answer *pb.BidRequest_Bid) {
-	s := c.office.Shard(v.shard)
+	s := c.leaderState.Shard(v.shard)
 	if n != s.LastHolder {
 		return
 	}
-	token, record, r := v.lastToken(s), c.office.Record(v.shard), c.reports.at(v.shard)
+	token, record, r := v.lastToken(s), c.leaderState.Record(v.shard), c.reports.at(v.shard)
 	if token == 0 || record.Final || r.token == token && r.stopped {
 		return
 	}
@@ -130,7 +130,7 @@ func (v *vacancy) lastToken(s *lease.Shard) lease.Token { return cmp.Or(v.ended,
 
 // fromHolder reports whether a bid was made under the shard's present lease. A node's next process never had that, and may have an empty disk.
 func (c *Chooser) fromHolder(s *lease.Shard, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
-	return s.Holder == n && c.office.InUse(s) && !predates(answer, s.Token)
+	return s.Holder == n && c.leaderState.InUse(s) && !predates(answer, s.Token)
 }
 
 // isLast reports whether a bid is a holder's last word. One that only declines says that the replica is down, as any decline does.
@@ -145,9 +145,9 @@ func predates(answer *pb.BidRequest_Bid, token lease.Token) bool {
 // askReign returns what is known of whether the shard is led. If that may change, it asks the holder, so the caller should look again.
 // About a lease from before a revision it asks only a holder that is known to tell.
 func (c *Chooser) askReign(now mono.Instant, id lease.ShardID, since uint64) reign {
-	s, r := c.office.Shard(id), c.reports.at(id)
-	switch holder := c.office.Node(s.Holder); {
-	case !c.office.InUse(s), !c.office.Live(now, holder):
+	s, r := c.leaderState.Shard(id), c.reports.at(id)
+	switch holder := c.leaderState.Node(s.Holder); {
+	case !c.leaderState.InUse(s), !c.leaderState.Live(now, holder):
 		return inDoubt
 	case r.token == s.Token:
 	case uint64(s.Token) < since && !c.node(s.Holder).tells:

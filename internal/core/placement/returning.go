@@ -20,7 +20,7 @@ const (
 	// It ends this long after the candidates themselves came back, and sooner after a short absence, which scatters nodes less.
 	maxReturnWait = 10 * time.Second
 	// A leader takes office, and so seems to hear every node, within this long of the end of an outage.
-	officeSlack = 500 * time.Millisecond
+	leaderStateSlack = 500 * time.Millisecond
 	// A node that was already silent this long before an outage was not silenced by it.
 	outageSlack = 3 * time.Second
 )
@@ -33,7 +33,7 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		if c.wasThere(now, s, o.node) {
 			return false
 		}
-		n := c.office.Glance(now, o.node)
+		n := c.leaderState.Glance(now, o.node)
 		allBackBy = max(allBackBy, n.Absence.Ended)
 		if restartedWithHolder(now, s, n.Restart) {
 			allBackBy = max(allBackBy, n.Restart.At)
@@ -43,25 +43,25 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 			gap = min(gap, redialTime+5*n.Interval)
 		}
 	}
-	outage := c.office.Outage()
-	if now.Sub(max(allBackBy, outage.Ended, c.office.CrowdReturnedAt())) >= gap {
+	outage := c.leaderState.Outage()
+	if now.Sub(max(allBackBy, outage.Ended, c.leaderState.CrowdReturnedAt())) >= gap {
 		return false
 	}
 	if allWereAway && len(s.Candidates) < company {
 		return true
 	}
-	return allWereAway && c.office.Restarting(now) || slices.ContainsFunc(s.Candidates, func(candidate lease.Candidate) bool {
+	return allWereAway && c.leaderState.Restarting(now) || slices.ContainsFunc(s.Candidates, func(candidate lease.Candidate) bool {
 		if candidate.Unfit || offeredBy(offers, candidate.Node) {
 			return false
 		}
-		n := c.office.Node(candidate.Node)
+		n := c.leaderState.Node(candidate.Node)
 		switch heard := n.LastHeard(); {
 		case allWereAway && (heard <= allBackBy || n.Unconfirmed):
 			return true
 		case justOver(now, n.Absence) && now.Sub(n.Absence.Ended) < recoveryTime:
 			return true // It is back, and has yet to find its position.
 		default:
-			return justOver(now, outage) && outage.Ended.Add(-outageSlack) <= heard && heard <= outage.Ended.Add(officeSlack)
+			return justOver(now, outage) && outage.Ended.Add(-outageSlack) <= heard && heard <= outage.Ended.Add(leaderStateSlack)
 		}
 	})
 }
@@ -69,7 +69,7 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 // allReadmitted reports whether the offers are all from nodes that have only just been let back after a loss of history. Those come
 // one by one. Their rivals' candidacies, and later holders, may have been in the lost history alone.
 func (c *Chooser) allReadmitted(now mono.Instant, offers []offer) bool {
-	return !slices.ContainsFunc(offers, func(o offer) bool { return !c.office.Readmitted(now, o.node, maxReturnWait) })
+	return !slices.ContainsFunc(offers, func(o offer) bool { return !c.leaderState.Readmitted(now, o.node, maxReturnWait) })
 }
 
 // tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
@@ -89,14 +89,14 @@ func (c *Chooser) tooSoonToAsk(now mono.Instant, id lease.ShardID, s *lease.Shar
 	if len(offers) == 0 || !c.awaitsReturn(now, s, offers) {
 		return false
 	}
-	record := c.office.Record(id)
+	record := c.leaderState.Record(id)
 	return !record.Final && !c.mayElect(now, s, record)
 }
 
 // wasThere reports whether neither a candidate nor the cluster has just come back. Nobody is waited for beside such a one.
 func (c *Chooser) wasThere(now mono.Instant, s *lease.Shard, id lease.NodeID) bool {
-	n := c.office.Glance(now, id)
-	return !justOver(now, n.Absence) && !restartedWithHolder(now, s, n.Restart) && !justOver(now, c.office.Outage())
+	n := c.leaderState.Glance(now, id)
+	return !justOver(now, n.Absence) && !restartedWithHolder(now, s, n.Restart) && !justOver(now, c.leaderState.Outage())
 }
 
 func justOver(now mono.Instant, a lease.Absence) bool {
@@ -117,7 +117,7 @@ func offeredBy(offers []offer, n lease.NodeID) bool {
 // dropBids takes a node that has restarted and left its candidacies in place. Its replicas may have lost what the last process bid.
 func (c *Chooser) dropBids(now mono.Instant, id lease.NodeID) {
 	n := c.node(id)
-	for _, shard := range c.office.Node(id).Stands {
+	for _, shard := range c.leaderState.Node(id).Stands {
 		if n.bidding == 0 {
 			return
 		}
@@ -135,14 +135,14 @@ func (c *Chooser) dropAllBids(now mono.Instant, id lease.ShardID) {
 	case a.stage == prepared:
 		c.reconsider(now, a)
 	case c.inLog(a):
-		a.since = c.office.Revision()
+		a.since = c.leaderState.Revision()
 		c.reconsider(now, a)
 	default:
 		c.endAuction(a)
 		c.addVacancy(id, a.since).tries = a.tries + 1
 	}
 	if v := c.vacancies.at(id); v != nil {
-		v.since, v.lastBids = c.office.Revision(), nil
+		v.since, v.lastBids = c.leaderState.Revision(), nil
 		c.dismiss(v)
 		c.gather(now, v)
 	}

@@ -56,14 +56,14 @@ func (c *Chooser) countRisks(now mono.Instant) {
 	if r.next == nil {
 		r.next, r.current = &pb.Risks{}, true
 	}
-	for end := min(r.counted+risksPerTick, c.office.LastShard()); r.counted < end; {
+	for end := min(r.counted+risksPerTick, c.leaderState.LastShard()); r.counted < end; {
 		r.counted++
 		c.countRisksOf(now, r.counted, r.next)
 		if prefix := c.barePrefix(r.counted); prefix != "" && len(r.next.BarePrefixes) < barePrefixes && !slices.Contains(r.next.BarePrefixes, prefix) {
 			r.next.BarePrefixes = append(r.next.BarePrefixes, prefix)
 		}
 	}
-	if r.counted == c.office.LastShard() {
+	if r.counted == c.leaderState.LastShard() {
 		slices.Sort(r.next.BarePrefixes)
 		*r = risks{last: r.next, restUntil: now.Add(risksRest), current: r.current}
 	}
@@ -72,7 +72,7 @@ func (c *Chooser) countRisks(now mono.Instant) {
 func (c *Chooser) countRisksOf(now mono.Instant, id lease.ShardID, sum *pb.Risks) {
 	if risk := c.riskOf(now, id); risk != nil {
 		if sum.Shards++; len(sum.Some) < few {
-			sum.Some = append(sum.Some, &pb.Risks_Shard{Shard: c.office.Shard(id).Name, Why: risk()})
+			sum.Some = append(sum.Some, &pb.Risks_Shard{Shard: c.leaderState.Shard(id).Name, Why: risk()})
 		}
 	}
 	degraded := false
@@ -89,19 +89,19 @@ func (c *Chooser) countRisksOf(now mono.Instant, id lease.ShardID, sum *pb.Risks
 	})
 	if degraded {
 		if sum.Degraded++; len(sum.SomeDegraded) < few {
-			sum.SomeDegraded = append(sum.SomeDegraded, &pb.Risks_Shard{Shard: c.office.Shard(id).Name, Why: c.WhyDegraded(now, id)})
+			sum.SomeDegraded = append(sum.SomeDegraded, &pb.Risks_Shard{Shard: c.leaderState.Shard(id).Name, Why: c.WhyDegraded(now, id)})
 		}
 	}
 }
 
 // barePrefix returns the beginning of the shard's name if one of its nodes gives positions that may be bare numbers.
 func (c *Chooser) barePrefix(id lease.ShardID) string {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	mayBeBare := func(each lease.Candidate) bool {
 		n := c.node(each.Node)
 		return n.positioned && n.gives <= succession.Bare
 	}
-	if c.office.Gist(id).Kind > succession.Bare || !slices.ContainsFunc(s.Candidates, mayBeBare) || c.office.PolicyOf(s).GetOrdered() {
+	if c.leaderState.Gist(id).Kind > succession.Bare || !slices.ContainsFunc(s.Candidates, mayBeBare) || c.leaderState.PolicyOf(s).GetOrdered() {
 		return ""
 	}
 	if slash := strings.IndexByte(s.Name, '/'); slash >= 0 {
@@ -114,7 +114,7 @@ var conditions = [...]string{pb.Replica_DOWN: "down", pb.Replica_NEEDS_REBUILD: 
 
 // WhyUnfit returns the condition for which a standby stands as unfit, if its node has given one.
 func (c *Chooser) WhyUnfit(shard, node string) string {
-	s, n := c.office.Shard(c.office.ShardNamed(shard)), c.office.NodeNamed(node)
+	s, n := c.leaderState.Shard(c.leaderState.ShardNamed(shard)), c.leaderState.NodeNamed(node)
 	if n == nil || n.ID == s.Holder || s.Candidate(n.ID) == nil || !s.Candidate(n.ID).Unfit {
 		return ""
 	}
@@ -129,10 +129,10 @@ func (c *Chooser) WhyDegraded(now mono.Instant, id lease.ShardID) string {
 func (c *Chooser) describeAiling(now mono.Instant, id lease.ShardID) (all []string) {
 	c.ailing(now, id, func(n lease.NodeID, condition pb.Replica_Condition) {
 		state := conditions[condition]
-		if !c.office.Live(now, c.office.Node(n)) {
+		if !c.leaderState.Live(now, c.leaderState.Node(n)) {
 			state = "silent"
 		}
-		all = append(all, c.office.Node(n).Name+" is "+state)
+		all = append(all, c.leaderState.Node(n).Name+" is "+state)
 	})
 	slices.Sort(all)
 	return all
@@ -148,22 +148,22 @@ func (c *Chooser) WhyAtRisk(now mono.Instant, id lease.ShardID) string {
 
 // A muster counts the replicas that a shard can rely on.
 type muster struct {
-	sound   int // With the holder, if that is live.
-	members int // Those of them that are in the quorum.
-	heirs   int // Those of them that could take over from the holder.
-	voters  int // The members that would count in the choice of its successor.
+	sound            int // With the holder, if that is live.
+	members          int // Those of them that are in the quorum.
+	forcedSuccessors int // Those of them that could take over from the holder.
+	voters           int // The members that would count in the choice of its successor.
 }
 
 // muster leaves out the nodes that are gone.
 func (c *Chooser) muster(now mono.Instant, id lease.ShardID, record *succession.Record, gone func(lease.NodeID) bool) (m muster) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	count := func(each lease.Candidate) {
 		if gone(each.Node) {
 			return
 		}
 		condition := c.conditionOf(now, id, each)
-		member := record.Quorum.Set() && record.Quorum.Has(c.office.Node(each.Node).Name)
-		if member && each.Node != s.Holder && condition != pb.Replica_DOWN && !c.office.RestartedSinceRead(record, each.Node) {
+		member := record.Quorum.Set() && record.Quorum.Has(c.leaderState.Node(each.Node).Name)
+		if member && each.Node != s.Holder && condition != pb.Replica_DOWN && !c.leaderState.RestartedSinceRead(record, each.Node) {
 			m.voters++
 		}
 		if condition != 0 {
@@ -174,7 +174,7 @@ func (c *Chooser) muster(now mono.Instant, id lease.ShardID, record *succession.
 			m.members++
 		}
 		if each.Node != s.Holder && !each.Unfit && !c.forbidden(s, each.Node) {
-			m.heirs++
+			m.forcedSuccessors++
 		}
 	}
 	for _, each := range s.Candidates {
@@ -189,11 +189,11 @@ func (c *Chooser) muster(now mono.Instant, id lease.ShardID, record *succession.
 // riskOf returns nil unless the shard is led, and one more failure might stop it. The result puts the reason into words. A shard that
 // was given only one replica, or a quorum of all, is as its owner wants it.
 func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	if s.Token == 0 || s.Retired {
 		return nil
 	}
-	record := c.office.CopyRecord(id, &c.risks.record)
+	record := c.leaderState.CopyRecord(id, &c.risks.record)
 	if risk := c.riskToChoice(now, id, record); risk != nil {
 		return risk
 	}
@@ -216,7 +216,7 @@ func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
 		return func() string {
 			return fmt.Sprintf("a write needs %d of its members %s, and it has none to spare", quorum.Copies, strings.Join(quorum.Members, ", "))
 		}
-	case m.heirs == 0 && standbys > 0:
+	case m.forcedSuccessors == 0 && standbys > 0:
 		return func() string {
 			return "no standby is ready to take over: each is down, behind, stopped, unfit or in a forbidden zone"
 		}
@@ -226,12 +226,12 @@ func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
 
 // riskToChoice is riskOf for what would make the rule wait, though the standbys are there.
 func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID, record *succession.Record) func() string {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	if record.Kind == succession.None && record.Unmeasured == "" {
 		return nil
 	}
 	if m := c.misfit(id); m != nil {
-		return func() string { return c.describeMisfit(id, c.office.Node(m.node).Name, m.reading) }
+		return func() string { return c.describeMisfit(id, c.leaderState.Node(m.node).Name, m.reading) }
 	}
 	if record.Quorum.Set() {
 		return nil
@@ -241,11 +241,11 @@ func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID, record *succe
 			return record.Unmeasured + " leads it without giving a position, so no other is known to be within max_lag; mend its position"
 		}
 	}
-	if !record.Marked() || c.office.PolicyOf(s).GetOrdered() {
+	if !record.Marked() || c.leaderState.PolicyOf(s).GetOrdered() {
 		return nil
 	}
 	for i, each := range s.Candidates {
-		n, known := c.office.Node(each.Node), c.node(each.Node)
+		n, known := c.leaderState.Node(each.Node), c.node(each.Node)
 		keepsNone := known.givesAs == n.Incarnation && known.gives == succession.None
 		if n.ID != s.Holder && record.HasMark(n.Name) && c.hasSay(now, s, &s.Candidates[i]) && !keepsNone && c.conditionOf(now, id, each) != pb.Replica_DOWN {
 			return func() string {
@@ -260,7 +260,7 @@ func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID, record *succe
 func (c *Chooser) describeMisfit(id lease.ShardID, node string, r succession.Reading) string {
 	if r.Kind == succession.Paired {
 		return fmt.Sprintf("%s gives epoch %d, and the shard has had no token above %d, so its data is of another shard or cluster; "+
-			"mend or rebuild that replica", node, r.Epoch, c.ceiling(c.office.Shard(id)))
+			"mend or rebuild that replica", node, r.Epoch, c.ceiling(c.leaderState.Shard(id)))
 	}
 	return node + " gives no epoch, which this shard's choice needs; have it give one"
 }

@@ -24,7 +24,7 @@ func BenchmarkCountOfRisks(b *testing.B) {
 	const nodes, shards = 20_000, 1_000_000
 	s := newStorm(nodes, shards)
 	s.perCall, s.perBid, s.perGrant = time.Microsecond, 0, 0
-	if s.runUntil(shards); s.office.Leases() < shards {
+	if s.runUntil(shards); s.leaderState.Leases() < shards {
 		b.Fatal("the fleet has not started")
 	}
 	for b.Loop() {

@@ -23,7 +23,7 @@ type rosters struct {
 // UseRosters lets plain vacancies be auctions. The number must be random.
 func (c *Chooser) UseRosters(now mono.Instant, random uint64) {
 	c.rosters = rosters{enabled: true, firstID: random, since: now}
-	for _, n := range c.office.Nodes() {
+	for _, n := range c.leaderState.Nodes() {
 		c.noteStanding(now, n)
 	}
 }
@@ -61,7 +61,7 @@ func (c *Chooser) addLot(n lease.NodeID, next lot, s *lease.Shard) {
 		}
 		more := max(3*len(l.all), 2)
 		if len(l.all) == 0 && c.dormant.dozing.count+c.auctions.count > sliceSize { // Many of its shards will follow.
-			more = min(len(c.office.Node(n).Stands), maxNamed)/4 + 1
+			more = min(len(c.leaderState.Node(n).Stands), maxNamed)/4 + 1
 		}
 		l.all, l.names = slices.Grow(l.all, more), slices.Grow(l.names, more*(len(s.Name)+2))
 	}
@@ -72,7 +72,7 @@ func (c *Chooser) addLot(n lease.NodeID, next lot, s *lease.Shard) {
 
 // noteStaleLots takes a shard whose auction is ending before all of its lots may have been in a roster.
 func (c *Chooser) noteStaleLots(id lease.ShardID) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	for _, some := range [...][]lease.Candidate{s.Candidates, s.Kept()} {
 		for _, candidate := range some {
 			c.column(candidate.Node).staleLots = true
@@ -156,7 +156,7 @@ func (c *Chooser) takesRosters(now mono.Instant, n *node) bool {
 
 // watchLots looks for what no event announces about a node's lots.
 func (c *Chooser) watchLots(now mono.Instant, n *node, record *lease.Node) {
-	if len(c.lots[n.id].all)+len(n.rosters) > 0 && (c.auctions.count == 0 || !c.takesRosters(now, n) || !c.office.Live(now, record)) {
+	if len(c.lots[n.id].all)+len(n.rosters) > 0 && (c.auctions.count == 0 || !c.takesRosters(now, n) || !c.leaderState.Live(now, record)) {
 		c.giveUpLots(now, n)
 	}
 }
@@ -235,7 +235,7 @@ func (c *Chooser) nextRoster(n *node) *roster {
 		return nil
 	}
 	r := &roster{
-		id: c.rosters.firstID + uint64(c.window.nextID()), revision: c.office.Revision(), incarnation: n.standing.incarnation,
+		id: c.rosters.firstID + uint64(c.window.nextID()), revision: c.leaderState.Revision(), incarnation: n.standing.incarnation,
 		lots: taken.all, names: unsafe.String(&taken.names[0], len(taken.names)), unanswered: len(taken.all),
 	}
 	n.rosters = append(n.rosters, r)

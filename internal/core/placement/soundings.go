@@ -23,14 +23,14 @@ type sounding struct {
 
 // canLag reports whether the shard's replicas are known to keep positions.
 func (c *Chooser) canLag(id lease.ShardID) bool {
-	return c.office.Gist(id).Kind != succession.None || c.office.MaxLag(id) != nil ||
-		slices.ContainsFunc(c.office.Shard(id).Candidates, func(each lease.Candidate) bool { return c.node(each.Node).positioned })
+	return c.leaderState.Gist(id).Kind != succession.None || c.leaderState.MaxLag(id) != nil ||
+		slices.ContainsFunc(c.leaderState.Shard(id).Candidates, func(each lease.Candidate) bool { return c.node(each.Node).positioned })
 }
 
 // soundOut reports whether somebody would take a shard that is held. Until then it goes on asking.
 func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
-	s, found := c.office.Shard(id), c.soundings.at(id)
-	switch drained := c.office.Node(s.Holder).Drained; {
+	s, found := c.leaderState.Shard(id), c.soundings.at(id)
+	switch drained := c.leaderState.Node(s.Holder).Drained; {
 	case found.token != s.Token && !c.canLag(id):
 		return true
 	case found.token != s.Token, found.drained != drained && !found.willing:
@@ -55,7 +55,7 @@ func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 
 // sounded reports whether a candidate's offer would be reason enough to ask the holder to yield. The candidate may be nil.
 func (c *Chooser) sounded(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
-	return c.Eligible(now, s, candidate) && (candidate.Node == s.Successor || c.office.Node(s.Holder).Drained)
+	return c.Eligible(now, s, candidate) && (candidate.Node == s.Successor || c.leaderState.Node(s.Holder).Drained)
 }
 
 // takeSounding takes any bid.
@@ -64,9 +64,9 @@ func (c *Chooser) takeSounding(now mono.Instant, id lease.ShardID, n lease.NodeI
 	if !asked || found.willing {
 		return
 	}
-	s, lag := c.office.Shard(id), c.office.MaxLag(id)
+	s, lag := c.leaderState.Shard(id), c.leaderState.MaxLag(id)
 	position, mayWin := c.Standing(id, n, answer)
-	known := c.office.Gist(id).Known
+	known := c.leaderState.Gist(id).Known
 	near := n == s.Successor || lag == nil || position.Within(*lag, succession.Position{Epoch: min(known.Epoch, position.Epoch), Offset: known.Offset})
 	if mayWin && near && s.Token == found.token && c.sounded(now, s, s.Candidate(n)) {
 		found.willing = true

@@ -45,7 +45,7 @@ func (c *Chooser) answerOf(now mono.Instant, id lease.ShardID, n lease.NodeID) *
 	if c.inquiries[id] == nil {
 		c.inquiries[id] = &inquiry{askedAt: now.Add(-time.Hour)}
 	}
-	if _, listed := c.probes.of.find(id); !listed && c.office.Shard(id).Token != 0 { // A vacant shard is listed at its grant.
+	if _, listed := c.probes.of.find(id); !listed && c.leaderState.Shard(id).Token != 0 { // A vacant shard is listed at its grant.
 		c.probes.of.set(id, probe{})
 		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
 	}
@@ -61,7 +61,7 @@ func (c *Chooser) answerOf(now mono.Instant, id lease.ShardID, n lease.NodeID) *
 
 // misfit returns the answer of a standby whose position could not be compared with the others', or nil.
 func (c *Chooser) misfit(id lease.ShardID) *answer {
-	for i, s, q := 0, c.office.Shard(id), c.inquiries[id]; q != nil && i < len(q.answers); i++ {
+	for i, s, q := 0, c.leaderState.Shard(id), c.inquiries[id]; q != nil && i < len(q.answers); i++ {
 		if a := &q.answers[i]; a.condition == pb.Replica_NEEDS_REBUILD && a.node != s.Holder && s.Candidate(a.node) != nil {
 			return a
 		}
@@ -72,7 +72,7 @@ func (c *Chooser) misfit(id lease.ShardID) *answer {
 // keepAnswer takes the condition that a bid has shown.
 func (c *Chooser) keepAnswer(now mono.Instant, id lease.ShardID, n lease.NodeID, reading succession.Reading, condition pb.Replica_Condition) {
 	c.risks.current = false // It may also have shown which kind of position its node gives.
-	if c.inquiries[id].answer(n) != nil || condition != 0 && c.office.Shard(id).Candidate(n) != nil {
+	if c.inquiries[id].answer(n) != nil || condition != 0 && c.leaderState.Shard(id).Candidate(n) != nil {
 		*c.answerOf(now, id, n) = answer{node: n, reading: reading, condition: condition}
 	}
 }
@@ -80,7 +80,7 @@ func (c *Chooser) keepAnswer(now mono.Instant, id lease.ShardID, n lease.NodeID,
 // takeDecline takes any bid that declines, and is not the holder's.
 func (c *Chooser) takeDecline(now mono.Instant, id lease.ShardID, n lease.NodeID) {
 	condition := pb.Replica_DOWN
-	if candidate := c.office.Shard(id).Candidate(n); candidate == nil || candidate.Unfit || !c.canLag(id) { // It may only be unwilling.
+	if candidate := c.leaderState.Shard(id).Candidate(n); candidate == nil || candidate.Unfit || !c.canLag(id) { // It may only be unwilling.
 		condition = 0
 	}
 	c.keepAnswer(now, id, n, succession.Reading{}, condition)
@@ -88,7 +88,7 @@ func (c *Chooser) takeDecline(now mono.Instant, id lease.ShardID, n lease.NodeID
 
 // takeReading takes any other bid that is not the holder's.
 func (c *Chooser) takeReading(now mono.Instant, id lease.ShardID, n *lease.Node, reading succession.Reading, canvassedAt uint64) {
-	s, record := c.office.Shard(id), c.office.Record(id)
+	s, record := c.leaderState.Shard(id), c.leaderState.Record(id)
 	var condition pb.Replica_Condition
 	switch {
 	case !record.Fits(reading, c.ceiling(s)):
@@ -104,13 +104,13 @@ func (c *Chooser) takeReading(now mono.Instant, id lease.ShardID, n *lease.Node,
 
 // tooFarBehind reports whether a standby is further from the known position than the shard's max_lag or quorum allows.
 func (c *Chooser) tooFarBehind(id lease.ShardID, reading succession.Reading) bool {
-	record := c.office.Gist(id)
+	record := c.leaderState.Gist(id)
 	position, known := reading.Position, record.Known
 	if record.Kind != succession.Paired {
 		position.Epoch, known.Epoch = 0, 0
 	}
 	if c.measuredByLag(id) {
-		return !position.Within(*c.office.MaxLag(id), known)
+		return !position.Within(*c.leaderState.MaxLag(id), known)
 	}
 	return record.Quorum && position.Below(known)
 }
@@ -123,7 +123,7 @@ func (c *Chooser) askStandbys(now mono.Instant, id lease.ShardID, s *lease.Shard
 		return false
 	}
 	for i, each := range s.Candidates {
-		n, last := c.office.Node(each.Node), q.answer(each.Node)
+		n, last := c.leaderState.Node(each.Node), q.answer(each.Node)
 		mayEndMark := record.HasMark(n.Name) && (c.node(n.ID).givesAs != n.Incarnation || c.node(n.ID).gives >= succession.Ordered)
 		if each.Node != s.Holder && (all || mayEndMark || last != nil && last.condition != 0) {
 			again = true
@@ -137,7 +137,7 @@ func (c *Chooser) askStandbys(now mono.Instant, id lease.ShardID, s *lease.Shard
 
 // pruneInquiry drops the answers that are of no more use, and returns the shard's inquiry unless that has left none.
 func (c *Chooser) pruneInquiry(now mono.Instant, id lease.ShardID) *inquiry {
-	s, q := c.office.Shard(id), c.inquiries[id]
+	s, q := c.leaderState.Shard(id), c.inquiries[id]
 	if q == nil || now.Sub(q.askedAt) < 2*probeEvery {
 		return q
 	}
@@ -155,12 +155,12 @@ func (c *Chooser) pruneInquiry(now mono.Instant, id lease.ShardID) *inquiry {
 
 // inquire asks each live replica of a led shard for its position, for an operator.
 func (c *Chooser) inquire(now mono.Instant, id lease.ShardID) {
-	s, q := c.office.Shard(id), c.inquiries[id]
+	s, q := c.leaderState.Shard(id), c.inquiries[id]
 	if s.Token == 0 || !c.canLag(id) || q != nil && now.Sub(q.askedAt) < probeEvery {
 		return
 	}
 	for _, each := range s.Candidates {
-		if c.office.Glance(now, each.Node).Live && pb.Replica_Condition(each.Condition) != pb.Replica_DOWN {
+		if c.leaderState.Glance(now, each.Node).Live && pb.Replica_Condition(each.Condition) != pb.Replica_DOWN {
 			c.answerOf(now, id, each.Node).awaited = true
 			c.inquiries[id].askedAt = now
 			c.AskPosition(now, each.Node, s.Name)
@@ -171,10 +171,10 @@ func (c *Chooser) inquire(now mono.Instant, id lease.ShardID) {
 // conditionOf returns what is known to be wrong with a replica. One whose node is silent is down.
 func (c *Chooser) conditionOf(now mono.Instant, id lease.ShardID, candidate lease.Candidate) pb.Replica_Condition {
 	switch last := c.inquiries[id].answer(candidate.Node); {
-	case !c.office.Glance(now, candidate.Node).Live:
+	case !c.leaderState.Glance(now, candidate.Node).Live:
 		c.noteLife(c.node(candidate.Node), false) // So a count that has met a brief silence is made again.
 		return pb.Replica_DOWN
-	case candidate.Condition == 0 && last != nil && candidate.Node != c.office.Shard(id).Holder:
+	case candidate.Condition == 0 && last != nil && candidate.Node != c.leaderState.Shard(id).Holder:
 		return last.condition
 	}
 	return pb.Replica_Condition(candidate.Condition)
@@ -183,7 +183,7 @@ func (c *Chooser) conditionOf(now mono.Instant, id lease.ShardID, candidate leas
 // ailing yields the standbys that are in a bad condition. A node that has died counts until it stands again or is forgotten,
 // and one that has stopped in good order does not.
 func (c *Chooser) ailing(now mono.Instant, id lease.ShardID, yield func(lease.NodeID, pb.Replica_Condition)) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	if s.Token == 0 || s.Retired {
 		return
 	}
@@ -193,7 +193,7 @@ func (c *Chooser) ailing(now mono.Instant, id lease.ShardID, yield func(lease.No
 		}
 	}
 	for _, each := range s.Kept() {
-		if each.Node != s.Holder && c.office.Node(each.Node).CutShort {
+		if each.Node != s.Holder && c.leaderState.Node(each.Node).CutShort {
 			yield(each.Node, pb.Replica_DOWN)
 		}
 	}

@@ -129,9 +129,9 @@ func TestAnOperatorIsShownThePositionsOfALedShard(t *testing.T) {
 func (f *fleet) whyNotStop(keep int, nodes ...string) string {
 	stop := Stop{Nodes: map[lease.NodeID]bool{}, Keep: keep}
 	for _, node := range nodes {
-		stop.Nodes[f.office.NodeNamed(node).ID] = true
+		stop.Nodes[f.leaderState.NodeNamed(node).ID] = true
 	}
-	return f.chooser.WhyNotStop(f.now, f.office.ShardNamed("a"), stop)
+	return f.chooser.WhyNotStop(f.now, f.leaderState.ShardNamed("a"), stop)
 }
 
 func TestWhichNodesCanStop(t *testing.T) {
@@ -171,8 +171,8 @@ func TestWhichNodesCanStop(t *testing.T) {
 // zoned is held, with n1 in the zone z1 and so on, and a policy.
 func zoned(t *testing.T, policy *pb.Policy) *fleet {
 	f := newFleet(t)
-	for i, n := range f.office.Nodes() {
-		f.apply(pb.CallOf(&pb.RegisterRequest{Node: n.Name, Zone: fmt.Sprint("z", i+1), IfNoneSince: new(f.office.Revision())}))
+	for i, n := range f.leaderState.Nodes() {
+		f.apply(pb.CallOf(&pb.RegisterRequest{Node: n.Name, Zone: fmt.Sprint("z", i+1), IfNoneSince: new(f.leaderState.Revision())}))
 	}
 	f.acquire("n1", "a")
 	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
@@ -203,8 +203,8 @@ func TestAForbiddenZoneIsNotChosenAndItsWritesAreNotLost(t *testing.T) {
 
 	f := forbidding()
 	f.waits("n2 has writes that the others lack, and its policy forbids zone z2", time.Minute, mute, 6, 5)
-	if heir := f.chooser.Heir(f.now, f.office.ShardNamed("a")); heir != "n3" {
-		t.Errorf("the heir would be %q", heir)
+	if forcedSuccessor := f.chooser.ForcedSuccessor(f.now, f.leaderState.ShardNamed("a")); forcedSuccessor != "n3" {
+		t.Errorf("the heir would be %q", forcedSuccessor)
 	}
 	f.move("n2")
 	f.goesTo("n2", time.Second, mute, 6, 5)
@@ -227,7 +227,7 @@ func TestAFailoverSaysWhyItsWinnerWon(t *testing.T) {
 		f := held(t)
 		f.proveDead("n1")
 		f.answer(time.Minute, positions...)
-		lines, _ := f.office.FailoversAfter(0, false, 9)
+		lines, _ := f.leaderState.FailoversAfter(0, false, 9)
 		if len(lines) != 1 || lines[0].Why+": "+lines[0].Positions() != want || lines[0].Token != f.explain().Token {
 			t.Errorf("want %q: %v", want, lines)
 		}
@@ -235,7 +235,7 @@ func TestAFailoverSaysWhyItsWinnerWon(t *testing.T) {
 	f := synchronous(t)
 	f.proveDead("n1")
 	f.name("n2", mute, 5, 50)
-	if lines, _ := f.office.FailoversAfter(0, false, 9); lines[0].Why != "an operator accepted the loss" {
+	if lines, _ := f.leaderState.FailoversAfter(0, false, 9); lines[0].Why != "an operator accepted the loss" {
 		t.Error(lines)
 	}
 }
@@ -251,7 +251,7 @@ func TestAMaxLagPassesOverAFailedPromotionButNotAFailedCheck(t *testing.T) {
 		for f.explain().Holder == "n1" && f.now.Sub(0) < 5*time.Minute {
 			for f.releaseAs(c.why); f.explain().Holder == ""; f.run(tick) {
 				for i, position := range []uint64{9, c.standby, 1} {
-					f.send(f.office.Nodes()[i].Name, &pb.BidRequest_Bid{Position: position, Following: true})
+					f.send(f.leaderState.Nodes()[i].Name, &pb.BidRequest_Bid{Position: position, Following: true})
 				}
 				f.answer(tick, mute)
 				for _, node := range []string{"n1", "n2"} {
@@ -273,7 +273,7 @@ func TestAMoveThatNobodyTakesDoesNotStrandADrain(t *testing.T) {
 	f.answer(time.Minute, 10, declines, mute)
 	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
 	for range 2 {
-		if f.chooser.Drain(f.now, f.office.NodeNamed("n1")) != 0 {
+		if f.chooser.Drain(f.now, f.leaderState.NodeNamed("n1")) != 0 {
 			t.Fatal("the shard is said to be stranded before the third replica has had time to answer")
 		}
 		f.run(probeEvery)
@@ -286,7 +286,7 @@ func TestAnOperatorsRebalanceForgivesEarlierFailures(t *testing.T) {
 	f.goesTo("n2", time.Second, declines, 5, 4)
 	f.store("n1", "n2", "n3")
 	f.run(time.Second)
-	id, n1 := f.office.ShardNamed("a"), f.office.NodeNamed("n1").ID
+	id, n1 := f.leaderState.ShardNamed("a"), f.leaderState.NodeNamed("n1").ID
 	if !f.chooser.HasFailed(id, n1, 0) || f.chooser.HasFailed(id, n1, f.now) {
 		t.Fatal(f.explain())
 	}
@@ -321,9 +321,9 @@ func TestALostZoneHasOneExplainedLineForEachNode(t *testing.T) {
 	f := newFailover(nodes, shards)
 	f.useRosters()
 	f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
-	f.kill(len(f.office.Nodes()) / 3)
+	f.kill(len(f.leaderState.Nodes()) / 3)
 	f.runUntil(func() bool { return f.now.Sub(0) > 4*failoverTTL })
-	lines, _ := f.office.FailoversAfter(0, false, shards)
+	lines, _ := f.leaderState.FailoversAfter(0, false, shards)
 	if len(lines) != nodes/3 {
 		t.Fatal(lines)
 	}

@@ -18,13 +18,13 @@ type Stop struct {
 
 // WhyNotStop says what the stop would do to a shard, or nothing if that is safe. It goes by what is known, and asks nobody.
 func (c *Chooser) WhyNotStop(now mono.Instant, id lease.ShardID, stop Stop) string {
-	s, record := c.office.Shard(id), c.office.Record(id)
-	losesHolder := s.Token != 0 && stop.Nodes[s.Holder] && c.office.Glance(now, s.Holder).Live
+	s, record := c.leaderState.Shard(id), c.leaderState.Record(id)
+	losesHolder := s.Token != 0 && stop.Nodes[s.Holder] && c.leaderState.Glance(now, s.Holder).Live
 	concerned, awaited := losesHolder, lease.NodeID(0)
 	for i, each := range s.Candidates {
 		if stop.Nodes[each.Node] && c.conditionOf(now, id, each) != pb.Replica_DOWN { // To stop what is down makes nothing worse.
 			concerned = concerned || c.conditionOf(now, id, each) != pb.Replica_NEEDS_REBUILD
-			if s.Token == 0 && c.counts(now, id, &s.Candidates[i]) && !c.office.PinnedElsewhere(s, each.Node) {
+			if s.Token == 0 && c.counts(now, id, &s.Candidates[i]) && !c.leaderState.PinnedElsewhere(s, each.Node) {
 				awaited = each.Node
 			}
 		}
@@ -34,29 +34,31 @@ func (c *Chooser) WhyNotStop(now mono.Instant, id lease.ShardID, stop Stop) stri
 	case s.Retired:
 		return ""
 	case awaited != 0 && !handingOver:
-		return fmt.Sprintf("it is unled, and may need the replica on %s", c.office.Node(awaited).Name)
+		return fmt.Sprintf("it is unled, and may need the replica on %s", c.leaderState.Node(awaited).Name)
 	case !concerned:
 		return ""
 	}
 	// A drained node is about to be stopped too, so two drains cannot each count on the other's node.
-	left := c.muster(now, id, record, func(n lease.NodeID) bool { return stop.Nodes[n] || n != s.Holder && c.office.Glance(now, n).Drained })
+	left := c.muster(now, id, record, func(n lease.NodeID) bool {
+		return stop.Nodes[n] || n != s.Holder && c.leaderState.Glance(now, n).Drained
+	})
 	var why string
 	switch keep := max(stop.Keep, 1); {
 	case left.members < record.Quorum.Copies:
 		why = fmt.Sprintf("a write needs %d members of its quorum, and it would have %d", record.Quorum.Copies, left.members)
 	case left.sound < keep:
 		why = fmt.Sprintf("it must keep %d of its replicas, and would have %d", keep, left.sound)
-	case losesHolder && (left.heirs == 0 || c.office.Paused(s)):
-		why = fmt.Sprintf("%s leads it, and it is paused or no other replica could take over", c.office.Node(s.Holder).Name)
+	case losesHolder && (left.forcedSuccessors == 0 || c.leaderState.Paused(s)):
+		why = fmt.Sprintf("%s leads it, and it is paused or no other replica could take over", c.leaderState.Node(s.Holder).Name)
 	case losesHolder && record.Quorum.Set() && left.voters < record.Quorum.Needs():
-		why = fmt.Sprintf("%s leads it, and too few members would be left for a failover; drain that first", c.office.Node(s.Holder).Name)
+		why = fmt.Sprintf("%s leads it, and too few members would be left for a failover; drain that first", c.leaderState.Node(s.Holder).Name)
 	default:
 		return ""
 	}
 	others := c.describeAiling(now, id)
 	for _, each := range s.Candidates {
-		if each.Node != s.Holder && !stop.Nodes[each.Node] && c.office.Glance(now, each.Node).Drained {
-			others = append(others, c.office.Node(each.Node).Name+" is drained")
+		if each.Node != s.Holder && !stop.Nodes[each.Node] && c.leaderState.Glance(now, each.Node).Drained {
+			others = append(others, c.leaderState.Node(each.Node).Name+" is drained")
 		}
 	}
 	if len(others) > 0 {

@@ -18,9 +18,9 @@ import (
 // A storm is a new leader that finds every shard vacant. Nodes answer each notice at once, and their calls
 // queue for a leader that takes a set time over each.
 type storm struct {
-	now     mono.Instant
-	office  *registry.Office
-	chooser *Chooser
+	now         mono.Instant
+	leaderState *registry.LeaderState
+	chooser     *Chooser
 
 	perCall, perBid, perGrant time.Duration
 	sync                      time.Duration // From proposing to applying.
@@ -59,11 +59,11 @@ func newStorm(nodes, shards int) *storm {
 		table.TakeChanges()
 	}
 	s := &storm{
-		office:  table.TakeOffice(0),
-		perCall: 50 * time.Microsecond, perBid: time.Microsecond, perGrant: 4 * time.Microsecond, sync: tick,
+		leaderState: table.TakeOffice(0),
+		perCall:     50 * time.Microsecond, perBid: time.Microsecond, perGrant: 4 * time.Microsecond, sync: tick,
 		answers: func(lease.NodeID) bool { return true },
 	}
-	s.chooser = New(0, s.office, func(lease.NodeID) bool { return true })
+	s.chooser = New(0, s.leaderState, func(lease.NodeID) bool { return true })
 	return s
 }
 
@@ -77,7 +77,7 @@ func (s *storm) slowDown(times time.Duration) {
 
 // runUntil returns how long it has taken for so many shards to be led, or gives up after a minute.
 func (s *storm) runUntil(leases int) time.Duration {
-	for s.office.Leases() < leases && s.now.Sub(0) < time.Minute {
+	for s.leaderState.Leases() < leases && s.now.Sub(0) < time.Minute {
 		s.turn()
 	}
 	return s.now.Sub(0)
@@ -90,17 +90,17 @@ func (s *storm) turn() {
 		s.serve(s.inbox[0])
 		s.inbox = s.inbox[1:]
 	}
-	for _, cmd := range s.office.TakeProposals() {
+	for _, cmd := range s.leaderState.TakeProposals() {
 		s.log = append(s.log, timed[*wire.Command]{s.now.Add(s.sync), cmd})
 	}
 	for len(s.log) > 0 && s.log[0].at <= s.now {
-		s.office.Apply(s.now, s.log[0].item)
+		s.leaderState.Apply(s.now, s.log[0].item)
 		s.log = s.log[1:]
 	}
-	s.chooser.Changed(s.now, s.office.TakeChanges())
+	s.chooser.Changed(s.now, s.leaderState.TakeChanges())
 	if s.now.Sub(0)%(250*time.Millisecond) == 0 {
-		for _, n := range s.office.Nodes() {
-			s.office.Renew(s.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
+		for _, n := range s.leaderState.Nodes() {
+			s.leaderState.Renew(s.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
 		}
 	}
 	if s.now.Sub(0)%tick == 0 {
@@ -117,18 +117,18 @@ func (s *storm) serve(c timed[*pb.Call]) {
 	release := c.item.GetReleaseMany()
 	s.busyTo = max(s.busyTo, c.at).Add(cost + s.perGrant*time.Duration(len(release.GetShards())))
 	if release != nil {
-		s.office.Propose(command(pb.CallOf(s.office.NarrowRelease(release))))
+		s.leaderState.Propose(command(pb.CallOf(s.leaderState.NarrowRelease(release))))
 		return
 	}
 	if bid != nil {
-		s.chooser.Bid(s.now, s.office.NodeNamed(bid.Node), bid.Bids)
+		s.chooser.Bid(s.now, s.leaderState.NodeNamed(bid.Node), bid.Bids)
 		return
 	}
 	permits := func(shards []lease.ShardID, n lease.NodeID) []bool {
 		verdicts, _ := s.chooser.Permits(s.now, shards, n)
 		return verdicts
 	}
-	s.office.Propose(command(&pb.Call{Request: &pb.Call_Accept{Accept: s.office.Narrow(s.now, accept, permits)}}))
+	s.leaderState.Propose(command(&pb.Call{Request: &pb.Call_Accept{Accept: s.leaderState.Narrow(s.now, accept, permits)}}))
 }
 
 func (s *storm) notify(id lease.NodeID, notice *pb.Notice) {
@@ -137,7 +137,7 @@ func (s *storm) notify(id lease.NodeID, notice *pb.Notice) {
 	if !s.answers(id) {
 		return
 	}
-	n := s.office.Node(id)
+	n := s.leaderState.Node(id)
 	if s.yields != nil {
 		s.yields(n, notice.Yield)
 	}
@@ -176,14 +176,14 @@ func TestNodesThatAlternateSessionsAreNotAskedTwice(t *testing.T) {
 	const nodes, shards, beatMillis = 1000, 40_000, 200
 	s := newStorm(nodes, shards)
 	s.slowDown(10)
-	for ms := 0; s.office.Leases() < shards && s.invitations <= shards*6/5; ms++ {
+	for ms := 0; s.leaderState.Leases() < shards && s.invitations <= shards*6/5; ms++ {
 		for i := ms % beatMillis; i < nodes; i += beatMillis {
-			s.chooser.Rerouted(s.office.Nodes()[i].ID)
+			s.chooser.Rerouted(s.leaderState.Nodes()[i].ID)
 		}
 		s.turn()
 	}
-	if s.office.Leases() < shards {
-		t.Errorf("%d invitations have led to only %d grants", s.invitations, s.office.Leases())
+	if s.leaderState.Leases() < shards {
+		t.Errorf("%d invitations have led to only %d grants", s.invitations, s.leaderState.Leases())
 	}
 }
 
@@ -197,7 +197,7 @@ func TestNoticesLostInAStormAreRepeatedSoonAfterTheirNodeMoves(t *testing.T) {
 	for s.chooser.window.weight < busyBacklog {
 		s.turn()
 	}
-	for _, n := range s.office.Nodes() {
+	for _, n := range s.leaderState.Nodes() {
 		moved[n.ID] = true
 		s.chooser.Rerouted(n.ID)
 	}
@@ -224,9 +224,9 @@ func TestASlowLogPassesNobodyOverAndIsGivenNoMore(t *testing.T) {
 	const shards = 60_000
 	s := newStorm(1000, shards)
 	s.sync = 3 * timesTold * repeatEvery
-	for s.office.Leases() < shards {
+	for s.leaderState.Leases() < shards {
 		s.turn()
-		if weight := s.office.Backlog().Weight; weight > 2*windowSize || s.invitations > shards {
+		if weight := s.leaderState.Backlog().Weight; weight > 2*windowSize || s.invitations > shards {
 			t.Fatalf("at %v the log has a backlog of %d, after %d invitations", s.now.Sub(0), weight, s.invitations)
 		}
 	}
@@ -237,8 +237,8 @@ func TestAnswersThatQueueBehindOtherCallsAreWaitedFor(t *testing.T) {
 	f.bid("a", 9, 8, 7)
 	f.expect("n1 invite a")
 	stand := &pb.StandRequest{Candidacies: make([]*pb.Candidacy, pb.MaxShards)}
-	for f.office.Backlog().Weight < busyBacklog {
-		f.office.Propose(command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
+	for f.leaderState.Backlog().Weight < busyBacklog {
+		f.leaderState.Propose(command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
 	}
 	f.run(2 * timesTold * repeatEvery)
 	f.expect()
@@ -248,8 +248,8 @@ func TestOtherCallsCannotShutTheWindow(t *testing.T) {
 	f := held(t)
 	f.release("a")
 	stand := &pb.StandRequest{Candidacies: make([]*pb.Candidacy, pb.MaxShards)}
-	for f.office.Backlog().Weight < 2*windowSize {
-		f.office.Propose(command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
+	for f.leaderState.Backlog().Weight < 2*windowSize {
+		f.leaderState.Propose(command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
 	}
 	f.expectNow("n1 canvass a")
 	f.bid("a", 1)
@@ -272,7 +272,7 @@ func TestNodesThatDoNotAnswerDoNotHoldTheWindowShut(t *testing.T) {
 func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 	const shards = 20 * sliceSize
 	s := newStorm(4, shards)
-	for s.office.Leases() < shards {
+	for s.leaderState.Leases() < shards {
 		before := s.chooser.Progress(s.now).Unled
 		s.turn()
 		if found := s.chooser.Progress(s.now).Unled - before; found > sliceSize || s.now.Sub(0) == time.Millisecond && before > 0 {
@@ -280,9 +280,9 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 		}
 	}
 
-	n := s.office.Nodes()[0]
-	s.office.Propose(command(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name}}}))
-	s.office.Apply(s.now, s.office.TakeProposals()[0])
+	n := s.leaderState.Nodes()[0]
+	s.leaderState.Propose(command(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name}}}))
+	s.leaderState.Apply(s.now, s.leaderState.TakeProposals()[0])
 	want := 0
 	for _, id := range n.Held {
 		if s.chooser.mayPassOn(s.now, id) {
@@ -300,7 +300,7 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 			for _, shard := range notice.Canvass {
 				if id != n.ID {
 					sounded[shard] = true
-					s.chooser.Bid(s.now, s.office.Node(id), []*pb.BidRequest_Bid{{Shard: shard, CanvassedAt: notice.Revision}})
+					s.chooser.Bid(s.now, s.leaderState.Node(id), []*pb.BidRequest_Bid{{Shard: shard, CanvassedAt: notice.Revision}})
 				}
 			}
 		})
@@ -351,9 +351,9 @@ func TestShardsThatFallVacantOneByOneShareTheirCalls(t *testing.T) {
 	f.fixedTurns = true
 	f.runUntil(func() bool { return f.now.Sub(0) > 2*time.Second })
 	f.kill(nodes / 3)
-	f.runUntil(func() bool { return f.office.Leases() < shards })
+	f.runUntil(func() bool { return f.leaderState.Leases() < shards })
 	began := f.now
-	f.runUntil(func() bool { return f.now.Sub(began) > time.Second && f.office.Leases() == shards })
+	f.runUntil(func() bool { return f.now.Sub(began) > time.Second && f.leaderState.Leases() == shards })
 	if filled := int(f.chooser.Progress(f.now).Filled); filled < shards/4 || f.calls > filled/3 || f.now.Sub(began) > 1500*time.Millisecond {
 		t.Errorf("%d shards took %d calls and %v", filled, f.calls, f.now.Sub(began))
 	}

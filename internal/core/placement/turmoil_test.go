@@ -58,7 +58,7 @@ func (u *turmoil) newLeader() {
 	u.elect()
 	u.offers = map[*Offer]*pb.AcceptRequest{}
 	u.chooser.UseRosters(u.now, u.rng.Uint64())
-	for _, n := range u.office.Nodes() {
+	for _, n := range u.leaderState.Nodes() {
 		u.chooser.TakesRosters(u.now, n.ID, true)
 	}
 }
@@ -66,9 +66,9 @@ func (u *turmoil) newLeader() {
 func (u *turmoil) propose(call *pb.Call, choices ...*wire.Choice) {
 	cmd := &wire.Command{Kind: &wire.Command_Call{Call: call}}
 	if len(choices) > 0 {
-		u.office.Attach(cmd, choices)
+		u.leaderState.Attach(cmd, choices)
 	}
-	u.office.Propose(cmd)
+	u.leaderState.Propose(cmd)
 }
 
 func (u *turmoil) standFor(node string, shards ...string) {
@@ -92,9 +92,9 @@ func (u *turmoil) carry(node string, arrive func()) {
 
 func (u *turmoil) step() {
 	u.now = u.now.Add(tick)
-	for _, n := range u.office.Nodes() {
+	for _, n := range u.leaderState.Nodes() {
 		if !slices.Contains(u.silent, n.Name) {
-			u.office.Renew(u.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
+			u.leaderState.Renew(u.now, pb.CallOf(&pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation, KeepAll: true}))
 		}
 	}
 	u.write()
@@ -107,15 +107,15 @@ func (u *turmoil) step() {
 			u.later = append(u.later, each)
 		}
 	}
-	u.office.Sweep(u.now, false)
+	u.leaderState.Sweep(u.now, false)
 	u.chooser.Tick(u.now)
 	u.chooser.TakeReady(u.now, u.award)
 	u.chooser.TakeNotices(u.now, func(to lease.NodeID, notice *pb.Notice) {
-		n := u.office.Node(to)
+		n := u.leaderState.Node(to)
 		names := slices.Sorted(strings.FieldsSeq(notice.Roster.GetShards()))
 		for i, shard := range names {
-			if i > 0 && shard == names[i-1] || u.office.Lease(shard).Token != 0 && !u.sent[notice.Roster.Id] {
-				u.t.Fatalf("%s is sent %v, and the lease is %v", n.Name, notice, u.office.Lease(shard))
+			if i > 0 && shard == names[i-1] || u.leaderState.Lease(shard).Token != 0 && !u.sent[notice.Roster.Id] {
+				u.t.Fatalf("%s is sent %v, and the lease is %v", n.Name, notice, u.leaderState.Lease(shard))
 			}
 		}
 		u.sent[notice.Roster.GetId()] = true
@@ -125,14 +125,14 @@ func (u *turmoil) step() {
 }
 
 func (u *turmoil) mayWrite(shard string) bool {
-	s := u.office.Shard(u.office.ShardNamed(shard))
-	return s.Token != 0 && u.now <= u.office.Deadline(s)
+	s := u.leaderState.Shard(u.leaderState.ShardNamed(shard))
+	return s.Token != 0 && u.now <= u.leaderState.Deadline(s)
 }
 
 // write gives a standby all that its holder has, and a little more.
 func (u *turmoil) write() {
 	shard := turmoilShards[u.rng.IntN(len(turmoilShards))]
-	if holder := u.office.Lease(shard).Holder; u.mayWrite(shard) {
+	if holder := u.leaderState.Lease(shard).Holder; u.mayWrite(shard) {
 		u.offsets[[2]string{shard, holder}]++
 		u.offsets[[2]string{shard, u.anyNode()}] = u.offsets[[2]string{shard, holder}]
 	}
@@ -172,7 +172,7 @@ func (u *turmoil) respond(n *lease.Node, notice *pb.Notice) {
 		r.Shards = notice.Invite
 		u.carry(n.Name, func() {
 			var choices []*wire.Choice
-			r = u.office.Narrow(u.now, r, func(shards []lease.ShardID, id lease.NodeID) (verdicts []bool) {
+			r = u.leaderState.Narrow(u.now, r, func(shards []lease.ShardID, id lease.NodeID) (verdicts []bool) {
 				verdicts, choices = u.chooser.Permits(u.now, shards, id)
 				return verdicts
 			})
@@ -191,15 +191,15 @@ func (u *turmoil) award(o *Offer) {
 	var choices []*wire.Choice
 	r.Shards, choices = u.chooser.Award(u.now, o)
 	r.Offer = nil
-	n := u.office.NodeNamed(r.Node)
+	n := u.leaderState.NodeNamed(r.Node)
 	for _, shard := range r.Shards {
 		u.won++
-		s := u.office.Shard(u.office.ShardNamed(shard))
-		if s.Token != 0 || s.Successor != 0 || u.office.Moving(shard) || u.office.Draining(n) || !u.chooser.Eligible(u.now, s, s.Candidate(n.ID)) {
+		s := u.leaderState.Shard(u.leaderState.ShardNamed(shard))
+		if s.Token != 0 || s.Successor != 0 || u.leaderState.Moving(shard) || u.leaderState.Draining(n) || !u.chooser.Eligible(u.now, s, s.Candidate(n.ID)) {
 			u.t.Fatalf("%s is awarded %v", n.Name, u.chooser.Explain(u.now, &pb.GetLeaseRequest{Shard: shard, Explain: true}))
 		}
 		for i, rival := range s.Candidates {
-			if name := u.office.NameOf(rival.Node); u.chooser.hasSay(u.now, s, &s.Candidates[i]) && u.offsets[[2]string{shard, name}] > u.offsets[[2]string{shard, n.Name}] {
+			if name := u.leaderState.NameOf(rival.Node); u.chooser.hasSay(u.now, s, &s.Candidates[i]) && u.offsets[[2]string{shard, name}] > u.offsets[[2]string{shard, n.Name}] {
 				u.t.Fatalf("%s is awarded %s, and %s is further: %v", n.Name, shard, name, u.offsets)
 			}
 		}
@@ -209,13 +209,13 @@ func (u *turmoil) award(o *Offer) {
 
 func (u *turmoil) followLog() {
 	at := u.now.Add(time.Duration(u.rng.IntN(4)*u.rng.IntN(8)) * tick)
-	for _, cmd := range u.office.TakeProposals() {
+	for _, cmd := range u.leaderState.TakeProposals() {
 		u.logged = append(u.logged, loggedAt{at, cmd})
 	}
 	for ; len(u.logged) > 0 && u.logged[0].at <= u.now; u.logged = u.logged[1:] {
-		u.office.Apply(u.now, u.logged[0].cmd)
+		u.leaderState.Apply(u.now, u.logged[0].cmd)
 	}
-	u.chooser.Changed(u.now, u.office.TakeChanges())
+	u.chooser.Changed(u.now, u.leaderState.TakeChanges())
 }
 
 func (u *turmoil) disturb() {
@@ -234,7 +234,7 @@ func (u *turmoil) disturb() {
 	case 2:
 		call(&pb.StandRequest{Restarted: []string{shard}})
 	case 3:
-		u.propose(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(u.office.Revision())}))
+		u.propose(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(u.leaderState.Revision())}))
 		u.after(time.Second, func() { u.standFor(node, turmoilShards...) })
 	case 4:
 		u.propose(pb.CallOf(&pb.DrainRequest{Node: node}))
@@ -245,15 +245,15 @@ func (u *turmoil) disturb() {
 		u.propose(pb.CallOf(&pb.PauseRequest{Prefix: shard, Duration: durationpb.New(time.Hour)}))
 		u.after(time.Second, func() { u.propose(pb.CallOf(&pb.ResumeRequest{Prefix: shard})) })
 	case 7:
-		u.propose(pb.CallOf(&pb.RetireRequest{Shards: []string{shard}, IfNoneSince: new(u.office.Revision())}))
+		u.propose(pb.CallOf(&pb.RetireRequest{Shards: []string{shard}, IfNoneSince: new(u.leaderState.Revision())}))
 		u.after(time.Second, func() { u.propose(pb.CallOf(&pb.RetireRequest{Shards: []string{shard}, Undo: true})) })
 	case 8:
-		if len(u.logged)+len(u.office.Queued()) == 0 {
+		if len(u.logged)+len(u.leaderState.Queued()) == 0 {
 			u.newLeader()
 		}
 	case 9:
-		u.chooser.TakesRosters(u.now, u.office.NodeNamed(node).ID, false)
-		u.after(time.Second, func() { u.chooser.TakesRosters(u.now, u.office.NodeNamed(node).ID, true) })
+		u.chooser.TakesRosters(u.now, u.leaderState.NodeNamed(node).ID, false)
+		u.after(time.Second, func() { u.chooser.TakesRosters(u.now, u.leaderState.NodeNamed(node).ID, true) })
 	case 10:
 		u.propose(pb.CallOf(&pb.PolicyRequest{Policy: &pb.Policy{NeverZones: []string{"far"}}}))
 	}
@@ -292,7 +292,7 @@ func TestAuctionsKeepTheRuleAndComeToRestWhateverBefallsThem(t *testing.T) {
 			}
 			c := u.chooser
 			left := c.auctions.count + c.vacancies.count + len(c.offers.all) - len(c.offers.free) + len(c.offers.held) + c.offers.closed.len()
-			for _, n := range u.office.Nodes() {
+			for _, n := range u.leaderState.Nodes() {
 				left += len(c.lots[n.ID].all) + len(c.node(n.ID).rosters) + len(c.node(n.ID).offers)
 			}
 			if left != 0 || c.auctions.vacant != 0 || c.offers.inLog != 0 {

@@ -11,10 +11,10 @@ import (
 // comeBack has a node suspected, and then registered again.
 func (f *fleet) comeBack(node string) {
 	f.t.Helper()
-	suspect := &wire.Suspect{Node: node, Incarnation: f.incarnation(node), RemainingNs: 1, AsOf: f.office.Revision()}
+	suspect := &wire.Suspect{Node: node, Incarnation: f.incarnation(node), RemainingNs: 1, AsOf: f.leaderState.Revision()}
 	f.commit(&wire.Command{Kind: &wire.Command_Suspect{Suspect: suspect}})
-	f.apply(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(f.office.Revision())}))
-	if !f.office.NodeNamed(node).Unconfirmed {
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: node, IfNoneSince: new(f.leaderState.Revision())}))
+	if !f.leaderState.NodeNamed(node).Unconfirmed {
 		f.t.Fatalf("%s is not unconfirmed", node)
 	}
 }
@@ -45,10 +45,10 @@ func TestABidDoesNotOutliveItsProcess(t *testing.T) {
 	f.bid("a", 9)
 	f.comeBack("n1")
 	f.confirm("n1", "a")
-	for _, n := range f.office.Nodes()[1:] {
-		f.chooser.Bid(f.now, n, []*pb.BidRequest_Bid{{Shard: "a", Position: uint64(n.ID), CanvassedAt: f.office.Revision()}})
+	for _, n := range f.leaderState.Nodes()[1:] {
+		f.chooser.Bid(f.now, n, []*pb.BidRequest_Bid{{Shard: "a", Position: uint64(n.ID), CanvassedAt: f.leaderState.Revision()}})
 	}
-	if f.takeNotices(); f.chooser.Invites(f.office.ShardNamed("a"), f.office.NodeNamed("n1").ID) {
+	if f.takeNotices(); f.chooser.Invites(f.leaderState.ShardNamed("a"), f.leaderState.NodeNamed("n1").ID) {
 		t.Fatal("n1 is invited for a position that its replica may have lost")
 	}
 }

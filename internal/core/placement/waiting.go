@@ -31,7 +31,7 @@ const (
 func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, all *ballot, verdict succession.Verdict, best *offer) (obstacle, lease.NodeID) {
 	unanswered := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == unheard })
 	switch {
-	case c.office.Reporting(v.lastToken(c.office.Shard(v.shard))):
+	case c.leaderState.Reporting(v.lastToken(c.leaderState.Shard(v.shard))):
 		return logging, 0
 	case verdict.Why == succession.NoOffers:
 		return noOffers, 0
@@ -56,7 +56,7 @@ func (c *Chooser) obstacleTo(now mono.Instant, v *vacancy, all *ballot, verdict 
 
 // mayBeFurther looks for a replica that has made no offer, and may have writes that the best lacks.
 func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, all *ballot, best *offer) (obstacle, lease.NodeID) {
-	s, t := c.office.Shard(v.shard), c.trouble(v.shard)
+	s, t := c.leaderState.Shard(v.shard), c.trouble(v.shard)
 	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == passedOver && b.mayBeat(v, best) }); i >= 0 {
 		return silent, v.bids[i].node
 	}
@@ -94,21 +94,21 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, all *ballot, best *
 
 // matchesLastHolder reports whether the best has all that the very process which last led now offers.
 func (c *Chooser) matchesLastHolder(now mono.Instant, v *vacancy, all *ballot, best *offer) bool {
-	i := all.place(c.office.Shard(v.shard).LastHolder)
+	i := all.place(c.leaderState.Shard(v.shard).LastHolder)
 	return i >= 0 && c.spokeForShard(now, v) && all.Reaches(&all.Offers[i]) && !best.position.Below(all.offers[i].position)
 }
 
 // spokeForShard reports whether the last holder's offer can say where the writes ended. It cannot if it is another process by now,
 // has failed, since its replica may have lost writes, or may never have led.
 func (c *Chooser) spokeForShard(now mono.Instant, v *vacancy) bool {
-	s := c.office.Shard(v.shard)
+	s := c.leaderState.Shard(v.shard)
 	failed := s.Ending == lease.NeverLed || s.Ending == lease.ReplicaDown || s.Ending == lease.Released && !c.planned(now, v)
-	return s.Continuous && !failed && !c.office.Record(v.shard).HasMark(c.office.Node(s.LastHolder).Name)
+	return s.Continuous && !failed && !c.leaderState.Record(v.shard).HasMark(c.leaderState.Node(s.LastHolder).Name)
 }
 
 // planned reports whether the shard was given up though nothing had failed.
 func (c *Chooser) planned(now mono.Instant, v *vacancy) bool {
-	s := c.office.Shard(v.shard)
+	s := c.leaderState.Shard(v.shard)
 	return s.Ending == lease.HandedOver || s.Ending == lease.Released && c.askedFor(now, v.shard, s.LastHolder, v.ended)
 }
 
@@ -123,21 +123,21 @@ func (b *bid) mayBeat(v *vacancy, best *offer) bool {
 
 // aboutToStand reports whether a candidacy is that of an earlier process of a node which has just restarted.
 func (c *Chooser) aboutToStand(now mono.Instant, s *lease.Shard, candidate lease.Candidate) bool {
-	if r := c.office.Glance(now, candidate.Node).Restart; candidate.Unfit || r.Company == 0 || now.Sub(r.At) >= maxReturnWait {
+	if r := c.leaderState.Glance(now, candidate.Node).Restart; candidate.Unfit || r.Company == 0 || now.Sub(r.At) >= maxReturnWait {
 		return false
 	}
-	n := c.office.Node(candidate.Node)
+	n := c.leaderState.Node(candidate.Node)
 	stopping := n.LastStand != 0 && len(n.Stands) == 0
-	return c.office.Live(now, n) && (n.Unconfirmed || s.Candidate(n.ID) == nil && !stopping)
+	return c.leaderState.Live(now, n) && (n.Unconfirmed || s.Candidate(n.ID) == nil && !stopping)
 }
 
 // catchingUp returns a replica that planned work is meant for and that is behind, or zero. Its last writes may be on their way.
 func (c *Chooser) catchingUp(now mono.Instant, v *vacancy, all *ballot, best *offer) lease.NodeID {
-	s := c.office.Shard(v.shard)
+	s := c.leaderState.Shard(v.shard)
 	if !c.planned(now, v) || now.Sub(s.VacatedAt()) >= timing.ReplicaWait {
 		return 0
 	}
-	if target := v.bid(s.Successor); target != nil && target.node != best.node && !c.office.Node(target.node).Drained {
+	if target := v.bid(s.Successor); target != nil && target.node != best.node && !c.leaderState.Node(target.node).Drained {
 		if target.stage == offered && target.positioned() || target.stage == unheard {
 			return target.node
 		}

@@ -20,12 +20,12 @@ func (f *fleet) answer(lasts time.Duration, positions ...int) (holder string) {
 	for end := f.now.Add(lasts); f.now < end; f.run(tick) {
 		for i, position := range positions {
 			if position != mute {
-				f.send(f.office.Nodes()[i].Name, &pb.BidRequest_Bid{Position: uint64(max(0, position)), Decline: position == declines})
+				f.send(f.leaderState.Nodes()[i].Name, &pb.BidRequest_Bid{Position: uint64(max(0, position)), Decline: position == declines})
 			}
 		}
 		f.commit()
 		for i, position := range positions {
-			if n := f.office.Nodes()[i]; position >= 0 && f.permits("a", n.Name) {
+			if n := f.leaderState.Nodes()[i]; position >= 0 && f.permits("a", n.Name) {
 				f.acquire(n.Name, "a")
 				return n.Name
 			}
@@ -40,9 +40,9 @@ func (f *fleet) send(node string, b *pb.BidRequest_Bid) {
 		b.Epoch = &epoch
 	}
 	if b.Shard = "a"; b.CanvassedAt == 0 {
-		b.CanvassedAt = f.office.Revision()
+		b.CanvassedAt = f.leaderState.Revision()
 	}
-	f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{b})
+	f.chooser.Bid(f.now, f.leaderState.NodeNamed(node), []*pb.BidRequest_Bid{b})
 }
 
 // waits requires that nobody gets "a" for a time, and that the reason has these words.
@@ -99,7 +99,7 @@ func TestOffersAreKeptUpToDateDuringALongWait(t *testing.T) {
 
 func TestNobodyWaitsForASilentCandidateWhereReplicasCannotLag(t *testing.T) {
 	f := canvassed(t)
-	f.chooser.Bid(f.now, f.office.NodeNamed("n1"), []*pb.BidRequest_Bid{{Shard: "a"}})
+	f.chooser.Bid(f.now, f.leaderState.NodeNamed("n1"), []*pb.BidRequest_Bid{{Shard: "a"}})
 	if f.run((timesTold + 1) * repeatEvery); !f.permits("a", "n1") {
 		t.Error(f.explain())
 	}
@@ -132,7 +132,7 @@ func TestAHolderThatHasFailedIsNotWaitedForLongThoughItsPositionHangs(t *testing
 func TestAStandbyThatIsRestartingIsWaitedFor(t *testing.T) {
 	f := held(t)
 	f.run(time.Minute)
-	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n2", IfNoneSince: new(f.office.Revision())}))
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n2", IfNoneSince: new(f.leaderState.Revision())}))
 	f.proveDead("n1")
 	f.waits("n2, which is coming back", 8*time.Second, mute, mute, 1)
 	f.stand(&pb.Candidacy{Shard: "a"}, "n2")
@@ -232,7 +232,7 @@ func TestAPausedHolderIsExpectedOnlyWhileItMayBeRestarting(t *testing.T) {
 	f := held(t)
 	expected := func(want bool) {
 		t.Helper()
-		if l := f.chooser.Unled(f.now, f.office.ShardNamed("a"), ""); l.GetHolderExpected() != want {
+		if l := f.chooser.Unled(f.now, f.leaderState.ShardNamed("a"), ""); l.GetHolderExpected() != want {
 			t.Fatalf("at %v: %v", f.now.Sub(0), l)
 		}
 	}
@@ -264,7 +264,7 @@ func TestAnInvitationBeatsNoNewerFact(t *testing.T) {
 	for name, fact := range map[string]func(*fleet){
 		"a move": func(f *fleet) { f.moveAccepting("n2", true) },
 		"a move that is on its way through the log": func(f *fleet) {
-			f.office.Propose(command(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n2"})))
+			f.leaderState.Propose(command(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n2"})))
 		},
 		"another candidate": func(f *fleet) {
 			f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n4"}))
@@ -301,7 +301,7 @@ func TestAKnownPositionOutlastsAMomentInWhichNobodyAsksForABound(t *testing.T) {
 	}
 }
 
-func TestOnlyTheHeirsOfferLowersTheKnownPosition(t *testing.T) {
+func TestOnlyTheForcedSuccessorsOfferLowersTheKnownPosition(t *testing.T) {
 	f := bounded(t)
 	f.expire()
 	f.name("n3", mute, mute, 5)
@@ -321,7 +321,7 @@ func TestADrainIsOverOnlyWhenTheNextHolderLeads(t *testing.T) {
 			t.Fatal("a grant is taken for a reign")
 		}
 		f.send("n2", &pb.BidRequest_Bid{Decline: true, Following: true})
-		if unled, promoting := f.chooser.Unsettled(f.now, f.office.NodeNamed("n1")); unled != 1 || promoting != 1 {
+		if unled, promoting := f.chooser.Unsettled(f.now, f.leaderState.NodeNamed("n1")); unled != 1 || promoting != 1 {
 			t.Fatalf("%d are unled, and %d are being promoted", unled, promoting)
 		}
 		f.elect()
@@ -361,7 +361,7 @@ func TestADrainDeposesNoHolderForNobody(t *testing.T) {
 	f := bounded(t)
 	f.drain("n1")
 	f.answer(2*timing.ReplicaWait, 100, 89, declines)
-	if stranded := f.chooser.Drain(f.now, f.office.NodeNamed("n1")); stranded != 1 || slices.Contains(f.told, "n1 yield 1") {
+	if stranded := f.chooser.Drain(f.now, f.leaderState.NodeNamed("n1")); stranded != 1 || slices.Contains(f.told, "n1 yield 1") {
 		t.Fatalf("%d shards are stranded, after the notices %v", stranded, f.told)
 	}
 	if f.answer(2*tick, 100, 90, declines); !slices.Contains(f.told, "n1 yield 1") {

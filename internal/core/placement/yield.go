@@ -14,11 +14,11 @@ import (
 
 // noteMove asks a shard's holder to yield if the shard has a successor, and sees that it will be asked again.
 func (c *Chooser) noteMove(now mono.Instant, id lease.ShardID) {
-	s := c.office.Shard(id)
+	s := c.leaderState.Shard(id)
 	if s.Token == 0 || s.Successor == 0 {
 		return
 	}
-	if c.Eligible(now, s, s.Candidate(s.Successor)) && (s.Heir() != 0 || c.soundOut(now, id)) {
+	if c.Eligible(now, s, s.Candidate(s.Successor)) && (s.ForcedSuccessor() != 0 || c.soundOut(now, id)) {
 		c.askToYield(now, s)
 	}
 	if !c.moving[id] {
@@ -47,10 +47,10 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 		return 0
 	}
 	c.askToDrain(now, n)
-	c.office.PrefetchChoices(n.Held[:min(len(n.Held), shedTogether)])
+	c.leaderState.PrefetchChoices(n.Held[:min(len(n.Held), shedTogether)])
 	for i := 0; i < len(n.Held) && i-stranded <= shedTogether; i++ {
 		id := n.Held[i]
-		if _, unwanted := c.unwanted(now, id, c.office.Shard(id).Token); unwanted || !c.mayPassOn(now, id) {
+		if _, unwanted := c.unwanted(now, id, c.leaderState.Shard(id).Token); unwanted || !c.mayPassOn(now, id) {
 			stranded++
 		}
 	}
@@ -68,8 +68,8 @@ func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (unled, promotions 
 		return 0, 0
 	}
 	count := func(id lease.ShardID) (settled bool) {
-		s := c.office.Shard(id)
-		if s.Holder == n.ID || s.Retired || s.LeftBy == n.ID || c.office.PinnedElsewhere(s, n.ID) {
+		s := c.leaderState.Shard(id)
+		if s.Holder == n.ID || s.Retired || s.LeftBy == n.ID || c.leaderState.PinnedElsewhere(s, n.ID) {
 			return false
 		}
 		state, restless := c.askReign(now, id, n.DrainedAt), c.troubles.restless[id]
@@ -84,22 +84,22 @@ func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (unled, promotions 
 	}
 	yielded := c.shedder(n.ID).yielded
 	for batch := range slices.Chunk(n.Stands, lease.Batch) {
-		c.office.Prefetch(batch)
-		c.office.PrefetchNames(batch)
-		c.scratch.nodes = c.office.PrefetchCandidates(batch, c.scratch.nodes[:0])
+		c.leaderState.Prefetch(batch)
+		c.leaderState.PrefetchNames(batch)
+		c.scratch.nodes = c.leaderState.PrefetchCandidates(batch, c.scratch.nodes[:0])
 		for _, id := range batch {
-			if s := c.office.Shard(id); !yielded[s.Name] && (!s.Candidate(n.ID).Unfit || s.LastHolder == n.ID) {
+			if s := c.leaderState.Shard(id); !yielded[s.Name] && (!s.Candidate(n.ID).Unfit || s.LastHolder == n.ID) {
 				count(id)
 			}
 		}
 	}
 	for _, id := range n.KeptStands() { // A new leader does not know what was yielded.
-		if s := c.office.Shard(id); !yielded[s.Name] && s.Vacant() && s.LastHolder == n.ID {
+		if s := c.leaderState.Shard(id); !yielded[s.Name] && s.Vacant() && s.LastHolder == n.ID {
 			count(id)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(yielded)) {
-		if c.office.Retired(name) || count(c.office.ShardNamed(name)) {
+		if c.leaderState.Retired(name) || count(c.leaderState.ShardNamed(name)) {
 			delete(yielded, name)
 		}
 	}
@@ -108,17 +108,17 @@ func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (unled, promotions 
 
 // AskedFor reports whether the holder has been asked to yield a shard for a drain or for rebalancing. A release that gives no reason is then a planned one.
 func (c *Chooser) AskedFor(now mono.Instant, shard string) bool {
-	id := c.office.ShardNamed(shard)
-	s := c.office.Shard(id)
+	id := c.leaderState.ShardNamed(shard)
+	s := c.leaderState.Shard(id)
 	return s.Token != 0 && c.askedFor(now, id, s.Holder, s.Token)
 }
 
 func (c *Chooser) askedFor(now mono.Instant, id lease.ShardID, holder lease.NodeID, token lease.Token) bool {
-	if token != 0 && c.handovers.heirs[id].token == token {
+	if token != 0 && c.handovers.targets[id].token == token {
 		return true
 	}
 	unwanted, _ := c.unwanted(now, id, token)
-	return c.office.Node(holder).Drained && !unwanted && !c.inRespite(now, id) && c.takers(now, c.office.Shard(id)) > 0
+	return c.leaderState.Node(holder).Drained && !unwanted && !c.inRespite(now, id) && c.takers(now, c.leaderState.Shard(id)) > 0
 }
 
 func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
@@ -133,7 +133,7 @@ func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
 // LetBack is Drain for a whole zone that has been let back. It costs a step for each respite, of which there are few.
 func (c *Chooser) LetBack() {
 	for id, s := range c.handovers.shedders {
-		if !c.office.Node(id).Drained {
+		if !c.leaderState.Node(id).Drained {
 			s.yielded = nil
 		}
 	}
@@ -146,8 +146,8 @@ func (c *Chooser) LetBack() {
 }
 
 func (c *Chooser) letBack(id lease.ShardID) bool {
-	s := c.office.Shard(id)
-	return s.Token != 0 && !c.office.Node(s.Holder).Drained
+	s := c.leaderState.Shard(id)
+	return s.Token != 0 && !c.leaderState.Node(s.Holder).Drained
 }
 
 // Only a vacancy shows for certain whether the other candidates will take a shard, and each costs a failover. So a drained node that got
@@ -162,11 +162,11 @@ type respite struct {
 
 // noteFilled takes a vacancy whose shard has just been granted.
 func (c *Chooser) noteFilled(now mono.Instant, v *vacancy) {
-	s := c.office.Shard(v.shard)
+	s := c.leaderState.Shard(v.shard)
 	if v.ignored {
 		c.node(s.Holder).leadsAtOnce = true // It would not answer.
 	}
-	if !v.spurned || !c.office.Node(s.Holder).Drained {
+	if !v.spurned || !c.leaderState.Node(s.Holder).Drained {
 		delete(c.respites, v.shard)
 		return
 	}
@@ -176,17 +176,17 @@ func (c *Chooser) noteFilled(now mono.Instant, v *vacancy) {
 
 func (c *Chooser) inRespite(now mono.Instant, id lease.ShardID) bool {
 	r, found := c.respites[id]
-	return found && now < r.until && c.takers(now, c.office.Shard(id)) <= r.takers
+	return found && now < r.until && c.takers(now, c.leaderState.Shard(id)) <= r.takers
 }
 
 // mayPassOn reports whether a drained holder should yield a shard.
 func (c *Chooser) mayPassOn(now mono.Instant, id lease.ShardID) bool {
-	return !c.inRespite(now, id) && c.hasOther(now, c.office.Shard(id))
+	return !c.inRespite(now, id) && c.hasOther(now, c.leaderState.Shard(id))
 }
 
 // askToYield gives up if the holder's turn is so slow in coming that requests are piling up.
 func (c *Chooser) askToYield(now mono.Instant, s *lease.Shard) {
-	if n := c.node(s.Holder); len(n.yield) < max(maxNamed, len(c.office.Node(n.id).Held)) {
+	if n := c.node(s.Holder); len(n.yield) < max(maxNamed, len(c.leaderState.Node(n.id).Held)) {
 		n.yield = append(n.yield, uint64(s.Token))
 		c.awaitTurn(now, n)
 	}

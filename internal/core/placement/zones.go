@@ -12,23 +12,23 @@ import (
 
 // barred reports whether a pause or a policy keeps the shard from the node.
 func (c *Chooser) barred(s *lease.Shard, n lease.NodeID) bool {
-	return c.office.PinnedElsewhere(s, n) || c.forbidden(s, n)
+	return c.leaderState.PinnedElsewhere(s, n) || c.forbidden(s, n)
 }
 
 // forbidden spares the target of a move. It also spares the holder, or a handover that failed would leave the shard unled.
 func (c *Chooser) forbidden(s *lease.Shard, n lease.NodeID) bool {
-	never := c.office.PolicyOf(s).GetNeverZones()
+	never := c.leaderState.PolicyOf(s).GetNeverZones()
 	if len(never) == 0 || n == s.Successor || n == s.Holder || s.Token == 0 && n == s.LastHolder {
 		return false
 	}
-	return s.Candidate(n) != nil && slices.Contains(never, c.office.Node(n).Zone)
+	return s.Candidate(n) != nil && slices.Contains(never, c.leaderState.Node(n).Zone)
 }
 
 // Rank is the rule that priority comes before the preferred zone, and both before the load. The caller says whether
 // it prefers the candidate's zone, which counts unless the shard's policy prefers one.
 func (c *Chooser) Rank(s *lease.Shard, candidate *lease.Candidate, preferred bool) int64 {
-	if policy := c.office.PolicyOf(s); policy.GetPreferZone() != "" || len(policy.GetNeverZones()) > 0 {
-		zone := c.office.Node(candidate.Node).Zone
+	if policy := c.leaderState.PolicyOf(s); policy.GetPreferZone() != "" || len(policy.GetNeverZones()) > 0 {
+		zone := c.leaderState.Node(candidate.Node).Zone
 		if slices.Contains(policy.NeverZones, zone) {
 			return 2*math.MinInt32 - 1
 		}

@@ -18,7 +18,7 @@ const maxDebt = 250 * time.Millisecond
 
 // Afford reports whether a call may be served now, and charges its node if it is one for the log. A renewal without a
 // complete list always may, and so may anything else whose cost is in its weight.
-func (o *Office) Afford(now mono.Instant, c *pb.Call) bool {
+func (o *LeaderState) Afford(now mono.Instant, c *pb.Call) bool {
 	n, cost := o.costOf(c)
 	switch {
 	case cost == 0:
@@ -31,7 +31,7 @@ func (o *Office) Afford(now mono.Instant, c *pb.Call) bool {
 	return true
 }
 
-func (o *Office) costOf(c *pb.Call) (*lease.Node, time.Duration) {
+func (o *LeaderState) costOf(c *pb.Call) (*lease.Node, time.Duration) {
 	switch r := c.Request.(type) {
 	case *pb.Call_Register:
 		return o.costOfWalk(r.Register.Node)
@@ -56,7 +56,7 @@ func (o *Office) costOf(c *pb.Call) (*lease.Node, time.Duration) {
 }
 
 // costOfWalk counts the leases that the node may yet be granted by what is ahead in the log.
-func (o *Office) costOfWalk(node string) (*lease.Node, time.Duration) {
+func (o *LeaderState) costOfWalk(node string) (*lease.Node, time.Duration) {
 	n := o.NodeNamed(node)
 	if n == nil {
 		return nil, 0

@@ -17,7 +17,7 @@ import (
 // replicated.
 //
 // It returns nil where the table does not have the answer: for a command that is no call, for a ban, for a write
-// that has passed the fence, and for an acquire by the holder or by a suspected node, which is for an Office
+// that has passed the fence, and for an acquire by the holder or by a suspected node, which is for a LeaderState
 // to answer.
 func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	t.Begin(cmd)
@@ -113,7 +113,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call, chosen records.Choices) 
 	case *pb.Call_Move:
 		refusal = t.Move(r.Move)
 	case *pb.Call_AcceptShardLoss:
-		return t.NameHeirs(r.AcceptShardLoss)
+		return t.NameForcedSuccessors(r.AcceptShardLoss)
 	case *pb.Call_Rebuilt:
 		return t.Rebuilt(r.Rebuilt)
 	case *pb.Call_Follows:

@@ -8,7 +8,7 @@ import (
 	"tenure/internal/core/lease"
 )
 
-// A Backlog describes the expiries, and the calls about who holds what, that an Office has proposed, and has not seen applied.
+// A Backlog describes the expiries, and the calls about who holds what, that a LeaderState has proposed, and has not seen applied.
 type Backlog struct {
 	Weight   int  // By pb.Kind.Weight.
 	Grants   bool // Some of them ask for shards.
@@ -52,15 +52,15 @@ func (b *backlog) count(call *pb.Call, by int) {
 }
 
 // Backlog is what placement paces itself by.
-func (o *Office) Backlog() Backlog {
+func (o *LeaderState) Backlog() Backlog {
 	return Backlog{o.backlog.weight + o.Expiring()/4, len(o.backlog.asking) > 0, o.Sweeping()}
 }
 
 // Accepting reports whether an accept or an acquire of the node's is on its way through the log.
-func (o *Office) Accepting(n *lease.Node) bool { return o.backlog.asking[n.Name] > 0 }
+func (o *LeaderState) Accepting(n *lease.Node) bool { return o.backlog.asking[n.Name] > 0 }
 
 // AcceptInLog reports whether that is so of the accept with a request id.
-func (o *Office) AcceptInLog(node string, incarnation, request uint64) bool {
+func (o *LeaderState) AcceptInLog(node string, incarnation, request uint64) bool {
 	return o.backlog.bulk[bulkID{node: node, incarnation: incarnation, accept: request}] > 0
 }
 
@@ -69,7 +69,7 @@ func (o *Office) AcceptInLog(node string, incarnation, request uint64) bool {
 //
 // It must not miss a copy of an accept while any lease that the first won lasts, or the copy would win what the first did not.
 // Once such a lease has ended, the log sees to that (Node.SpentAcquire).
-func (o *Office) Repeats(call *pb.Call) bool {
+func (o *LeaderState) Repeats(call *pb.Call) bool {
 	if call.GetAccept() == nil && call.GetStand() == nil {
 		return false
 	}
@@ -90,14 +90,14 @@ func (o *Office) Repeats(call *pb.Call) bool {
 }
 
 // MayRepeat is Repeats for an accept whose shards are not at hand. It is true at least whenever that would be.
-func (o *Office) MayRepeat(r *pb.AcceptRequest) bool {
+func (o *LeaderState) MayRepeat(r *pb.AcceptRequest) bool {
 	n, _ := o.Current(r.Node, r.Incarnation)
 	return n != nil && (n.MayHaveHad(r.RequestId) || o.AcceptInLog(r.Node, r.Incarnation, r.RequestId))
 }
 
 // Recall answers a call that Repeats with what the earlier copy did. It returns nil if the call must wait for that
 // to be applied.
-func (o *Office) Recall(call *pb.Call) *pb.Answer {
+func (o *LeaderState) Recall(call *pb.Call) *pb.Answer {
 	r := call.GetAccept()
 	switch {
 	case o.backlog.bulk[bulkIDOf(call)] > 0:

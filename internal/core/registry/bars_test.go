@@ -15,8 +15,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// barred returns an office that has been told of each revision by a node of its own.
-func barred(table *Table, seen ...uint64) *Office {
+// barred returns a leader state that has been told of each revision by a node of its own.
+func barred(table *Table, seen ...uint64) *LeaderState {
 	o := table.TakeOffice(0)
 	for i, revision := range seen {
 		for range 2 {
@@ -129,7 +129,7 @@ func TestABarHaltsOnlyTheShardsOfItsCertificate(t *testing.T) {
 		o.Apply(0, bar)
 		loaded := NewTable(o.Head(nil))
 		loaded.LoadBar(bar.GetBar())
-		for _, o := range []*Office{o, loaded.TakeOffice(0)} {
+		for _, o := range []*LeaderState{o, loaded.TakeOffice(0)} {
 			if o.Halted("a/1") == "" || o.Halted("b/1") == "" || (o.Halted("c/1") != "") != haltsOthers {
 				t.Errorf("under rules %d, it has stopped %v", rules, o.LostHistory())
 			}

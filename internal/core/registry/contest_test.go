@@ -18,9 +18,9 @@ func TestAProcessThatOnlyTheInterimHasHeardKeepsItsName(t *testing.T) {
 			t.Fatal("the interim has not answered")
 		}
 		now := mono.Instant(time.Minute)
-		office := table.TakeOffice(now)
-		office.Inherit(now, []*wire.Silence{{Incarnation: incarnation, Nanos: int64(2 * time.Second)}}, nil)
-		if got := office.Contested(now, &pb.RegisterRequest{Node: "n"}); got != heard {
+		leaderState := table.TakeOffice(now)
+		leaderState.Inherit(now, []*wire.Silence{{Incarnation: incarnation, Nanos: int64(2 * time.Second)}}, nil)
+		if got := leaderState.Contested(now, &pb.RegisterRequest{Node: "n"}); got != heard {
 			t.Errorf("heard %t, contested %t", heard, got)
 		}
 	}

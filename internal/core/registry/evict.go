@@ -98,7 +98,7 @@ type evictions struct {
 
 // MakeRoom takes a call and its refusal, and reports whether to try it again: it was refused for a limit of the table, and there is
 // room by now, or there may be after an eviction that is ahead of it in the log.
-func (o *Office) MakeRoom(now mono.Instant, c *pb.Call, refusal *pb.Refusal) bool {
+func (o *LeaderState) MakeRoom(now mono.Instant, c *pb.Call, refusal *pb.Refusal) bool {
 	if !candidacy.CrowdedOut(refusal) {
 		return false
 	}
@@ -116,7 +116,7 @@ func (o *Office) MakeRoom(now mono.Instant, c *pb.Call, refusal *pb.Refusal) boo
 }
 
 // evictForStand evicts one candidate of each shard that has no room for another, or else whoever stands for anything.
-func (o *Office) evictForStand(now mono.Instant, n *lease.Node, r *pb.StandRequest) bool {
+func (o *LeaderState) evictForStand(now mono.Instant, n *lease.Node, r *pb.StandRequest) bool {
 	var all, keepers victims
 	for _, id := range o.ShardsNamed(candidacy.ShardsOf(r.Candidacies)) {
 		s := o.Shard(id)
@@ -142,7 +142,7 @@ func (o *Office) evictForStand(now mono.Instant, n *lease.Node, r *pb.StandReque
 }
 
 // EvictOldest proposes to forget some dead nodes, or else to withdraw their candidacies. It reports whether that is on its way.
-func (o *Office) EvictOldest(now mono.Instant, forget bool) bool {
+func (o *LeaderState) EvictOldest(now mono.Instant, forget bool) bool {
 	noneUntil := &o.evictions.noStandsUntil
 	if forget {
 		noneUntil = &o.evictions.noNamesUntil
@@ -166,11 +166,11 @@ func (o *Office) EvictOldest(now mono.Instant, forget bool) bool {
 }
 
 // evictable leaves out a node that has just been heard again, or is registering.
-func (o *Office) evictable(n *lease.Node) bool {
+func (o *LeaderState) evictable(n *lease.Node) bool {
 	return n.Dead() && o.Settled(n)
 }
 
-func (o *Office) proposeEvict(all victims, m *wire.Evict) bool {
+func (o *LeaderState) proposeEvict(all victims, m *wire.Evict) bool {
 	if len(all) == 0 {
 		return false
 	}

@@ -17,7 +17,7 @@ import (
 
 // A crowd is a leader with a small table, and a follower that restarts after every call.
 type crowd struct {
-	*Office
+	*LeaderState
 	t        *testing.T
 	now      mono.Instant
 	follower *Table
@@ -25,7 +25,7 @@ type crowd struct {
 }
 
 func newCrowd(t *testing.T, small claims.Limits) *crowd {
-	c := &crowd{Office: NewTable(&wire.Head{}).TakeOffice(0), t: t, follower: NewTable(&wire.Head{}), disk: newDisk()}
+	c := &crowd{LeaderState: NewTable(&wire.Head{}).TakeOffice(0), t: t, follower: NewTable(&wire.Head{}), disk: newDisk()}
 	c.Limits, c.follower.Limits = small, small
 	c.RestingIDs, c.follower.RestingIDs = 0, 0
 	return c
@@ -41,7 +41,7 @@ func (c *crowd) commit() (last *pb.Answer) {
 	return last
 }
 
-// ask does as the leader's desk does.
+// ask does as the leader's dispatcher does.
 func (c *crowd) ask(request proto.Message) *pb.Answer {
 	for call := pb.CallOf(request); ; {
 		c.Propose(&wire.Command{Kind: &wire.Command_Call{Call: call}})

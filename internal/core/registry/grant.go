@@ -37,7 +37,7 @@ func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 
 // MayRecord reports whether such an acquire may be proposed now. Behind a release or an expiry it would find the shard vacant, and
 // win it past the candidates.
-func (o *Office) MayRecord(r *pb.AcquireRequest) bool {
+func (o *LeaderState) MayRecord(r *pb.AcquireRequest) bool {
 	return o.Unrecorded(r) && !o.Ends(o.Shard(o.ShardNamed(r.Shard)).Token)
 }
 
@@ -55,7 +55,7 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest, chosen records.C
 		return refusal.Answer()
 	}
 	if s.HeldBy(n) || n.Suspected() {
-		return nil // The Office renews the lease, or clears the node and proposes this again.
+		return nil // The LeaderState renews the lease, or clears the node and proposes this again.
 	}
 	return lease.GrantAnswer(t.grant(now, t.UseShard(r.Shard), n, lease.TermsOf(r), chosen.Take(r.Shard)))
 }

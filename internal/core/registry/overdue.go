@@ -17,7 +17,7 @@ const (
 )
 
 // EndOverdue proposes to end the candidacies of a node which has been Unconfirmed for too long.
-func (o *Office) EndOverdue(now mono.Instant) {
+func (o *LeaderState) EndOverdue(now mono.Instant) {
 	all := o.Nodes()
 	from := min(o.overdueFrom, len(all))
 	some := all[from:min(from+overdueInTick, len(all))]

@@ -26,7 +26,7 @@ func (t *Table) releaseMany(now mono.Instant, r *pb.ReleaseManyRequest) *pb.Answ
 
 // NarrowRelease returns the release as it should be proposed: with a blank, which releases nothing, for each shard that the
 // node does not hold under that token. A proposal holds up the renewals of the leases that it would end, so they must be the caller's own.
-func (o *Office) NarrowRelease(r *pb.ReleaseManyRequest) *pb.ReleaseManyRequest {
+func (o *LeaderState) NarrowRelease(r *pb.ReleaseManyRequest) *pb.ReleaseManyRequest {
 	narrowed := &pb.ReleaseManyRequest{Node: r.Node, Incarnation: r.Incarnation, Shards: slices.Clone(r.Shards), Tokens: r.Tokens, Why: r.Why}
 	n, _ := o.Current(r.Node, r.Incarnation)
 	for i, id := range o.ShardsNamed(r.Shards) {

@@ -15,7 +15,7 @@ import (
 const maxMeasuring = 4 * pb.MaxShards
 
 // Report proposes what a node has said.
-func (o *Office) Report(m *wire.Reported) {
+func (o *LeaderState) Report(m *wire.Reported) {
 	if o.Rules < wire.RulesOf10 {
 		o.reportInFormat9(m)
 	} else {
@@ -24,12 +24,12 @@ func (o *Office) Report(m *wire.Reported) {
 }
 
 // NotePositioned proposes to log that a node gives positions.
-func (o *Office) NotePositioned(n *lease.Node) {
+func (o *LeaderState) NotePositioned(n *lease.Node) {
 	o.learn(&wire.Learned{Positioned: []string{n.Name}})
 }
 
 // Attach gives a command that asks for shards its choices. It must be proposed next.
-func (o *Office) Attach(cmd *wire.Command, choices []*wire.Choice) {
+func (o *LeaderState) Attach(cmd *wire.Command, choices []*wire.Choice) {
 	if o.Rules < wire.RulesOf10 {
 		o.chooseInFormat9(cmd.GetCall(), choices)
 	} else {
@@ -38,23 +38,23 @@ func (o *Office) Attach(cmd *wire.Command, choices []*wire.Choice) {
 }
 
 // HasEpochs reports whether the cluster's version can log epochs and quorums.
-func (o *Office) HasEpochs() bool { return o.Rules >= wire.RulesOf10 }
+func (o *LeaderState) HasEpochs() bool { return o.Rules >= wire.RulesOf10 }
 
 // MayMeasure reports whether the log has room for more measurements. One that is dropped is asked for again.
-func (o *Office) MayMeasure() bool { return o.measuring < maxMeasuring }
+func (o *LeaderState) MayMeasure() bool { return o.measuring < maxMeasuring }
 
 // Reporting reports whether something that the holder of a token has said of its end has yet to be committed.
-func (o *Office) Reporting(token lease.Token) bool {
+func (o *LeaderState) Reporting(token lease.Token) bool {
 	return len(o.reporting) > 0 && o.reporting[token] > 0
 }
 
 // ReportingAny is Reporting for the bids that a holder gives unasked. They must not be answered before: their node would release,
 // and the next leader might know of that and not of its position.
-func (o *Office) ReportingAny(bids []*pb.BidRequest_Bid) bool {
+func (o *LeaderState) ReportingAny(bids []*pb.BidRequest_Bid) bool {
 	return len(o.reporting) > 0 && slices.ContainsFunc(bids, func(b *pb.BidRequest_Bid) bool { return o.Reporting(lease.Token(b.CanvassedAt)) })
 }
 
-func (o *Office) countReports(m *wire.Reported, by int) {
+func (o *LeaderState) countReports(m *wire.Reported, by int) {
 	for _, news := range m.Shards {
 		switch news.Occasion {
 		case wire.Reported_Shard_LED:

@@ -14,7 +14,7 @@ func TestSpellingsThatAreBothStoredBothWork(t *testing.T) {
 	if a := table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: logged}}); a.GetRefusal() != nil {
 		t.Fatalf("an older leader's entry is refused: %v", a)
 	}
-	office := table.TakeOffice(0)
+	leaderState := table.TakeOffice(0)
 	for r, refused := range map[*pb.RegisterRequest]bool{
 		{Node: "db-1", Zone: "east"}: false,
 		{Node: "DB-1", Zone: "EAST"}: false,
@@ -22,7 +22,7 @@ func TestSpellingsThatAreBothStoredBothWork(t *testing.T) {
 		{Node: "Db-1", Zone: "east"}: true,
 		{Node: "db-2", Zone: "East"}: true,
 	} {
-		if got := office.RefuseSpelling(r); (got != nil) != refused {
+		if got := leaderState.RefuseSpelling(r); (got != nil) != refused {
 			t.Errorf("{%v} is answered {%v}", r, got)
 		}
 	}

@@ -20,7 +20,7 @@ import (
 
 // A zonedFleet has three zones, and each shard has a replica at a random node of each. It counts the leader's time, apart from heartbeats.
 type zonedFleet struct {
-	*Office
+	*LeaderState
 	now     mono.Instant
 	lost    bool // The first zone.
 	rosters map[lease.NodeID]*pb.Rounds
@@ -54,7 +54,7 @@ func newZonedFleet(nodes, shards int, berth uint64) *zonedFleet {
 		apply(&pb.AcceptRequest{Node: n.Name, Incarnation: n.Incarnation, Shards: accepts[i], Ttl: durationpb.New(3 * time.Second), RequestId: 1})
 	}
 	t.TakeChanges()
-	return &zonedFleet{Office: t.TakeOffice(0), rosters: map[lease.NodeID]*pb.Rounds{}}
+	return &zonedFleet{LeaderState: t.TakeOffice(0), rosters: map[lease.NodeID]*pb.Rounds{}}
 }
 
 type post struct {

@@ -48,7 +48,7 @@ type story struct {
 
 	now              time.Duration
 	leader, follower *server
-	office           *Office
+	leaderState      *LeaderState
 	disk             disk // The follower's.
 }
 
@@ -61,7 +61,7 @@ func (s *story) clock(of *server) mono.Instant { return mono.Instant(s.now - of.
 
 func (s *story) start(head *wire.Head) {
 	s.leader, s.follower = &server{NewTable(head), s.now}, &server{NewTable(head), s.now}
-	s.office = s.leader.TakeOffice(0)
+	s.leaderState = s.leader.TakeOffice(0)
 	s.disk = newDisk()
 }
 
@@ -71,13 +71,13 @@ func (s *story) play() {
 	case "restored": // revision=N taken=SECONDS: a new cluster, from a backup.
 		s.start(&wire.Head{Revision: s.number("revision"), Embargo: true, BackupTakenAtUnix: int64(s.number("taken"))})
 	case "raise": // wall=SECONDS, as a leader does on taking office.
-		if err := s.office.RaiseRevision(time.Unix(int64(s.number("wall")), 0)); err != nil {
+		if err := s.leaderState.RaiseRevision(time.Unix(int64(s.number("wall")), 0)); err != nil {
 			s.say("%v", err)
 		}
 		s.commit()
 	case "propose": // CALL, which waits for commit.
 		s.words = s.words[1:]
-		s.office.Propose(s.command())
+		s.leaderState.Propose(s.command())
 	case "commit":
 		s.commit()
 	case "run": // DURATION [uncommitted] [slowly]
@@ -85,17 +85,17 @@ func (s *story) play() {
 	case "elect": // The two change places, and what was proposed is lost.
 		s.elect()
 	case "hand-over": // As elect, but the leader has told of silent nodes.
-		silences, crowd := s.office.Silences(now)
+		silences, crowd := s.leaderState.Silences(now)
 		s.elect()
-		s.office.Inherit(s.clock(s.leader), silences, crowd)
+		s.leaderState.Inherit(s.clock(s.leader), silences, crowd)
 	case "remind": // As when a server has returned.
-		s.office.Remind(true)
+		s.leaderState.Remind(true)
 	case "restart": // The follower does, from its disk.
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
 	case "renew": // NODE [token=N] [in_part=yes], or NODE SHARD token=N.
-		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
+		s.say("%s: %s", s.line(), describe(s.leaderState.Renew(now, s.renewal())))
 	case "keep": // NODE [token=N] [in_part=yes] [sum=N] [late=yes] [first=N [last=N]], where first makes the list complete.
-		s.say("%s: %s", s.line(), describeKept(s.office.Renew(now, s.keeping())))
+		s.say("%s: %s", s.line(), describeKept(s.leaderState.Renew(now, s.keeping())))
 	case "interim": // [logged] RENEW-OR-KEEP, at the follower. With logged, its log has what is proposed.
 		line := s.line()
 		answer := s.interim()
@@ -105,27 +105,27 @@ func (s *story) play() {
 			s.say("%s: %s", line, describe(answer))
 		}
 	case "revoke": // SHARD token=N
-		s.say("%s: %s", s.line(), describe(s.office.Revoke(&pb.RevokeRequest{Shard: s.words[1], Token: s.number("token")})))
+		s.say("%s: %s", s.line(), describe(s.leaderState.Revoke(&pb.RevokeRequest{Shard: s.words[1], Token: s.number("token")})))
 	case "standing": // NODE
-		s.say("%s: live %t; %d leases are unusable", s.line(), s.office.Live(now, s.office.NodeNamed(s.words[1])), s.office.Unusable(now))
-	case "reacquire": // As acquire, but brought to the office after a round.
-		s.say("%s: %s", s.line(), describe(s.office.Acquire(now, s.acquire())))
+		s.say("%s: live %t; %d leases are unusable", s.line(), s.leaderState.Live(now, s.leaderState.NodeNamed(s.words[1])), s.leaderState.Unusable(now))
+	case "reacquire": // As acquire, but brought to the leader state after a round.
+		s.say("%s: %s", s.line(), describe(s.leaderState.Acquire(now, s.acquire())))
 	case "grantable":
-		s.say("%s: %t", s.line(), s.office.Grantable(now, s.acquire()))
+		s.say("%s: %t", s.line(), s.leaderState.Grantable(now, s.acquire()))
 	case "check": // SHARD token=N
-		s.say("%s: %s", s.line(), describe(cmp.Or(lease.Refused(s.office.Check(s.words[1], lease.Token(s.number("token")))), &pb.Answer{})))
+		s.say("%s: %s", s.line(), describe(cmp.Or(lease.Refused(s.leaderState.Check(s.words[1], lease.Token(s.number("token")))), &pb.Answer{})))
 	case "show": // SHARD
-		s.show(s.office.Shard(s.office.ShardNamed(s.words[1])))
+		s.show(s.leaderState.Shard(s.leaderState.ShardNamed(s.words[1])))
 	default: // CALL, through the log.
-		s.office.Propose(s.command())
+		s.leaderState.Propose(s.command())
 		s.commit()
 	}
 }
 
 func (s *story) elect() {
-	s.office.Leave()
+	s.leaderState.Leave()
 	s.leader, s.follower = s.follower, s.leader
-	s.office = s.leader.TakeOffice(s.clock(s.leader))
+	s.leaderState = s.leader.TakeOffice(s.clock(s.leader))
 }
 
 // command reads VERB NODE [SHARD]. A call is made by the newest incarnation unless it says as=N.
@@ -150,8 +150,8 @@ func (s *story) command() *wire.Command {
 	case "accept": // NODE SHARD,SHARD [permitted=SHARD,SHARD]
 		terms, permitted := s.acquire(), strings.Split(cmp.Or(s.option("permitted"), s.words[2]), ",")
 		r := &pb.AcceptRequest{Node: node, Incarnation: terms.Incarnation, Shards: strings.Split(terms.Shard, ","), Ttl: terms.Ttl, RequestId: id}
-		c.Request = &pb.Call_Accept{Accept: s.office.Narrow(s.clock(s.leader), r, each(func(shard lease.ShardID) bool {
-			return slices.Contains(permitted, s.office.Shard(shard).Name)
+		c.Request = &pb.Call_Accept{Accept: s.leaderState.Narrow(s.clock(s.leader), r, each(func(shard lease.ShardID) bool {
+			return slices.Contains(permitted, s.leaderState.Shard(shard).Name)
 		}))}
 	case "release":
 		c.Request = &pb.Call_Release{Release: &pb.ReleaseRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
@@ -162,7 +162,7 @@ func (s *story) command() *wire.Command {
 			token, _ := strconv.ParseUint(text, 10, 64)
 			r.Shards, r.Tokens = append(r.Shards, shard), append(r.Tokens, token)
 		}
-		c = pb.CallOf(s.office.NarrowRelease(r))
+		c = pb.CallOf(s.leaderState.NarrowRelease(r))
 	case "put":
 		c.Request = &pb.Call_Put{Put: &pb.PutRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
 	case "stand":
@@ -219,7 +219,7 @@ func (s *story) interim() *pb.Answer {
 	s.words = s.words[1:]
 	if s.words[0] == "logged" {
 		s.words = s.words[1:]
-		for _, cmd := range s.office.Queued() {
+		for _, cmd := range s.leaderState.Queued() {
 			interim.Foresee(cmd)
 		}
 	}
@@ -231,7 +231,7 @@ func (s *story) interim() *pb.Answer {
 }
 
 func (s *story) incarnation() uint64 {
-	if n := s.office.NodeNamed(s.words[1]); n != nil && s.option("as") == "" {
+	if n := s.leaderState.NodeNamed(s.words[1]); n != nil && s.option("as") == "" {
 		return n.Incarnation
 	}
 	return s.number("as")
@@ -240,8 +240,8 @@ func (s *story) incarnation() uint64 {
 func (s *story) run(d time.Duration, uncommitted bool) {
 	for end := s.now + d; s.now < end; {
 		s.now += 10 * time.Millisecond
-		s.office.Sweep(s.clock(s.leader), slices.Contains(s.words, "slowly"))
-		s.office.LiftEmbargo(s.clock(s.leader))
+		s.leaderState.Sweep(s.clock(s.leader), slices.Contains(s.words, "slowly"))
+		s.leaderState.LiftEmbargo(s.clock(s.leader))
 		if !uncommitted {
 			s.commit()
 		}
@@ -249,7 +249,7 @@ func (s *story) run(d time.Duration, uncommitted bool) {
 }
 
 func (s *story) commit() {
-	for _, cmd := range s.office.TakeProposals() {
+	for _, cmd := range s.leaderState.TakeProposals() {
 		answer := s.leader.Apply(s.clock(s.leader), cmd)
 		if other := s.follower.Apply(s.clock(s.follower), cmd); describe(other) != describe(answer) {
 			s.t.Fatalf("the leader says %v to %v, and the follower %v", answer, cmd, other)
@@ -297,10 +297,10 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 func (s *story) show(shard *lease.Shard) {
 	var candidates []string
 	for _, c := range shard.Candidates {
-		candidates = append(candidates, s.office.NameOf(c.Node))
+		candidates = append(candidates, s.leaderState.NameOf(c.Node))
 	}
 	s.say("%s: holder %q, token %d, successor %q, candidates %v",
-		s.line(), s.office.NameOf(shard.Holder), shard.Token, s.office.NameOf(shard.Successor), candidates)
+		s.line(), s.leaderState.NameOf(shard.Holder), shard.Token, s.leaderState.NameOf(shard.Successor), candidates)
 }
 
 func describe(a *pb.Answer) string {

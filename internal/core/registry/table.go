@@ -9,7 +9,7 @@
 //	orders     operators' moves, drains, pauses, retirements and policies
 //	sponsors   on whose promises each lease may last through an outage
 //
-// An Office is the leader's half, likewise built on that of package lease.
+// A LeaderState is the leader's half, likewise built on that of package lease.
 package registry
 
 import (

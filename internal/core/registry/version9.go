@@ -10,13 +10,13 @@ import (
 
 // While the cluster is still at version 9, the leader writes what it learns in the format of that version, which every server can apply.
 
-func (o *Office) learn(m *wire.Learned) {
+func (o *LeaderState) learn(m *wire.Learned) {
 	if len(m.Shards)+len(m.Positioned) > 0 {
 		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
 	}
 }
 
-func (o *Office) reportInFormat9(m *wire.Reported) {
+func (o *LeaderState) reportInFormat9(m *wire.Reported) {
 	learned, reached := &wire.Learned{}, &wire.Reached{Node: m.Node}
 	for _, news := range m.Shards {
 		id, old := o.ShardNamed(news.Name), &wire.Learned_Shard{Name: news.Name, Token: news.Token}
@@ -49,7 +49,7 @@ func (o *Office) reportInFormat9(m *wire.Reported) {
 }
 
 // chooseInFormat9 logs the marks as doubts, ahead of the grant, or the next leader might know only of that.
-func (o *Office) chooseInFormat9(call *pb.Call, choices []*wire.Choice) {
+func (o *LeaderState) chooseInFormat9(call *pb.Call, choices []*wire.Choice) {
 	winner, _ := call.Actor()
 	learned := &wire.Learned{}
 	for _, choice := range choices {
@@ -80,7 +80,7 @@ func (o *Office) chooseInFormat9(call *pb.Call, choices []*wire.Choice) {
 
 // Granted takes a shard that has just been granted. In format 9 a floor, or the holder's own doubt, outlasts a death in the promotion
 // only if the log is told of that.
-func (o *Office) Granted(id lease.ShardID) {
+func (o *LeaderState) Granted(id lease.ShardID) {
 	if s, old := o.Shard(id), o.SuccessionOf(id); s.Format9 && (old.GetFloor() > 0 || old.GetSuspended() != nil) {
 		o.learn(&wire.Learned{Shards: []*wire.Learned_Shard{{Name: s.Name, Token: uint64(s.Token), Promoting: new(true)}}})
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/core/wire"
-	"tenure/internal/problems"
+	"tenure/internal/server/problems"
 )
 
 var (

@@ -289,7 +289,7 @@ func TestAMajorityServesThoughItsProcessesRestartInACensus(t *testing.T) {
 	}
 }
 
-// Gossip from before s2's reboot reaches s1 just when s3 needs a seat. If s1 asked that run, its heir would take s2 for an original
+// Gossip from before s2's reboot reaches s1 just when s3 needs a seat. If s1 asked that run, its forced successor would take s2 for an original
 // whose copy may have been counted.
 func TestACensusAsksNoRunThatWasHeardOnlyInOldGossip(t *testing.T) {
 	s := played(t, "run 1s", "hold from=s2 to=s1 kind=gossip for=60ms", "run 100ms", "off s2", "start s2", "run 2s",
@@ -325,7 +325,7 @@ func TestAVoterThatHearsLateOfACensusKeepsItsSeat(t *testing.T) {
 }
 
 // s1 and s2 cannot elect, so they hold a census with a snapshot of s3. s2 never hears that the other two went on to commit by it.
-func TestAnHeirMakesNoMajorityWithAnOriginalWhoseCopyWasCounted(t *testing.T) {
+func TestAContinuedRunMakesNoMajorityWithAnOriginalWhoseCopyWasCounted(t *testing.T) {
 	s := played(t, "run 1s", "drop kind=MsgVote", "kill s1", "start s1", "move s3", "until answers s2", "run 5ms",
 		"heal", "isolate s2", "until leader", "run 1s", "ask leader put k acknowledged")
 	if s.Leader() == nil || !strings.Contains(s.trace.String(), "s2   answered a census") {

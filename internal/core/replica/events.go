@@ -73,12 +73,12 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 		r.life.TakeTail(p.ID, e.Tail)
 	}
 	r.requests.Hear(e)
-	seconded := e.Run != nil && r.lead != nil && r.raft.Seconded(p.ID, *e.Run)
+	confirmedByRelay := e.Run != nil && r.lead != nil && r.raft.ConfirmedByRelay(p.ID, *e.Run)
 	for _, v := range e.Renewals {
-		r.requests.TakeRenewals(p, v, seconded)
+		r.requests.TakeRenewals(p, v, confirmedByRelay)
 	}
 	for _, c := range e.Calls {
-		r.requests.TakeRelayed(p, c, seconded)
+		r.requests.TakeRelayed(p, c, confirmedByRelay)
 	}
 	for _, answers := range e.Renewed {
 		r.requests.TakeRenewed(answers)
@@ -244,9 +244,9 @@ func (r *Replica) LookedUp(now mono.Instant, ticket uint64, a *pb.Answer) {
 	r.requests.Queried(ticket, a)
 }
 
-// AtDoor takes where this server serves etcd's API, and the instant through which it has answered every keep-alive.
-func (r *Replica) AtDoor(address string, heardThrough mono.Instant) {
-	r.post.Door.Address, r.post.Door.HeardThrough = address, heardThrough
+// AtGateway takes where this server serves etcd's API, and the instant through which it has answered every keep-alive.
+func (r *Replica) AtGateway(address string, heardThrough mono.Instant) {
+	r.post.Gateway.Address, r.post.Gateway.HeardThrough = address, heardThrough
 }
 
 // Nodes is how many are registered.

@@ -24,17 +24,17 @@ type Options struct {
 	// Settle for a bare majority's word after a restart, and so lose data if one of its disks is old. The default is strict.
 	//
 	// It gains service within 0.5 s where a strict server waits for the absent voters. Turn it on only where no disk can be rolled back. See
-	// journal/bug-old-disk-votes.md.
+	// journal/bugs/old-disk-votes.md.
 	BareMajority bool
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	//
 	// It gains faults that land in phases which otherwise last milliseconds; how many more was not measured. It is off because it only slows
-	// a reshape. Turn it on in tests alone. It has no journal entry of its own; journal/faults.md has the faults that are aimed with it.
+	// a reshape. Turn it on in tests alone. It has no journal entry of its own; journal/proof/faults.md has the faults that are aimed with it.
 	Linger time.Duration
 	// A leader evicts dead nodes as if the table were full, so that a test need not fill it.
 	//
 	// It gains evictions in a small simulated fleet, which was not measured. It is off because a node that was only cut off would lose its
-	// drain and have to register again. Turn it on in tests alone. See journal/bug-dead-nodes-use-the-limits.md.
+	// drain and have to register again. Turn it on in tests alone. See journal/bugs/dead-nodes-use-the-limits.md.
 	Crowded bool
 	// The shortest ttl that is granted, so that a test can have leases end sooner than pb.MinTTL. Zero means that.
 	MinTTL time.Duration
@@ -58,8 +58,8 @@ type Disk struct {
 	// How long the disk took over a sync just now.
 	SyncTime time.Duration
 	// The server's run, and whether that began before this process did (package hosting).
-	Run       uint64
-	Witnessed bool
+	Run           uint64
+	MarkerVouches bool
 	// The id of the volume that it is on, which a snapshot of that does not share, or zero if there is none.
 	Volume uint64
 	// From the replica before in this same process.

@@ -81,7 +81,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		r.state = applier.New(env, disk.State)
 	}
 	r.disks = latency.New(env, r.peers, r.raft, r.state, disk.SyncTime)
-	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, BareMajority: opts.BareMajority, Witnessed: disk.Witnessed, Trust: disk.Trust, Volume: disk.Volume})
+	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, BareMajority: opts.BareMajority, MarkerVouches: disk.MarkerVouches, Trust: disk.Trust, Volume: disk.Volume})
 	r.requests = requests.New(env, r.peers, r.life, r.disks, r.state, opts.Self.Name, cmp.Or(opts.Bounds, backpressure.DefaultBounds))
 	r.requests.MinTTL = cmp.Or(opts.MinTTL, pb.MinTTL)
 	if r.raft != nil {
@@ -330,7 +330,7 @@ func (r *Replica) tell(p *peers.Peer, g *wire.Gossip) {
 	r.disks.Tell(g)
 	r.requests.Tell(g)
 	g.Room = r.post.Room
-	r.post.Door.Tell(r.env.Now, g)
+	r.post.Gateway.Tell(r.env.Now, g)
 	if r.election != nil {
 		r.election.Tell(p, g)
 		r.comparer.Tell(g, r.lead.InOffice())

@@ -24,7 +24,7 @@ import (
 // The commands are in play (time, faults), network_test.go and calls_test.go. "leader" stands for the
 // server in office. A story that fails prints the world's trace.
 //
-// A story in which a server starts, or that says so, is played twice: by default, and under --restart=majority with no witnesses. It must show the
+// A story in which a server starts, or that says so, is played twice: by default, and under --restart=majority with no sync markers. It must show the
 // same both times, unless it is founded as "strict" or as "majority". One for "majority" has the default for its twin, in which
 // servers may wait where the story has them serve, and every promise must hold all the same.
 //
@@ -176,7 +176,7 @@ func (s *script) found(c command) {
 	*s = script{World: world.New(1), t: s.t, twin: s.twin, backups: map[string]*world.Disk{}, left: map[string]world.Image{}, network: newNetwork(), callers: newCallers()}
 	s.Trace, s.Intercept = &s.trace, s.intercept
 	s.Replica.BareMajority = !c.has("strict") && c.has("majority") != s.twin
-	s.NoWitnesses = s.Replica.BareMajority
+	s.NoSyncMarkers = s.Replica.BareMajority
 	s.onlyPromises = s.twin && c.has("majority")
 	if keep := s.number(c.options["keep"]); keep != 0 {
 		s.KeepEntries, s.LimitEntries = keep, keep
@@ -260,7 +260,7 @@ func (s *script) befall(server *world.Server, c command) {
 		disk := server.Disk()
 		disk.Identity = s.backups[server.Name].Identity
 		server.RestoreBlocks(disk)
-	case "forget-saves": // The same after a kill, which the witness outlives.
+	case "forget-saves": // The same after a kill, which the sync marker outlives.
 		server.LoseSaves(s.backups[server.Name])
 	case "forget-hint", "forget-census": // As if the process had ended before the identity was saved with either.
 		disk := server.Disk()
@@ -324,7 +324,7 @@ func (s *script) status(names []string) {
 		if d.Stage == pb.Description_MEMBER {
 			line += fmt.Sprintf(" in configuration %d, term %d", d.History[len(d.History)-1].Number, d.Term)
 		}
-		if d.Stage == pb.Description_MEMBER && !status.Seated && !s.NoWitnesses {
+		if d.Stage == pb.Description_MEMBER && !status.Seated && !s.NoSyncMarkers {
 			line += ", with no seat"
 		}
 		if status.Cluster != nil {

@@ -9,14 +9,14 @@ import (
 )
 
 // These tests show why some waits have no cure. Each plays two runs, after which the servers that start have the same disks and
-// witnesses, and so must act alike. In one they ought to serve, and in the other that loses a write.
+// sync markers, and so must act alike. In one they ought to serve, and in the other that loses a write.
 
 // knowledge is all that some stopped servers will start from. Their states are made from their logs, which are whole.
 func (s *script) knowledge(names ...string) string {
 	var all strings.Builder
 	for _, name := range names {
 		disk := s.Server(name).Disk()
-		fmt.Fprintln(&all, name, s.Server(name).Witnessed(), disk.Identity, disk.Hard, disk.Base, disk.Entries)
+		fmt.Fprintln(&all, name, s.Server(name).MarkerVouches(), disk.Identity, disk.Hard, disk.Base, disk.Entries)
 	}
 	return all.String()
 }

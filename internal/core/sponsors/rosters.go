@@ -38,7 +38,7 @@ type asked struct {
 	roster      *pb.Rounds // Of those that have yet to be sent.
 }
 
-func (o *Office) askedOf(n lease.NodeID, incarnation uint64) *asked {
+func (o *LeaderState) askedOf(n lease.NodeID, incarnation uint64) *asked {
 	for len(o.asked) <= int(n) {
 		o.asked = append(o.asked, asked{})
 	}
@@ -56,7 +56,7 @@ func (a *asked) dropStale(now mono.Instant) {
 }
 
 // lookAtRounds takes those that are due, or as many as a sweep would.
-func (o *Office) lookAtRounds(now mono.Instant) {
+func (o *LeaderState) lookAtRounds(now mono.Instant) {
 	for looked := 0; looked < lease.MaxSwept; looked++ {
 		var r *round
 		switch {
@@ -86,7 +86,7 @@ func (o *Office) lookAtRounds(now mono.Instant) {
 }
 
 // look asks the sponsors of each lease that lacks a retraction.
-func (o *Office) look(now mono.Instant, r *round) {
+func (o *LeaderState) look(now mono.Instant, r *round) {
 	r.runOutBy, r.answeredBy = 0, mono.Never
 	o.table.PrefetchLeases(r.node)
 	for _, id := range r.node.Held {
@@ -106,7 +106,7 @@ func (o *Office) look(now mono.Instant, r *round) {
 }
 
 // askFor returns when the last answer for a lease is due. At first one sponsor will do, if that leaves time to ask them all.
-func (o *Office) askFor(now mono.Instant, r *round, s *lease.Shard, places []uint32) (due mono.Instant) {
+func (o *LeaderState) askFor(now mono.Instant, r *round, s *lease.Shard, places []uint32) (due mono.Instant) {
 	for _, place := range places {
 		due = max(due, o.ask(now, r, r.partFor(s.Incarnation()), place))
 		if r.lookAt == 0 && due > now && due.Add(due.Sub(now)) < o.table.Deadline(s) {
@@ -125,7 +125,7 @@ func (r *round) partFor(incarnation uint64) *roundOf {
 }
 
 // ask puts a question to a sponsor, unless that is out of reach or has lately had it. It returns when the answer is due.
-func (o *Office) ask(now mono.Instant, r *round, h *roundOf, place uint32) mono.Instant {
+func (o *LeaderState) ask(now mono.Instant, r *round, h *roundOf, place uint32) mono.Instant {
 	n, seat := o.table.directory.onBerth(r.lists.sponsors[place])
 	if now < h.askAt[place] || !seat.expected || !o.post.Reaches(n) {
 		return h.askAt[place]
@@ -143,7 +143,7 @@ func (o *Office) ask(now mono.Instant, r *round, h *roundOf, place uint32) mono.
 	return h.askAt[place]
 }
 
-func (o *Office) sendRosters(now mono.Instant) {
+func (o *LeaderState) sendRosters(now mono.Instant) {
 	if now < o.sendAt {
 		return
 	}

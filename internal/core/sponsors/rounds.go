@@ -10,10 +10,10 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// An Office is the leader's part, for one term.
-type Office struct {
+// A LeaderState is the leader's part, for one term.
+type LeaderState struct {
 	table  *Table
-	leases *lease.Office
+	leases *lease.LeaderState
 	post   Post
 
 	rounds map[lease.NodeID]*round
@@ -47,13 +47,13 @@ type roundOf struct {
 	askAt       []mono.Instant // When it may be sent the roster again.
 }
 
-// NewOffice returns what a lease.Office needs in order to begin. Call Begin with that.
-func (t *Table) NewOffice() *Office {
-	return &Office{table: t, rounds: map[lease.NodeID]*round{}}
+// NewLeaderState returns what a lease.LeaderState needs in order to begin. Call Begin with that.
+func (t *Table) NewLeaderState() *LeaderState {
+	return &LeaderState{table: t, rounds: map[lease.NodeID]*round{}}
 }
 
 // Begin asks again for whatever earlier leaders may have been told.
-func (o *Office) Begin(leases *lease.Office) {
+func (o *LeaderState) Begin(leases *lease.LeaderState) {
 	o.leases = leases
 	for id, l := range o.table.lists {
 		if n := o.table.Node(lease.NodeID(id)); l != nil && n.HasUnrenewable() {
@@ -63,7 +63,7 @@ func (o *Office) Begin(leases *lease.Office) {
 }
 
 // Unrenewable begins a round, at the present revision.
-func (o *Office) Unrenewable(n *lease.Node) {
+func (o *LeaderState) Unrenewable(n *lease.Node) {
 	l := o.table.listsOf(n)
 	if l == nil {
 		return
@@ -77,10 +77,10 @@ func (o *Office) Unrenewable(n *lease.Node) {
 }
 
 // Sponsored is as in lease.Promises, like the next two.
-func (o *Office) Sponsored(n *lease.Node, s *lease.Shard) bool { return o.table.sponsored(n, s) }
+func (o *LeaderState) Sponsored(n *lease.Node, s *lease.Shard) bool { return o.table.sponsored(n, s) }
 
 // RunOutAt is line 10. It goes by the round's lists: only an operator's word changes that of an unrenewable lease, and leaves it none.
-func (o *Office) RunOutAt(n *lease.Node, s *lease.Shard) mono.Instant {
+func (o *LeaderState) RunOutAt(n *lease.Node, s *lease.Shard) mono.Instant {
 	if r := o.rounds[n.ID]; r != nil {
 		r.awaited = true
 		return r.runOutAt(s, r.lists.placesFor(s.Token))
@@ -88,7 +88,7 @@ func (o *Office) RunOutAt(n *lease.Node, s *lease.Shard) mono.Instant {
 	return mono.Never
 }
 
-func (o *Office) AllRunOutBy(n *lease.Node) mono.Instant {
+func (o *LeaderState) AllRunOutBy(n *lease.Node) mono.Instant {
 	switch {
 	case o.table.listsOf(n) == nil:
 		return 0
@@ -129,7 +129,7 @@ type question struct {
 }
 
 // Retract answers the call, which is line 9. A retraction counts only if it answers a question that was put to that very process.
-func (o *Office) Retract(now mono.Instant, m *pb.RetractRequest) *pb.Answer {
+func (o *LeaderState) Retract(now mono.Instant, m *pb.RetractRequest) *pb.Answer {
 	n, refusal := o.table.Current(m.Node, m.Incarnation)
 	if refusal != nil {
 		return refusal.Answer()
@@ -153,7 +153,7 @@ func (o *Office) Retract(now mono.Instant, m *pb.RetractRequest) *pb.Answer {
 }
 
 // Tick sends the rosters that are due, and goes on with the survey unless the log is busy. It costs nothing in a cluster that has had no berth.
-func (o *Office) Tick(now mono.Instant, busy bool, post Post) {
+func (o *LeaderState) Tick(now mono.Instant, busy bool, post Post) {
 	if !o.table.HadSponsors() {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 // had no list is found in the same way, so a new holder's call waits until a failover is over. None of this bears on safety.
 
 const (
-	// SurveyedInTick makes a round of two million leases take 10 s. journal/failsafe.md has what that costs.
+	// SurveyedInTick makes a round of two million leases take 10 s. journal/leases/failsafe.md has what that costs.
 	SurveyedInTick = 1024
 	// A retraction may be on its way for this long after a lease has run out, as when the leader is new.
 	stuckAfter = time.Second
@@ -29,7 +29,7 @@ type survey struct {
 	counted, last *pb.Failsafe
 }
 
-func (o *Office) goOnSurveying(now mono.Instant) {
+func (o *LeaderState) goOnSurveying(now mono.Instant) {
 	s, nodes := &o.survey, o.table.Nodes()
 	if now < s.restUntil {
 		return
@@ -46,7 +46,7 @@ func (o *Office) goOnSurveying(now mono.Instant) {
 }
 
 // surveyNode returns how many leases it has looked at.
-func (o *Office) surveyNode(now mono.Instant, n *lease.Node, count *pb.Failsafe) int {
+func (o *LeaderState) surveyNode(now mono.Instant, n *lease.Node, count *pb.Failsafe) int {
 	if n.Berth == 0 && o.table.listsOf(n) == nil && len(count.SomeExposed) == shownShards {
 		count.Exposed += uint32(len(n.Held))
 		return 0
@@ -85,7 +85,7 @@ func show(some []*pb.Failsafe_Shard, s *lease.Shard, why func() string) []*pb.Fa
 
 // outdated reports whether the holder should ask for another list. It counts no promise meanwhile, and suspicions are likeliest just
 // before an outage. So a sponsor that has only just fallen silent stays. One that has restarted may have another address.
-func (o *Office) outdated(now mono.Instant, holder *lease.Node, s *lease.Shard) bool {
+func (o *LeaderState) outdated(now mono.Instant, holder *lease.Node, s *lease.Shard) bool {
 	if holder.Berth == 0 || !o.table.Renewable(s) {
 		return false
 	}
@@ -110,7 +110,7 @@ func (o *Office) outdated(now mono.Instant, holder *lease.Node, s *lease.Shard) 
 }
 
 // standbys counts the other nodes that a new list would have.
-func (o *Office) standbys(holder *lease.Node, s *lease.Shard) (count int) {
+func (o *LeaderState) standbys(holder *lease.Node, s *lease.Shard) (count int) {
 	for _, c := range s.Candidates {
 		if c.Node != holder.ID && o.table.directory.seatOf(c.Node).expected {
 			count++
@@ -124,7 +124,7 @@ type exposure string
 
 const covered exposure = ""
 
-func (o *Office) exposure(holder *lease.Node, s *lease.Shard) exposure {
+func (o *LeaderState) exposure(holder *lease.Node, s *lease.Shard) exposure {
 	l := o.table.listsOf(holder)
 	places := l.placesFor(s.Token)
 	gone := func(place uint32) bool {
@@ -147,11 +147,11 @@ func (o *Office) exposure(holder *lease.Node, s *lease.Shard) exposure {
 }
 
 // stuck reports whether a lease would have expired a while ago, had any sponsor retracted.
-func (o *Office) stuck(now mono.Instant, n *lease.Node, s *lease.Shard) bool {
+func (o *LeaderState) stuck(now mono.Instant, n *lease.Node, s *lease.Shard) bool {
 	return !o.table.Renewable(s) && now.Sub(o.table.Deadline(s)) > stuckAfter && o.leases.PromisedUntil(n, s) == mono.Never
 }
 
-func (o *Office) whyStuck(n *lease.Node, s *lease.Shard) string {
+func (o *LeaderState) whyStuck(n *lease.Node, s *lease.Shard) string {
 	var names []string
 	for _, id := range o.table.listsOf(n).find(uint64(s.Token)).sponsors {
 		names = append(names, o.table.directory.stored(id).Node)
@@ -161,7 +161,7 @@ func (o *Office) whyStuck(n *lease.Node, s *lease.Shard) string {
 }
 
 // Status is nil in a cluster that has had no berth.
-func (o *Office) Status() *pb.Failsafe {
+func (o *LeaderState) Status() *pb.Failsafe {
 	if !o.table.HadSponsors() {
 		return nil
 	}
@@ -173,7 +173,7 @@ func (o *Office) Status() *pb.Failsafe {
 }
 
 // Explain adds to a shard's description how its lease stands.
-func (o *Office) Explain(now mono.Instant, l *pb.Lease) {
+func (o *LeaderState) Explain(now mono.Instant, l *pb.Lease) {
 	s := o.table.ShardOf(lease.Token(l.Token))
 	if s.Token == 0 || !o.table.HadSponsors() {
 		return
@@ -190,12 +190,12 @@ func (o *Office) Explain(now mono.Instant, l *pb.Lease) {
 	}
 }
 
-func (o *Office) live(now mono.Instant, id sponsorID) bool {
+func (o *LeaderState) live(now mono.Instant, id sponsorID) bool {
 	n, _ := o.table.directory.onBerth(id)
 	return n != 0 && o.leases.Live(now, o.table.Node(n))
 }
 
-func (o *Office) retracted(holder *lease.Node, s *lease.Shard, id sponsorID) bool {
+func (o *LeaderState) retracted(holder *lease.Node, s *lease.Shard, id sponsorID) bool {
 	r := o.rounds[holder.ID]
 	if r == nil || o.table.Renewable(s) {
 		return false
@@ -205,7 +205,7 @@ func (o *Office) retracted(holder *lease.Node, s *lease.Shard, id sponsorID) boo
 }
 
 // RefuseWord guards an operator's word that a holder is stopped. It is plainly false or needless while a sponsor is heard, the holder being one.
-func (o *Office) RefuseWord(now mono.Instant, r *pb.RevokeRequest) *pb.Refusal {
+func (o *LeaderState) RefuseWord(now mono.Instant, r *pb.RevokeRequest) *pb.Refusal {
 	s := o.table.ShardOf(lease.Token(r.Token))
 	if !r.HolderStopped || s.Token == 0 || s.Name != r.Shard {
 		return nil

@@ -1,8 +1,8 @@
 // Package sponsors is the servers' part in the failsafe, by which a holder leads on through their outage. The numbered lines are those
-// of journal/failsafe.md, and package holder/failsafe is the nodes' part.
+// of journal/leases/failsafe.md, and package holder/failsafe is the nodes' part.
 //
-// A Table has each lease's sponsors, which only its holder's call changes. An Office has them retract when the log has made a lease
-// unrenewable (rounds.go), and tells holders when to ask for others (survey.go). Package lease waits for what the Office says.
+// A Table has each lease's sponsors, which only its holder's call changes. A LeaderState has them retract when the log has made a lease
+// unrenewable (rounds.go), and tells holders when to ask for others (survey.go). Package lease waits for what the LeaderState says.
 //
 // The lists are kept by holder, and not by shard. So a shard without them pays nothing, and a lease that ends leaves its list
 // where it is: no token is given twice, and the holder's next call sweeps it out.

@@ -141,7 +141,7 @@ func TestAMoveDoesNotOutliveTheLeaseThatItWasMeantFor(t *testing.T) {
 	s.answers(late, pb.Reason_TOO_OLD)
 }
 
-func TestALateAcceptanceNamesNoHeirForALaterVacancy(t *testing.T) {
+func TestALateAcceptanceNamesNoForcedSuccessorForALaterVacancy(t *testing.T) {
 	s, accept := withFleet(t), &pb.AcceptShardLossRequest{Shards: []string{"a"}, Heirs: []string{"n2"}}
 	late := s.dated(accept)
 	s.release()

@@ -13,10 +13,10 @@ type Choice struct {
 	MaxLag *uint64
 }
 
-// ChoiceOf returns the Choice of a winner or an heir, and whether the log needs it. first is the Choice's First, and allPaired
+// ChoiceOf returns the Choice of a winner or a forced successor, and whether the log needs it. first is the Choice's First, and allPaired
 // says that every replica of the shard, live or not, is known to give epochs.
-func (v *Vacancy) ChoiceOf(o *Offer, heir, first, allPaired bool) (c Choice, needed bool) {
-	c = Choice{Reading: Reading{o.Position, v.kindAfter(o, heir, first || allPaired)}, Parted: v.Sure(o).Offset, First: first}
+func (v *Vacancy) ChoiceOf(o *Offer, forcedSuccessor, first, allPaired bool) (c Choice, needed bool) {
+	c = Choice{Reading: Reading{o.Position, v.kindAfter(o, forcedSuccessor, first || allPaired)}, Parted: v.Sure(o).Offset, First: first}
 	if o.Epoch > v.Ceiling {
 		c.Position = Position{} // The shard's tokens may never reach that epoch.
 	}
@@ -31,12 +31,12 @@ func (v *Vacancy) ChoiceOf(o *Offer, heir, first, allPaired bool) (c Choice, nee
 	if v.Known.IsZero() {
 		c.MaxLag = v.Lag
 	}
-	return c, heir || c.Kind != v.Kind || c.Kind == Bare || c.MaxLag != nil || v.Unmeasured != "" || len(v.Marks) > 0
+	return c, forcedSuccessor || c.Kind != v.Kind || c.Kind == Bare || c.MaxLag != nil || v.Unmeasured != "" || len(v.Marks) > 0
 }
 
-func (v *Vacancy) kindAfter(o *Offer, heir, maySwitch bool) Kind {
+func (v *Vacancy) kindAfter(o *Offer, forcedSuccessor, maySwitch bool) Kind {
 	switch {
-	case v.Kind == Paired && heir:
+	case v.Kind == Paired && forcedSuccessor:
 		return o.Kind
 	case v.byEpochs() && (v.Kind == Paired || maySwitch || v.Kind == None && o.Epoch == v.Ceiling): // The last holder stored its token.
 		return Paired
@@ -52,7 +52,7 @@ func (v *Vacancy) kindAfter(o *Offer, heir, maySwitch bool) Kind {
 		return Bare
 	case has[Ordered], has[Paired]:
 		return Ordered
-	case heir:
+	case forcedSuccessor:
 		return None
 	}
 	return v.Kind
@@ -111,7 +111,7 @@ func (g Grant) sure() Position {
 	return g.Position
 }
 
-// accept makes the heir's history the shard's. Nobody behind the heir can win if it fails, and anybody ahead of it may.
+// accept makes the forced successor's history the shard's. Nobody behind the forced successor can win if it fails, and anybody ahead of it may.
 func (r *Record) accept(g Grant) {
 	r.Prove(g.Winner, g.Token)
 	r.Known = g.Position

@@ -8,7 +8,7 @@ import (
 
 // A bare number does not say which history it is of. A former primary whose writes were given up can give the same numbers as one
 // that has been rebuilt and is rightly the furthest. So a grant marks each replica that was absent or ahead as proven only up to the
-// winner's number. No mark ends because a number rose, was near, or caught up: journal/epochs-and-quorums.md has the loss that each allows.
+// winner's number. No mark ends because a number rose, was near, or caught up: journal/leases/epochs-and-quorums.md has the loss that each allows.
 
 // A Mark says up to which offset a replica is known to have the shard's history.
 type Mark struct {

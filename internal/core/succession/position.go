@@ -8,7 +8,7 @@
 //  5. A quorum says that every write which is confirmed beyond the known position is on k of n members.
 //  6. The winner then needs n-k+1 members, or all n, to answer that they can have no more than it has. A final position replaces this.
 //  7. A member that has restarted since the known position was read does not count towards n-k+1.
-//  8. An accepted loss makes the heir's position the known one (grant.go).
+//  8. An accepted loss makes the forced successor's position the known one (grant.go).
 //  9. A paused holder that has restarted, and left no final position, needs another replica to answer.
 //  10. A bare number counts only up to its replica's mark, and only a word ends a mark (marks.go).
 //

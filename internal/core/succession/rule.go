@@ -49,14 +49,14 @@ type Obstacle uint8
 const (
 	NoObstacle Obstacle = iota
 	NoOffers
-	Misfits     // Too many offers cannot be compared. See Record.Fits.
-	Unmeasured  // The last holder may have got anywhere, and has yet to answer.
-	Unproven    // The furthest is beyond its mark.
-	Outrun      // A replica that cannot have the shard is further.
-	Short       // It has not reached the known position.
-	NoQuorum    // Too few members have answered.
-	Unseconded  // It may have lost writes, and no other replica has answered.
-	notFurthest // Another offer can say why the shard waits.
+	Misfits        // Too many offers cannot be compared. See Record.Fits.
+	Unmeasured     // The last holder may have got anywhere, and has yet to answer.
+	Unproven       // The furthest is beyond its mark.
+	Outrun         // A replica that cannot have the shard is further.
+	Short          // It has not reached the known position.
+	NoQuorum       // Too few members have answered.
+	NoSecondAnswer // It may have lost writes, and no other replica has answered.
+	notFurthest    // Another offer can say why the shard waits.
 )
 
 // A Verdict has a bit for each offer that may be granted the shard. If there are none, it says why, and names a node if one is the cause.
@@ -110,7 +110,7 @@ func (v *Vacancy) obstacleTo(o *Offer) (Obstacle, string) {
 	case v.Quorum.Set() && !v.Final && !v.elects(o):
 		return NoQuorum, o.Node
 	case v.NeedsSecond && !v.Final && len(v.Offers) == 1:
-		return Unseconded, o.Node
+		return NoSecondAnswer, o.Node
 	}
 	return NoObstacle, ""
 }
@@ -255,8 +255,8 @@ func (v *Vacancy) hasOffered(node string) bool {
 	return slices.ContainsFunc(v.Offers, func(o Offer) bool { return o.Node == node && o.Role != Unfit && v.fits(&o) })
 }
 
-// Heir returns the offer that should have the shard if its loss is accepted, or nil. It is the one that is sure of the most.
-func (v *Vacancy) Heir() (best *Offer) {
+// ForcedSuccessor returns the offer that should have the shard if its loss is accepted, or nil. It is the one that is sure of the most.
+func (v *Vacancy) ForcedSuccessor() (best *Offer) {
 	trustMisfits := v.outnumberedBy() != nil
 	for i := range v.Offers {
 		o := &v.Offers[i]

@@ -23,7 +23,7 @@ const (
 
 // Replacing a leader.
 const (
-	// ElectionTimeout is the default for how long a leader may be silent; see journal/elections.md.
+	// ElectionTimeout is the default for how long a leader may be silent; see journal/consensus/elections.md.
 	ElectionTimeout = 100 * time.Millisecond
 	// QuorumGrace is how much longer a leader waits for a majority than its followers do for it. They are the
 	// better judges, and it need step down only if they hear it and it does not hear them.

@@ -1,5 +1,5 @@
 // Package mysql is the driver for MariaDB, with GTIDs and semi-synchronous replication. It refuses Oracle's MySQL, which has other GTIDs
-// and other statements. journal/mariadb.md has the options that were not chosen.
+// and other statements. journal/databases/mariadb.md has the options that were not chosen.
 //
 // Five rules keep every confirmed write:
 //

@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"tenure/internal/database"
-	"tenure/internal/lookup"
-	"tenure/internal/plainfile"
+	"tenure/internal/network/lookup"
+	"tenure/internal/process/plainfile"
 )
 
 // A primary is the holder's server, once it has stored its token.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"tenure/internal/plainfile"
+	"tenure/internal/process/plainfile"
 )
 
 // A history is the text of a timeline's history file. It has a line for each earlier timeline, with the offset at which that was left.

@@ -20,7 +20,7 @@ import (
 	"syscall"
 	"time"
 
-	"tenure/internal/plainfile"
+	"tenure/internal/process/plainfile"
 )
 
 // A server is PostgreSQL as its files and processes show it. None of this needs SQL, which a standby may refuse until it has more WAL.

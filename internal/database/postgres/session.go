@@ -16,7 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 )
 
 // A login says how to reach a server, in libpq's keywords. The password is kept apart, because PostgreSQL logs primary_conninfo.

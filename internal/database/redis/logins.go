@@ -11,7 +11,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"tenure/client"
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 )
 
 // WAIT counts every replica that answers, so the primary's users say which may. Each standby has one of its own:

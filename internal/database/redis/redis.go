@@ -1,4 +1,4 @@
-// Package redis is the driver for Redis and Valkey, from version 7. journal/redis.md has the options that were not chosen.
+// Package redis is the driver for Redis and Valkey, from version 7. journal/databases/redis.md has the options that were not chosen.
 //
 // Three rules keep every write that WAIT has confirmed:
 //

@@ -3,7 +3,7 @@
 //
 // Whoever has something to send waits for a turn, and the next turn comes when that one has been paid for. News goes before
 // bulk. Within a class the callers take turns, and so do each one's connections. So a thousand watches delay the others as one large watch would.
-// While the server is behind with its calls, everything costs more. journal/routers.md has the reasons.
+// While the server is behind with its calls, everything costs more. journal/serving/routers.md has the reasons.
 package budget
 
 import (

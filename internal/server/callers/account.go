@@ -10,9 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
-	"tenure/internal/mailbox"
+	"tenure/internal/network/certs"
+	"tenure/internal/process/mailbox"
 )
 
 // A key names a caller. An address has no role.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 	"tenure/verify/bubble"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
+	"tenure/internal/network/certs"
 )
 
 // A Conn is a connection that is charged to its caller. Read and Write pay for themselves, and wait to do so.

@@ -10,7 +10,7 @@
 //   - Room. Connections, and the bytes that they make the server hold, are bounded over all callers. At either bound the
 //     caller that has most loses connections, as the longest flow loses packets in a fair queue.
 //
-// An account also counts its open calls, for backpressure.Policy.AtShare. journal/callers.md has the reasons.
+// An account also counts its open calls, for backpressure.Policy.AtShare. journal/serving/callers.md has the reasons.
 package callers
 
 import (
@@ -26,7 +26,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 const (

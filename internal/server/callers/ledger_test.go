@@ -17,9 +17,9 @@ import (
 	"golang.org/x/net/http2"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
+	"tenure/internal/network/certs"
 	"tenure/verify/bubble"
 )
 

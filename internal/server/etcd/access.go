@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tenure/internal/certs"
 	"tenure/internal/core/keyspace"
+	"tenure/internal/network/certs"
 )
 
 // access is which keys a caller may read, write and watch.

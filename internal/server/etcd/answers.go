@@ -13,10 +13,10 @@ import (
 	"tenure/internal/core/keyspace"
 )
 
-// A guest's calls under way may have answers of so many bytes, and its caller may have as many more unsent.
+// A connection's calls under way may have answers of so many bytes, and its caller may have as many more unsent.
 const answerRoom = 32 << 20
 
-// answers bounds the memory of one guest's large answers. Not reading the guest cannot do that: a call is found to be large
+// answers bounds the memory of one connection's large answers. Not reading the connection cannot do that: a call is found to be large
 // only after it has been read, and by then so have a thousand others.
 type answers struct {
 	room       *semaphore.Weighted
@@ -24,7 +24,7 @@ type answers struct {
 }
 
 // withRoom makes an attempt once there is room for as large an answer as its effort allows.
-func (g *guest) withRoom(ctx context.Context, effort pb.KeyspaceRequest_Effort, attempt func() (*pb.KeyspaceResponse, error)) (*pb.KeyspaceResponse, error) {
+func (g *connection) withRoom(ctx context.Context, effort pb.KeyspaceRequest_Effort, attempt func() (*pb.KeyspaceResponse, error)) (*pb.KeyspaceResponse, error) {
 	a, size := &g.answers, int64(keyspace.MaxAnswerBytes)
 	switch effort {
 	case pb.KeyspaceRequest_LIGHT:

@@ -15,7 +15,7 @@ import (
 // version is the one whose API is served, by which clients choose their paths and their features.
 const version = "3.5.0"
 
-func (d *Door) members(ctx context.Context) (*pb.KeyspaceMembers, error) {
+func (d *Gateway) members(ctx context.Context) (*pb.KeyspaceMembers, error) {
 	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})
 	if err == nil {
 		d.upstream.members.Store(answer.Members)
@@ -25,7 +25,7 @@ func (d *Door) members(ctx context.Context) (*pb.KeyspaceMembers, error) {
 
 // membersSoon settles for the last list that this server was given, if the leader is slow to give another. Patroni asks
 // every server for one before it demotes its primary, and its watchdog would fire first.
-func (d *Door) membersSoon(ctx context.Context, linearizable bool) (*pb.KeyspaceMembers, error) {
+func (d *Gateway) membersSoon(ctx context.Context, linearizable bool) (*pb.KeyspaceMembers, error) {
 	last := d.upstream.members.Load()
 	if linearizable || last == nil || !d.stay().isIn(last.Configuration) {
 		return d.members(ctx)
@@ -37,7 +37,7 @@ func (d *Door) membersSoon(ctx context.Context, linearizable bool) (*pb.Keyspace
 }
 
 // MemberList gives no client URL for a server that does not serve this API, or that the leader has not heard from.
-func (d *Door) MemberList(ctx context.Context, r *etcd.MemberListRequest) (*etcd.MemberListResponse, error) {
+func (d *Gateway) MemberList(ctx context.Context, r *etcd.MemberListRequest) (*etcd.MemberListResponse, error) {
 	members, err := d.membersSoon(ctx, r.Linearizable)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func (d *Door) MemberList(ctx context.Context, r *etcd.MemberListRequest) (*etcd
 }
 
 // Status is the leader's, whichever server is asked.
-func (d *Door) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.StatusResponse, error) {
+func (d *Gateway) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.StatusResponse, error) {
 	members, err := d.members(ctx)
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func (d *Door) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.StatusR
 }
 
 // Alarm only lists, which `etcdctl endpoint health` needs. There is nothing to disarm: puts resume when there is room.
-func (d *Door) Alarm(ctx context.Context, r *etcd.AlarmRequest) (*etcd.AlarmResponse, error) {
+func (d *Gateway) Alarm(ctx context.Context, r *etcd.AlarmRequest) (*etcd.AlarmResponse, error) {
 	if r.Action != etcd.AlarmRequest_GET {
 		return nil, unimplemented("an alarm ends by itself when there is room; see `tenure cluster status`")
 	}
@@ -94,6 +94,6 @@ func alarms(members *pb.KeyspaceMembers) []*etcd.AlarmMember {
 }
 
 // Authenticate says what etcd does when it has no passwords. Its clients then go on without one.
-func (d *Door) Authenticate(context.Context, *etcd.AuthenticateRequest) (*etcd.AuthenticateResponse, error) {
+func (d *Gateway) Authenticate(context.Context, *etcd.AuthenticateRequest) (*etcd.AuthenticateResponse, error) {
 	return nil, rpctypes.ErrGRPCAuthNotEnabled
 }

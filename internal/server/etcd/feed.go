@@ -15,7 +15,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/keyspace"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 const (
@@ -47,7 +47,7 @@ type page struct {
 
 // window returns the events from a revision on, or none if nothing has happened in a little while. Events never change, so
 // those that this server has stored need no leader's word.
-func (d *Door) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, error) {
+func (d *Gateway) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, error) {
 	s, wait := d.stay(), askAfter
 	if stored, _ := d.upstream.host.Stored(); stored == nil {
 		wait = askSoon
@@ -75,7 +75,7 @@ func (d *Door) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, er
 
 // gapAround returns the last revision of a gap, if a watcher can have got its start only from the source of that import, and
 // otherwise 0. We issue a gap's last revision and the one before its first, and a watcher starts from one of those or the next.
-func (d *Door) gapAround(ctx context.Context, start, current int64) (last int64, err error) {
+func (d *Gateway) gapAround(ctx context.Context, start, current int64) (last int64, err error) {
 	if start <= firstEvents || start >= current {
 		return 0, nil
 	}
@@ -83,7 +83,7 @@ func (d *Door) gapAround(ctx context.Context, start, current int64) (last int64,
 	if before == nil {
 		return 0, err
 	}
-	guestOf(ctx).account.Spend(time.Duration(len(before.Events)) * backpressure.FieldCost)
+	connectionOf(ctx).account.Spend(time.Duration(len(before.Events)) * backpressure.FieldCost)
 	if last = start - 2 + before.Skipped; start < last {
 		return last, nil
 	}
@@ -91,7 +91,7 @@ func (d *Door) gapAround(ctx context.Context, start, current int64) (last int64,
 }
 
 // events decodes a page of the window. It may leave out the events of a revision in which no key has the stem.
-func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error) {
+func (d *Gateway) events(ctx context.Context, from int64, stem []byte) (page, error) {
 	answer, err := d.window(ctx, from)
 	if answer.GetFailure() == pb.KeyspaceResponse_COMPACTED {
 		return page{latest: answer.Revision, oldest: answer.OldestRevision}, nil
@@ -100,7 +100,7 @@ func (d *Door) events(ctx context.Context, from int64, stem []byte) (page, error
 	}
 	from += answer.Skipped
 	p := page{next: from + int64(len(answer.Events)), latest: answer.Revision}
-	account := guestOf(ctx).account
+	account := connectionOf(ctx).account
 	account.Spend(time.Duration(len(answer.Events)) * backpressure.FieldCost)
 	for i, encoded := range answer.Events {
 		if !bytes.Contains(encoded, stem) {

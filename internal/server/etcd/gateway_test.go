@@ -2,49 +2,78 @@ package etcd
 
 import (
 	"context"
-	"io"
-	"net"
-	"net/http"
-	"net/http/httptest"
-	"strings"
+	"errors"
 	"testing"
+	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
+	"tenure/verify/bubble"
 )
 
-type freeReader struct{}
-
-func (freeReader) ReadBody(_ context.Context, body io.Reader) ([]byte, func(), error) {
-	text, err := io.ReadAll(body)
-	return text, func() {}, err
+// A refuser gives every call one refusal, after holding it for a while.
+type refuser struct {
+	leader
+	spare  bool
+	reason pb.Reason
+	hold   time.Duration
 }
 
-func (freeReader) Decode(_ context.Context, text []byte, into proto.Message) error {
-	return protojson.Unmarshal(text, into)
-}
-
-func TestAServerWithNoLeaderHangsUpOnPatroniAlone(t *testing.T) {
-	d := openOn(t, &refuser{spare: true}, 4)
-	server := httptest.NewUnstartedServer(d.Gateway(freeReader{}))
-	server.Config.ConnContext = func(context.Context, net.Conn) context.Context { return calling(t, d) }
-	server.Start()
-	defer server.Close()
-	for _, path := range []string{"/v3/lease/timetolive", "/v3/lease/keepalive"} {
-		for agent, want := range map[string]int{"Patroni/3.0.2 Python/3.11.2 Linux": 0, "curl/8": http.StatusServiceUnavailable} {
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+path, strings.NewReader(`{"ID": 1}`))
-			if err != nil {
-				t.Fatal(err)
-			}
-			request.Header.Set("User-Agent", agent)
-			got := 0
-			if response, err := server.Client().Do(request); err == nil {
-				got = response.StatusCode
-				response.Body.Close()
-			}
-			if got != want {
-				t.Errorf("%s gives %s the status %d, want %d", path, agent, got, want)
-			}
-		}
+func (r *refuser) View() *pb.View {
+	if r.spare {
+		return &pb.View{}
 	}
+	return r.leader.View()
+}
+
+func (r *refuser) Submit(ctx context.Context, _ *pb.Call) <-chan *pb.Answer {
+	_ = pause(ctx, r.hold) // It refuses either way.
+	return answered(pb.Refuse(r.reason, "").After(time.Second).Answer())
+}
+
+func read(ctx context.Context, d *Gateway) (time.Duration, error) {
+	began := time.Now()
+	_, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ})
+	return time.Since(began), err
+}
+
+func TestASpareRefusesAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := openOn(t, &refuser{spare: true}, 4)
+		if took, err := read(calling(t, d), d); took > 0 || !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
+
+// etcd's client tries another server after Unavailable, unless that says "no leader".
+func TestASpareSendsAWatcherElsewhere(t *testing.T) {
+	d := openOn(t, &refuser{spare: true}, 4)
+	p, ended := &pipe{T: t, ctx: calling(t, d), requests: make(chan *etcd.WatchRequest, 1)}, make(chan error, 1)
+	p.requests <- &etcd.WatchRequest{RequestUnion: &etcd.WatchRequest_CreateRequest{CreateRequest: &etcd.WatchCreateRequest{}}}
+	go func() { ended <- d.Watch(p) }()
+	select {
+	case err := <-ended:
+		if status.Code(err) != codes.Unavailable || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			t.Errorf("the stream ends with %v", err)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("the stream goes on")
+	}
+}
+
+func TestACallerThatNeedsALeaderIsToldInTimeThatThereIsNone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := openOn(t, &refuser{reason: pb.Reason_NO_QUORUM, hold: 1900 * time.Millisecond}, 4)
+		ctx := metadata.NewIncomingContext(calling(t, d), metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
+		if took, err := read(ctx, d); took > timing.Promise+retrySoon || !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
 }

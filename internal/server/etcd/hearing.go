@@ -16,7 +16,7 @@ import (
 //
 //   - for the server, as everybody's do. The leader is told for how long, and puts off every lapse by that much (hearing);
 //   - behind its own caller's calls, for as long as that caller likes. That must not put off anybody else's failover, so the
-//     door keeps the leases of each connection alive while it is not read (carried).
+//     gateway keeps the leases of each connection alive while it is not read (carried).
 
 // hearing has the instant at which each wait of the first kind began.
 type hearing struct {
@@ -39,7 +39,7 @@ func (h *hearing) end(wait *list.Element) {
 }
 
 // HeardThrough returns an instant. No keep-alive that came before it is still waiting for this server.
-func (d *Door) HeardThrough() time.Time {
+func (d *Gateway) HeardThrough() time.Time {
 	h := &d.hearing
 	if !h.probing.Swap(true) {
 		go d.probe(h.begin())
@@ -53,8 +53,8 @@ func (d *Door) HeardThrough() time.Time {
 }
 
 // probe waits for the budget as a caller would that has asked for nothing else.
-func (d *Door) probe(wait *list.Element) {
-	_ = d.budget.Wait(d.own, &d.hearing, budget.Etcd, budget.Cost{}) // It fails only when the door is closed.
+func (d *Gateway) probe(wait *list.Element) {
+	_ = d.budget.Wait(d.own, &d.hearing, budget.Etcd, budget.Cost{}) // It fails only when the gateway is closed.
 	d.hearing.end(wait)
 	d.hearing.probing.Store(false)
 }
@@ -65,14 +65,14 @@ const (
 	// A lease is forgotten when its connection has been listened to for its ttl without a word of it, or at most for this long.
 	longestMemory = time.Minute
 	// So many of a connection's leases are carried whatever others do. The rest share the second figure, in keep-alives a second for the
-	// whole door, or a client that kept granting more would have it flood the leader.
+	// whole gateway, or a client that kept granting more would have it flood the leader.
 	surelyCarried, maxCarried = 16, 4096
 )
 
 // carried has the leases that one connection keeps alive.
 type carried struct {
 	look func()        // Is called now and then during a long wait.
-	rest *rate.Limiter // The door's, for leases that are not surely carried.
+	rest *rate.Limiter // The gateway's, for leases that are not surely carried.
 
 	mu        sync.Mutex
 	leases    map[int64]*carriedLease

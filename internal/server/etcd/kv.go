@@ -15,11 +15,11 @@ import (
 )
 
 // transact carries out every call about keys. Every read is linearizable, even one that asks for less.
-func (d *Door) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.KeyspaceResponse, error) {
+func (d *Gateway) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.KeyspaceResponse, error) {
 	if err := d.raiseIfAsked(ctx); err != nil {
 		return nil, err
 	}
-	s := survey{access: guestOf(ctx).access}
+	s := survey{access: connectionOf(ctx).access}
 	if err := s.check(r); err != nil {
 		return nil, err
 	}
@@ -41,12 +41,12 @@ func (d *Door) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.KeyspaceRe
 		req.Effort = pb.KeyspaceRequest_MEDIUM
 	}
 	if req.Op == pb.KeyspaceRequest_READ && !s.ranges && overGRPC(ctx) { // The price of a request is set for a put, which every server carries out.
-		guestOf(ctx).owed.Add(-int64(backpressure.RequestCost / 2))
+		connectionOf(ctx).owed.Add(-int64(backpressure.RequestCost / 2))
 	}
 	return d.call(ctx, req)
 }
 
-func (d *Door) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, error) {
+func (d *Gateway) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, error) {
 	answer, err := d.transact(ctx, r)
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func (d *Door) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, 
 }
 
 // single carries out one operation, and fills in its response.
-func (d *Door) single(ctx context.Context, op *etcd.RequestOp, response proto.Message, header **etcd.ResponseHeader) error {
+func (d *Gateway) single(ctx context.Context, op *etcd.RequestOp, response proto.Message, header **etcd.ResponseHeader) error {
 	answer, err := d.transact(ctx, &etcd.TxnRequest{Success: []*etcd.RequestOp{op}})
 	if err != nil {
 		return err
@@ -88,29 +88,29 @@ func fill(ctx context.Context, response proto.Message, encoded []byte) error {
 		response.ProtoReflect().SetUnknown(encoded)
 		return nil
 	}
-	guestOf(ctx).account.Spend(time.Duration(len(encoded)) * backpressure.CodingCost)
+	connectionOf(ctx).account.Spend(time.Duration(len(encoded)) * backpressure.CodingCost)
 	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, response)
 }
 
 func overGRPC(ctx context.Context) bool { return grpc.ServerTransportStreamFromContext(ctx) != nil }
 
-func (d *Door) Range(ctx context.Context, r *etcd.RangeRequest) (*etcd.RangeResponse, error) {
+func (d *Gateway) Range(ctx context.Context, r *etcd.RangeRequest) (*etcd.RangeResponse, error) {
 	response := &etcd.RangeResponse{}
 	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestRange{RequestRange: r}}, response, &response.Header)
 }
 
-func (d *Door) Put(ctx context.Context, r *etcd.PutRequest) (*etcd.PutResponse, error) {
+func (d *Gateway) Put(ctx context.Context, r *etcd.PutRequest) (*etcd.PutResponse, error) {
 	response := &etcd.PutResponse{}
 	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: r}}, response, &response.Header)
 }
 
-func (d *Door) DeleteRange(ctx context.Context, r *etcd.DeleteRangeRequest) (*etcd.DeleteRangeResponse, error) {
+func (d *Gateway) DeleteRange(ctx context.Context, r *etcd.DeleteRangeRequest) (*etcd.DeleteRangeResponse, error) {
 	response := &etcd.DeleteRangeResponse{}
 	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}, response, &response.Header)
 }
 
 // current returns a revision that is no lower than any of which a caller had been told when this was called.
-func (d *Door) current(ctx context.Context) (int64, error) {
+func (d *Gateway) current(ctx context.Context) (int64, error) {
 	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ})
 	return answer.GetRevision(), err
 }

@@ -26,8 +26,8 @@ const (
 )
 
 // aboutLease makes a call in the caller's scope.
-func (d *Door) aboutLease(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
-	a := guestOf(ctx).access
+func (d *Gateway) aboutLease(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
+	a := connectionOf(ctx).access
 	if !a.mayLease() {
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
@@ -35,7 +35,7 @@ func (d *Door) aboutLease(ctx context.Context, req *pb.KeyspaceRequest) (*pb.Key
 	return d.call(ctx, req)
 }
 
-func (d *Door) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*etcd.LeaseGrantResponse, error) {
+func (d *Gateway) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*etcd.LeaseGrantResponse, error) {
 	if r.TTL > pb.MaxKeyspaceTTL {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
@@ -47,20 +47,20 @@ func (d *Door) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*etcd
 	if err != nil {
 		return nil, err
 	}
-	guestOf(ctx).leases.heard(id, time.Duration(ttl)*time.Second)
+	connectionOf(ctx).leases.heard(id, time.Duration(ttl)*time.Second)
 	return &etcd.LeaseGrantResponse{Header: d.header(answer.Revision), ID: id, TTL: ttl}, nil
 }
 
-func (d *Door) LeaseRevoke(ctx context.Context, r *etcd.LeaseRevokeRequest) (*etcd.LeaseRevokeResponse, error) {
+func (d *Gateway) LeaseRevoke(ctx context.Context, r *etcd.LeaseRevokeRequest) (*etcd.LeaseRevokeResponse, error) {
 	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_REVOKE, Lease: r.ID})
 	if err != nil {
 		return nil, err
 	}
-	guestOf(ctx).leases.ended(r.ID)
+	connectionOf(ctx).leases.ended(r.ID)
 	return &etcd.LeaseRevokeResponse{Header: d.header(answer.Revision)}, nil
 }
 
-func (d *Door) LeaseTimeToLive(ctx context.Context, r *etcd.LeaseTimeToLiveRequest) (*etcd.LeaseTimeToLiveResponse, error) {
+func (d *Gateway) LeaseTimeToLive(ctx context.Context, r *etcd.LeaseTimeToLiveRequest) (*etcd.LeaseTimeToLiveResponse, error) {
 	var attached *pb.KeyspaceResponse
 	times, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_TIME_TO_LIVE, Lease: r.ID})
 	if err == nil && r.Keys {
@@ -72,12 +72,12 @@ func (d *Door) LeaseTimeToLive(ctx context.Context, r *etcd.LeaseTimeToLiveReque
 	case err != nil:
 		return nil, err
 	}
-	a := guestOf(ctx).access // An operator may have attached keys that are not the caller's to know of.
+	a := connectionOf(ctx).access // An operator may have attached keys that are not the caller's to know of.
 	keys := slices.DeleteFunc(attached.GetKeys(), func(key []byte) bool { return !a.covers(keyspace.Span{Key: key}) })
 	return &etcd.LeaseTimeToLiveResponse{Header: d.latestHeader(), ID: r.ID, TTL: times.Remaining, GrantedTTL: times.Ttl, Keys: keys}, nil
 }
 
-func (d *Door) LeaseLeases(ctx context.Context, _ *etcd.LeaseLeasesRequest) (*etcd.LeaseLeasesResponse, error) {
+func (d *Gateway) LeaseLeases(ctx context.Context, _ *etcd.LeaseLeasesRequest) (*etcd.LeaseLeasesResponse, error) {
 	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_LEASES, Effort: pb.KeyspaceRequest_MEDIUM})
 	if err != nil {
 		return nil, err
@@ -90,25 +90,25 @@ func (d *Door) LeaseLeases(ctx context.Context, _ *etcd.LeaseLeasesRequest) (*et
 }
 
 // keepAlive answers with no ttl if there is no such lease.
-func (d *Door) keepAlive(ctx context.Context, id int64) (*etcd.LeaseKeepAliveResponse, error) {
+func (d *Gateway) keepAlive(ctx context.Context, id int64) (*etcd.LeaseKeepAliveResponse, error) {
 	answer, err := d.keep(ctx, id)
 	if err == nil {
-		guestOf(ctx).leases.heard(id, time.Duration(answer.Ttl)*time.Second)
+		connectionOf(ctx).leases.heard(id, time.Duration(answer.Ttl)*time.Second)
 	} else if !errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 		return nil, err
 	}
 	return &etcd.LeaseKeepAliveResponse{Header: d.latestHeader(), ID: id, TTL: answer.Ttl}, nil
 }
 
-func (d *Door) keep(ctx context.Context, id int64) (*pb.KeyspaceResponse, error) {
+func (d *Gateway) keep(ctx context.Context, id int64) (*pb.KeyspaceResponse, error) {
 	defer d.hearing.end(d.hearing.begin())
 	return d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_KEEP_ALIVE, Lease: id})
 }
 
 // keepAllAlive stands in for a client whose own keep-alives have yet to be read.
-func (d *Door) keepAllAlive(ctx context.Context, ids []int64) {
+func (d *Gateway) keepAllAlive(ctx context.Context, ids []int64) {
 	defer d.hearing.end(d.hearing.begin())
-	guestOf(ctx).account.Spend(time.Duration(len(ids)) * backpressure.RequestCost)
+	connectionOf(ctx).account.Spend(time.Duration(len(ids)) * backpressure.RequestCost)
 	var all sync.WaitGroup
 	for _, id := range ids {
 		all.Go(func() { _, _ = d.keep(ctx, id) }) // Nobody has been promised anything.
@@ -124,7 +124,7 @@ type keeping struct {
 }
 
 // LeaseKeepAlive answers in the order of the requests.
-func (d *Door) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
+func (d *Gateway) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
 	s, begun := d.stay(), make(chan *keeping, keepAlivesAtOnce)
 	go d.beginKeepAlives(stream, begun)
 	for {
@@ -151,7 +151,7 @@ func (d *Door) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
 	}
 }
 
-func (d *Door) beginKeepAlives(stream etcd.Lease_LeaseKeepAliveServer, begun chan<- *keeping) {
+func (d *Gateway) beginKeepAlives(stream etcd.Lease_LeaseKeepAliveServer, begun chan<- *keeping) {
 	for ctx := stream.Context(); ; {
 		r, err := stream.Recv()
 		k := &keeping{done: make(chan struct{}), err: err}

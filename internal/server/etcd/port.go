@@ -11,7 +11,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/callers"
 )
 
@@ -23,18 +23,18 @@ const greetingTimeout = 10 * time.Second
 type Port struct {
 	GRPC, HTTP net.Listener
 
-	tls    *tls.Config
-	refuse func(certs.Caller) *pb.Refusal
-	door   *Door
+	tls     *tls.Config
+	refuse  func(certs.Caller) *pb.Refusal
+	gateway *Gateway
 }
 
 // Listen takes connections from a ledger's listener, until that is closed. The configuration is nil for plain text.
-func (d *Door) Listen(l net.Listener, config *tls.Config, refuse func(certs.Caller) *pb.Refusal) *Port {
+func (d *Gateway) Listen(l net.Listener, config *tls.Config, refuse func(certs.Caller) *pb.Refusal) *Port {
 	if config != nil {
 		config.NextProtos = []string{"http/1.1", "h2"} // A client that offers both is not gRPC's.
 	}
 	grpc, http := newHandoff(l), newHandoff(l)
-	p := &Port{GRPC: grpc, HTTP: http, tls: config, refuse: refuse, door: d}
+	p := &Port{GRPC: grpc, HTTP: http, tls: config, refuse: refuse, gateway: d}
 	go func() {
 		for {
 			conn, err := l.Accept()
@@ -63,11 +63,11 @@ func (p *Port) sort(account *callers.Conn, grpc, http *handoff) {
 		account.Close()
 		return
 	}
-	g, whole := p.door.newGuest(account, accessFor(caller)), io.MultiReader(bytes.NewReader(first), conn)
+	g, whole := p.gateway.newConnection(account, accessFor(caller)), io.MultiReader(bytes.NewReader(first), conn)
 	if string(first) == http2Begins { // gRPC must have no buffer of its own. It then reads a frame at a time.
-		grpc.give(guestConn{conn, g, inTurns{account.SpeakGRPC(bufio.NewReader(whole)), g}})
+		grpc.give(pacedConn{conn, g, inTurns{account.SpeakGRPC(bufio.NewReader(whole)), g}})
 	} else {
-		http.give(guestConn{conn, g, inTurns{whole, g}})
+		http.give(pacedConn{conn, g, inTurns{whole, g}})
 	}
 }
 
@@ -95,22 +95,22 @@ func (p *Port) greet(account *callers.Conn) (net.Conn, *certs.Caller, error) {
 	return conn, &caller, nil
 }
 
-// A guestConn is read in its guest's turns, from the bytes that told what the caller speaks.
-type guestConn struct {
+// A pacedConn is read in its connection's turns, from the bytes that told what the caller speaks.
+type pacedConn struct {
 	net.Conn
-	guest  *guest
-	reader io.Reader
+	connection *connection
+	reader     io.Reader
 }
 
-func (c guestConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
-func (c guestConn) RemoteAddr() net.Addr       { return c.guest }
+func (c pacedConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
+func (c pacedConn) RemoteAddr() net.Addr       { return c.connection }
 
 // Write closes a connection whose caller has gone. gRPC would first serve all that it had sent.
-func (c guestConn) Write(b []byte) (int, error) {
-	c.guest.sent.Add(int64(len(b)))
+func (c pacedConn) Write(b []byte) (int, error) {
+	c.connection.sent.Add(int64(len(b)))
 	n, err := c.Conn.Write(b)
 	if err != nil {
-		c.guest.account.Close()
+		c.connection.account.Close()
 	}
 	return n, err
 }

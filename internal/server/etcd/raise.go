@@ -18,13 +18,13 @@ import (
 
 // raiseIfAsked obeys pb.LeastRevisionHeader. Anybody who may write may ask, since a gap in the revisions harms nobody.
 // But a restore counts on from the wall clock, so the revision must never get ahead of that.
-func (d *Door) raiseIfAsked(ctx context.Context) error {
+func (d *Gateway) raiseIfAsked(ctx context.Context) error {
 	asked := metadata.ValueFromIncomingContext(ctx, pb.LeastRevisionHeader)
 	if len(asked) == 0 {
 		return nil
 	}
 	least, err := strconv.ParseInt(asked[0], 10, 64)
-	a := guestOf(ctx).access
+	a := connectionOf(ctx).access
 	prefix := []byte(cmp.Or(slices.Concat(metadata.ValueFromIncomingContext(ctx, pb.ImportPrefixHeader), a.prefixes)...))
 	switch {
 	case !a.covers(keyspace.Under(prefix)):

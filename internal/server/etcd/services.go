@@ -17,7 +17,7 @@ const (
 	MaxOpen = maxStreams + 1024
 )
 
-// Services returns all of etcd's, for a Door to implement. A method outside the subset says why it is.
+// Services returns all of etcd's, for a Gateway to implement. A method outside the subset says why it is.
 func Services() []*grpc.ServiceDesc {
 	const newer = "the call is newer than this server"
 	return []*grpc.ServiceDesc{
@@ -49,26 +49,26 @@ func only(service grpc.ServiceDesc, otherwise string, served ...string) *grpc.Se
 
 // paced refuses a stream too many, and has each message of one wait for its turn. A single read of a connection can bring thousands.
 func paced(serve grpc.StreamHandler) grpc.StreamHandler {
-	return func(door any, stream grpc.ServerStream) error {
-		g := guestOf(stream.Context())
+	return func(gateway any, stream grpc.ServerStream) error {
+		g := connectionOf(stream.Context())
 		defer g.streams.Add(-1)
 		if g.streams.Add(1) > maxStreams {
 			return status.Errorf(codes.ResourceExhausted, "tenure: the connection has %d streams; put several watches on one, or use another connection", maxStreams)
 		}
-		return serve(door, pacedStream{stream, g})
+		return serve(gateway, pacedStream{stream, g})
 	}
 }
 
 type pacedStream struct {
 	grpc.ServerStream
-	guest *guest
+	connection *connection
 }
 
 func (s pacedStream) RecvMsg(into any) error {
 	if err := s.ServerStream.RecvMsg(into); err != nil {
 		return err
 	}
-	return s.guest.awaitTurn()
+	return s.connection.awaitTurn()
 }
 
 func unimplemented(why string) error { return status.Error(codes.Unimplemented, "tenure: "+why) }

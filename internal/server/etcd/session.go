@@ -10,7 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// A session numbers the door's writes, by which the keyspace knows their copies.
+// A session numbers the gateway's writes, by which the keyspace knows their copies.
 type session struct {
 	opening chan struct{} // Held by the one write that is opening it.
 

@@ -18,7 +18,7 @@ const verifyEvery = time.Second
 // etcd's clients try another server after Unavailable, unless that says "no leader".
 var errOutOfDate = status.Error(codes.Unavailable, "tenure: this server is out of date, or out of its cluster; try another")
 
-// A stay is a server's time in one cluster, or as a spare, with all that the door has learnt in it. A server may become a spare
+// A stay is a server's time in one cluster, or as a spare, with all that the gateway has learnt in it. A server may become a spare
 // and join another cluster, and no call or stream that began in one stay is answered from the next.
 type stay struct {
 	cluster string // Empty at a spare.
@@ -35,7 +35,7 @@ type stay struct {
 }
 
 // stay returns the present one, and ends the one before.
-func (d *Door) stay() *stay {
+func (d *Gateway) stay() *stay {
 	if s := d.lastStay.Load(); s.isIn(d.upstream.host.View().GetConfiguration()) {
 		return s
 	}
@@ -52,7 +52,7 @@ func (s *stay) isIn(config *pb.Configuration) bool {
 	return s.cluster == config.GetClusterId() && s.epoch == config.GetEpoch()
 }
 
-func (d *Door) begin(config *pb.Configuration) {
+func (d *Gateway) begin(config *pb.Configuration) {
 	id := fnv.New64a()
 	id.Write([]byte(config.GetClusterId()))
 	ctx, end := context.WithCancel(d.own)
@@ -64,7 +64,7 @@ func (d *Door) begin(config *pb.Configuration) {
 
 // verify ends the watches whenever the feed cannot be shown to have what the leader had a while ago. A watcher takes
 // silence for no change, and Patroni reads nothing but its watch.
-func (d *Door) verify(ctx context.Context, s *stay) {
+func (d *Gateway) verify(ctx context.Context, s *stay) {
 	for pause(ctx, verifyEvery) == nil && d.stay() == s {
 		if s.feed.watched() && !d.catchesUp(ctx, s.feed) {
 			s.feed.giveUp()
@@ -72,7 +72,7 @@ func (d *Door) verify(ctx context.Context, s *stay) {
 	}
 }
 
-func (d *Door) catchesUp(ctx context.Context, f *feed) bool {
+func (d *Gateway) catchesUp(ctx context.Context, f *feed) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	current, err := d.current(ctx)

@@ -40,7 +40,7 @@ func newUpstream(host Host) *upstream {
 }
 
 func (u *upstream) ask(ctx context.Context, call *pb.Call) *pb.Answer {
-	call.Certificate = guestOf(ctx).account.Certificate() // The leader may know of a ban that we have yet to hear of.
+	call.Certificate = connectionOf(ctx).account.Certificate() // The leader may know of a ban that we have yet to hear of.
 	if u.host.View().GetServing() {
 		return u.askReplica(ctx, call)
 	}
@@ -95,7 +95,7 @@ func (u *upstream) askMember(ctx context.Context, conn *grpc.ClientConn, cluster
 }
 
 func (u *upstream) askReplica(ctx context.Context, call *pb.Call) *pb.Answer {
-	waiting := &guestOf(ctx).waiting
+	waiting := &connectionOf(ctx).waiting
 	waiting.RLock()
 	answered := u.host.Submit(ctx, call)
 	waiting.RUnlock()

@@ -17,7 +17,7 @@ import (
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/keyspace"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 const (
@@ -34,12 +34,12 @@ const (
 
 // A watchStream is one caller's watchers. One goroutine does all of its work, so its responses are in order.
 type watchStream struct {
-	*Door
+	*Gateway
 	etcd.Watch_WatchServer
-	ctx   context.Context
-	guest *guest
-	began *stay
-	feed  *feed // That stay's.
+	ctx        context.Context
+	connection *connection
+	began      *stay
+	feed       *feed // That stay's.
 
 	watchers map[int64]*watcher
 	nextID   int64
@@ -54,9 +54,9 @@ type watcher struct {
 }
 
 // Watch goes on after the caller has said all, for as long as it has a watcher.
-func (d *Door) Watch(stream etcd.Watch_WatchServer) error {
+func (d *Gateway) Watch(stream etcd.Watch_WatchServer) error {
 	ctx := stream.Context()
-	s := &watchStream{Door: d, Watch_WatchServer: stream, ctx: ctx, guest: guestOf(ctx), watchers: map[int64]*watcher{}, due: mailbox.New[int64]()}
+	s := &watchStream{Gateway: d, Watch_WatchServer: stream, ctx: ctx, connection: connectionOf(ctx), watchers: map[int64]*watcher{}, due: mailbox.New[int64]()}
 	s.began = d.stay()
 	s.feed = s.began.feed
 	outOfDate := s.feed.failure()
@@ -165,7 +165,7 @@ func (s *watchStream) create(r *etcd.WatchCreateRequest) error {
 		}
 	}
 	s.watchers[w.id] = w
-	s.guest.account.Hold(w.bytes())
+	s.connection.account.Hold(w.bytes())
 	s.feed.join(&w.cursor, from, current)
 	if err := s.Send(&etcd.WatchResponse{Header: s.header(current), WatchId: w.id, Created: true}); err != nil || gapEnds == 0 {
 		return err
@@ -195,7 +195,7 @@ func (s *watchStream) skipQuiet(key []byte, start int64) (from, current int64, e
 // refuse gives etcd's own words, which its clients match.
 func (s *watchStream) refuse(w *watcher) (reason string) {
 	switch {
-	case !guestOf(s.ctx).access.covers(w.span):
+	case !connectionOf(s.ctx).access.covers(w.span):
 		return rpctypes.ErrGRPCPermissionDenied.Error()
 	case w.StartRevision < 0:
 		return rpctypes.ErrCompacted.Error()
@@ -223,7 +223,7 @@ func (w *watcher) bytes() int {
 
 func (s *watchStream) remove(w *watcher) {
 	s.feed.leave(&w.cursor)
-	s.guest.account.Hold(-w.bytes())
+	s.connection.account.Hold(-w.bytes())
 	delete(s.watchers, w.id)
 }
 
@@ -242,7 +242,7 @@ func (s *watchStream) sendDue() error {
 	s.taken = s.due.TakeAll(s.taken[:0])
 	for _, id := range s.taken {
 		if w := s.watchers[id]; w != nil {
-			if err := s.guest.pay(); err != nil { // First, so that what comes meanwhile goes in the same response.
+			if err := s.connection.pay(); err != nil { // First, so that what comes meanwhile goes in the same response.
 				return err
 			}
 			if from, due, kept := s.feed.pending(&w.cursor); due {
@@ -258,7 +258,7 @@ func (s *watchStream) sendDue() error {
 // catchUp sends a watcher all that it needs up to a revision that the leader has reached, and no more.
 func (s *watchStream) catchUp(w *watcher, last int64) error {
 	for s.watchers[w.id] == w {
-		if err := s.guest.pay(); err != nil {
+		if err := s.connection.pay(); err != nil {
 			return err
 		}
 		from, _, kept := s.feed.pending(&w.cursor)
@@ -297,7 +297,7 @@ func (s *watchStream) sendPage(w *watcher, from, last int64, p page) (err error)
 			}
 		}
 	}
-	if err := s.guest.account.Pay(backpressure.TransferCost + time.Duration(seen)*backpressure.FieldCost + time.Duration(len(events))*decodeCost); err != nil {
+	if err := s.connection.account.Pay(backpressure.TransferCost + time.Duration(seen)*backpressure.FieldCost + time.Duration(len(events))*decodeCost); err != nil {
 		return err
 	}
 	s.feed.advance(&w.cursor, through+1)

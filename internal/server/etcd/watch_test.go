@@ -98,15 +98,15 @@ func newAccount() *callers.Conn {
 	return callers.NewLedger(callers.Limits{Cores: 64, Connections: 10, Bytes: 1 << 30}).Enter(end)
 }
 
-func openOn(t *testing.T, host Host, cores int) *Door {
+func openOn(t *testing.T, host Host, cores int) *Gateway {
 	return Open(t.Context(), host, newAccount(), budget.New(budget.Limits{Cores: cores, BytesPerSecond: 1 << 40, Behind: func() bool { return false }}), false)
 }
 
-func calling(t *testing.T, d *Door) context.Context {
-	return d.newGuest(newAccount(), access{}).calling(t.Context())
+func calling(t *testing.T, d *Gateway) context.Context {
+	return d.newConnection(newAccount(), access{}).calling(t.Context())
 }
 
-func openDoor(t *testing.T) (*leader, func() *pipe) {
+func openGateway(t *testing.T) (*leader, func() *pipe) {
 	l := &leader{}
 	d := openOn(t, l, 64)
 	ctx := calling(t, d)
@@ -172,7 +172,7 @@ func (p *pipe) untilProgress() (revisions []int64, progress int64) {
 
 // The values come to several times what the feed keeps, and the watchers read nothing until all is written.
 func TestEveryWatcherGetsItsEventsOnceAndInOrderHoweverSlowItIs(t *testing.T) {
-	l, open := openDoor(t)
+	l, open := openGateway(t)
 	keys := []string{"a", "a/1", "a/2", "b", "\xff"}
 	spans := [][2]string{{"a", ""}, {"a/", "a0"}, {"a/2", "c"}, {"b", "\x00"}, {"", "\x00"}}
 	wanted := []string{"a", "a/1 a/2", "a/2 b", "b \xff", strings.Join(keys, " ")}
@@ -210,7 +210,7 @@ func TestEveryWatcherGetsItsEventsOnceAndInOrderHoweverSlowItIs(t *testing.T) {
 }
 
 func TestOnlyAWatcherThatMayHaveMissedSomethingIsToldCompacted(t *testing.T) {
-	l, open := openDoor(t)
+	l, open := openGateway(t)
 	quiet, busy := open(), open()
 	quiet.create(&etcd.WatchCreateRequest{Key: []byte("quiet")})
 	busy.create(&etcd.WatchCreateRequest{Key: []byte("busy")})
@@ -234,7 +234,7 @@ func TestOnlyAWatcherThatMayHaveMissedSomethingIsToldCompacted(t *testing.T) {
 }
 
 func TestAWatcherGetsWhatItAskedFor(t *testing.T) {
-	l, open := openDoor(t)
+	l, open := openGateway(t)
 	p, all := open(), []byte{0}
 	want := func(what string, got, want any) {
 		t.Helper()

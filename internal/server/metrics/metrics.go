@@ -19,7 +19,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
-	"tenure/internal/problems"
+	"tenure/internal/server/problems"
 )
 
 // A Reading is what a server can say of itself at any moment.

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/frame"
-	"tenure/internal/nonblock"
+	"tenure/internal/network/frame"
+	"tenure/internal/network/nonblock"
 	"tenure/internal/server/callers"
 )
 

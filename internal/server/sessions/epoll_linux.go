@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/nonblock"
+	"tenure/internal/network/nonblock"
 )
 
 // An epollSet is a reader's connections, as the kernel knows them.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/credentials"
 
-	"tenure/internal/mailbox"
-	"tenure/internal/punctual"
+	"tenure/internal/process/mailbox"
+	"tenure/internal/process/punctual"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/frame"
-	"tenure/internal/mailbox"
+	"tenure/internal/network/frame"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/callers"
 )
 
@@ -20,7 +20,7 @@ import (
 // behind. That is enough for `tenure dev`. The tag "portable" lets it be tested on Linux.
 //
 // The tag gains nothing else, and is off because a goroutine for each connection, even a tuned one, cost 10 to 35% more cores. Turn it on
-// only to test this file. See journal/poller.md.
+// only to test this file. See journal/serving/poller.md.
 type Poller struct {
 	open      Opener
 	afterPass func(idle bool)

@@ -13,8 +13,8 @@
 //	connection_linux.go  one connection: its descriptor, its frames, and what it could not yet send
 //	poller_portable.go   what stands in for those two where there is no epoll
 //
-// The package knows nothing of what the frames say. journal/poller.md measures it against goroutines for
-// each connection, and journal/sessions.md against gRPC.
+// The package knows nothing of what the frames say. journal/serving/poller.md measures it against goroutines for
+// each connection, and journal/serving/sessions.md against gRPC.
 package sessions
 
 import (
@@ -28,7 +28,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/callers"
 )
 

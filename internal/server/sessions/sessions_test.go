@@ -24,9 +24,9 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
-	"tenure/internal/frame"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/frame"
 	"tenure/internal/server/callers"
 )
 

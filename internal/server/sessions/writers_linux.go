@@ -6,7 +6,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // A further writer is woken only when each before it has this many connections to write to, which is under half a millisecond's work.

@@ -14,7 +14,7 @@ import (
 	"net/url"
 	"time"
 
-	"tenure/internal/lookup"
+	"tenure/internal/network/lookup"
 )
 
 //go:embed index.html page.css page.js

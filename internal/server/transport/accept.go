@@ -15,10 +15,10 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
-	"tenure/internal/nonblock"
+	"tenure/internal/network/frame"
+	"tenure/internal/network/nonblock"
+	"tenure/internal/network/spool"
 	"tenure/internal/server/callers"
-	"tenure/internal/spool"
 )
 
 // abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net"
 
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 )
 
 // secure completes a handshake, at either end, with a server that is not banned.

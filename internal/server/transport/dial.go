@@ -11,8 +11,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/internal/lookup"
-	"tenure/internal/nonblock"
+	"tenure/internal/network/lookup"
+	"tenure/internal/network/nonblock"
 )
 
 // greetingTimeout covers TCP, TLS and the greeting: three round trips of more than a second each.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tenure/internal/core/codec"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 // Each frame on a connection holds a byte that gives its kind, and then a protobuf message.

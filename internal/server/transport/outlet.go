@@ -6,7 +6,7 @@ import (
 	"sync"
 	"syscall"
 
-	"tenure/internal/nonblock"
+	"tenure/internal/network/nonblock"
 )
 
 // An outlet lies under a link's TLS, if any. Once it is eased, a write never waits: what the kernel has no room for is kept until drain.

@@ -7,7 +7,7 @@ import (
 
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 // A lane is the receiving end of a link. A write to its connection never waits.

@@ -5,7 +5,7 @@ import (
 
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 const (

@@ -9,7 +9,7 @@
 // be prompt. Sending never waits, what cannot go soon is dropped, and a connection is replaced after a
 // second of silence rather than left to TCP, whose back-off lasts as long as the cut that caused it.
 // Silence is judged by pulses that the receiver sends whether or not it is keeping up, so a link that
-// is only slow is left alone. journal/links.md has the reasons.
+// is only slow is left alone. journal/consensus/links.md has the reasons.
 package transport
 
 import (
@@ -21,11 +21,11 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/wire"
-	"tenure/internal/lookup"
-	"tenure/internal/mailbox"
-	"tenure/internal/punctual"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/lookup"
+	"tenure/internal/process/mailbox"
+	"tenure/internal/process/punctual"
 	"tenure/internal/server/callers"
 )
 

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
 	"tenure/internal/server/callers"
 	"tenure/verify/bubble"
 )

@@ -9,7 +9,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/routes"
+	"tenure/internal/network/routes"
 )
 
 // A piece is some fields of a pb.WatchResponse, encoded. Pieces that are laid end to end are a message, so many watchers can be sent

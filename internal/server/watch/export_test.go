@@ -1,6 +1,6 @@
 package watch
 
-import "tenure/internal/mailbox"
+import "tenure/internal/process/mailbox"
 
 const MaxLooks, LookCost = maxLooks, lookCost
 

@@ -21,7 +21,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/budget"
 )
 
@@ -30,7 +30,7 @@ const (
 	// The longest is well short of maxLag, since a confirmation waits for the next batch.
 	minGather, maxGather = 50 * time.Millisecond, 200 * time.Millisecond
 	// Each message is a packet and draws another, however many cores there are. A storm's 20 batches a second, for 1,700 routers, filled
-	// links that the failover needed (journal/real-machines.md). So changes gather for this long for each watcher that the last batch woke.
+	// links that the failover needed (journal/runs/real-machines.md). So changes gather for this long for each watcher that the last batch woke.
 	gatherPerWatcher = 120 * time.Microsecond
 	// An encoding that nobody asks for is kept for one or two of these.
 	ageEvery = 5 * time.Second

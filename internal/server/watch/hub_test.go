@@ -10,7 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
-	"tenure/internal/routes"
+	"tenure/internal/network/routes"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/watch"
 	"tenure/internal/server/watch/watchtest"

@@ -9,7 +9,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 	"tenure/internal/server/budget"
 )
 

@@ -29,7 +29,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"

@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 // RevisionOf reads only the start of a file. It returns the revision that the backup claims, or zero if it is no backup.

@@ -84,10 +84,10 @@ type Dir struct {
 
 // Open locks a directory, and makes it a spare's if it is empty or missing. If its data cannot be
 // trusted Open still succeeds, and Quarantined says why. An error leaves the data as it was.
-func Open(d disk.Disk, path string) (*Dir, error) { return OpenWitnessed(d, path, nil) }
+func Open(d disk.Disk, path string) (*Dir, error) { return OpenWithSyncMarker(d, path, nil) }
 
-// OpenWitnessed is Open, with a witness that may vouch for the data, or nil.
-func OpenWitnessed(d disk.Disk, path string, witness Witness) (*Dir, error) {
+// OpenWithSyncMarker is Open, with a sync marker that may vouch for the data, or nil.
+func OpenWithSyncMarker(d disk.Disk, path string, syncMarker SyncMarker) (*Dir, error) {
 	dir, err := claim(d, path)
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func OpenWitnessed(d disk.Disk, path string, witness Witness) (*Dir, error) {
 	if err := dir.upgrade(Format); err != nil {
 		return nil, errors.Join(err, dir.lock.Close())
 	}
-	dir.watch.witness = cmp.Or[Witness](witness, ownMemory{})
+	dir.watch.syncMarker = cmp.Or[SyncMarker](syncMarker, ownMemory{})
 	err = dir.start()
 	if errors.Is(err, disk.ErrCorrupt) || dir.Doubt(err) {
 		// Only in memory: a directory that is a copy can still be vouched for.
@@ -194,11 +194,11 @@ func (d *Dir) openData() error {
 	return d.Testify()
 }
 
-// keepNotedWrites raises the identity's count of the log's writes to what the log's own notes or the witness show. It saves that, because
-// opening the log deletes the notes, a reboot clears the witness, and a second start would otherwise take a damaged log for sound.
+// keepNotedWrites raises the identity's count of the log's writes to what the log's own notes or the sync marker show. It saves that, because
+// opening the log deletes the notes, a reboot clears the sync marker, and a second start would otherwise take a damaged log for sound.
 func (d *Dir) keepNotedWrites(file *wire.IdentityFile) error {
 	noted, err := raftlog.NotedWrites(d.disk, d.path(dataDir, logDir), file.Start)
-	noted = max(noted, d.watch.witness.Recall(file.Identity.Id).Counted(file.Start))
+	noted = max(noted, d.watch.syncMarker.Recall(file.Identity.Id).Counted(file.Start))
 	if err != nil || noted <= file.LogWrites {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/raftlog"
 )

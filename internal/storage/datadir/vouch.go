@@ -91,7 +91,7 @@ func (d *Dir) reseal(home string) (*wire.Identity, error) {
 	if err := d.disk.SyncTree(d.root); err != nil {
 		return nil, fmt.Errorf("sync %s, and keep the original until that succeeds: %w", d.root, err)
 	}
-	file.Start = 0           // No witness has seen where the copy has been.
+	file.Start = 0           // No sync marker has seen where the copy has been.
 	file.Identity.Volume = 0 // The original will never run, so a census need not fear it.
 	return file.Identity, d.writeIdentity(d.path(home), file)
 }

@@ -25,7 +25,7 @@ var UsualBudget = Budget{
 	KeptLog:  256 << 20, // A server that is away for half a minute needs no snapshot.
 	LogSlack: 2 << 30,   // Five minutes of Harrowgate's writes.
 	// Five seconds of ordinary traffic. Starting one costs the log two more syncs in a row, so with a smaller one a disk
-	// whose syncs take a second would fall behind. See journal/interim.md for what a larger one costs.
+	// whose syncs take a second would fall behind. See journal/consensus/interim.md for what a larger one costs.
 	MemTable:   32 << 20,
 	GarbageAge: 30 * time.Second,
 }

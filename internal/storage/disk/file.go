@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 )
 
 // Exists reports whether there is anything at the path.

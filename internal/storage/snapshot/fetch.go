@@ -16,7 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 	"tenure/internal/storage/disk"
 )
 

@@ -21,7 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 	"tenure/verify/bubble"

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tenure/internal/core/wire"
-	"tenure/internal/frame"
+	"tenure/internal/network/frame"
 	"tenure/internal/storage/disk"
 )
 

@@ -23,7 +23,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
-	"tenure/internal/hugepages"
+	"tenure/internal/process/hugepages"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -118,8 +118,8 @@ func (f *largeFleet) play(s *timedServer) {
 	lost := (fleetShards + zones - 1) / zones
 	all := []int{0, 1, 2}
 	firstHolder := func(shard int) []int { return all[shard%zones:][:1] }
-	office := s.Leases.TakeOffice(0)
-	incarnation := func(node string) uint64 { return office.NodeNamed(node).Incarnation }
+	leaderState := s.Leases.TakeOffice(0)
+	incarnation := func(node string) uint64 { return leaderState.NodeNamed(node).Incarnation }
 	accept := func(node string, shards []int, request uint64) *wire.Command {
 		r := &pb.AcceptRequest{Node: node, Incarnation: incarnation(node), Ttl: durationpb.New(fleetTTL), RequestId: request}
 		for _, shard := range shards {
@@ -130,9 +130,9 @@ func (f *largeFleet) play(s *timedServer) {
 
 	s.begin("register", fleetShards)
 	for i, node := range f.nodes {
-		s.propose(office, command(pb.CallOf(&pb.RegisterRequest{Node: node, Zone: fmt.Sprint(i % zones), Address: fmt.Sprintf("10.0.%d.%d:5432", i/256, i%256)})))
+		s.propose(leaderState, command(pb.CallOf(&pb.RegisterRequest{Node: node, Zone: fmt.Sprint(i % zones), Address: fmt.Sprintf("10.0.%d.%d:5432", i/256, i%256)})))
 	}
-	s.commit(office)
+	s.commit(leaderState)
 
 	s.begin("stand", fleetShards)
 	f.each(func(int) []int { return all }, func(node string, shards []int) {
@@ -140,9 +140,9 @@ func (f *largeFleet) play(s *timedServer) {
 		for _, shard := range shards {
 			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: f.shards[shard]})
 		}
-		s.propose(office, command(pb.CallOf(r)))
+		s.propose(leaderState, command(pb.CallOf(r)))
 	})
-	s.commit(office)
+	s.commit(leaderState)
 
 	s.begin("first", fleetShards)
 	f.each(firstHolder, func(node string, shards []int) {
@@ -150,15 +150,15 @@ func (f *largeFleet) play(s *timedServer) {
 		for _, shard := range shards {
 			cmd.Choices = append(cmd.Choices, records.EncodeChoice(f.shards[shard], succession.Choice{Reading: succession.Reading{Kind: succession.Paired}, First: true}))
 		}
-		s.propose(office, cmd)
+		s.propose(leaderState, cmd)
 	})
-	s.commit(office)
+	s.commit(leaderState)
 
 	s.begin("quorum", fleetShards)
 	f.each(firstHolder, func(node string, shards []int) {
 		m := &wire.Reported{Node: node}
 		for _, shard := range shards {
-			token, replicas := uint64(office.Shard(office.ShardNamed(f.shards[shard])).Token), f.replicas[shard]
+			token, replicas := uint64(leaderState.Shard(leaderState.ShardNamed(f.shards[shard])).Token), f.replicas[shard]
 			members := []string{f.nodes[replicas[0]], f.nodes[replicas[1]], f.nodes[replicas[2]]}
 			slices.Sort(members) // As a leader logs them.
 			m.Shards = append(m.Shards, &wire.Reported_Shard{
@@ -166,34 +166,34 @@ func (f *largeFleet) play(s *timedServer) {
 				ReadAt: token, IfNoneSince: &token, Quorum: &pb.Quorum{Copies: 2, Members: members},
 			})
 		}
-		s.propose(office, &wire.Command{Kind: &wire.Command_Reported{Reported: m}})
+		s.propose(leaderState, &wire.Command{Kind: &wire.Command_Reported{Reported: m}})
 	})
-	s.commit(office)
+	s.commit(leaderState)
 
 	sweepUntil := func(at time.Duration, done func() bool) {
 		s.now = mono.Instant(at)
 		for i, node := range f.nodes {
 			if i%zones != 0 {
-				office.Renew(s.now, pb.CallOf(&pb.HeartbeatRequest{Node: node, Incarnation: incarnation(node), KeepAll: true}))
+				leaderState.Renew(s.now, pb.CallOf(&pb.HeartbeatRequest{Node: node, Incarnation: incarnation(node), KeepAll: true}))
 			}
 		}
 		for !done() {
 			s.now++
-			s.timed(&s.phase().loop, func() { office.Sweep(s.now, false) })
-			s.commit(office)
+			s.timed(&s.phase().loop, func() { leaderState.Sweep(s.now, false) })
+			s.commit(leaderState)
 		}
 	}
 	s.begin("suspect", lost)
 	next := 0
 	sweepUntil(fleetTTL/2, func() bool {
-		for next < len(f.nodes) && office.NodeNamed(f.nodes[next]).SuspectRemainingNs != 0 {
+		for next < len(f.nodes) && leaderState.NodeNamed(f.nodes[next]).SuspectRemainingNs != 0 {
 			next += zones
 		}
 		return next >= len(f.nodes)
 	})
 
 	s.begin("expire", lost)
-	sweepUntil(fleetTTL+fleetTTL/10, func() bool { return office.Leases() == fleetShards-lost })
+	sweepUntil(fleetTTL+fleetTTL/10, func() bool { return leaderState.Leases() == fleetShards-lost })
 
 	s.begin("accept", lost)
 	f.each(func(shard int) []int {
@@ -201,8 +201,8 @@ func (f *largeFleet) play(s *timedServer) {
 			return nil
 		}
 		return all[1+shard%2:][:1]
-	}, func(node string, shards []int) { s.propose(office, accept(node, shards, 3)) })
-	s.commit(office)
+	}, func(node string, shards []int) { s.propose(leaderState, accept(node, shards, 3)) })
+	s.commit(leaderState)
 }
 
 func command(c *pb.Call) *wire.Command { return &wire.Command{Kind: &wire.Command_Call{Call: c}} }
@@ -254,14 +254,14 @@ func (s *timedServer) timed(total *time.Duration, work func()) {
 	})
 }
 
-func (s *timedServer) propose(office *registry.Office, cmd *wire.Command) {
-	if office.Propose(cmd); len(office.Queued()) == commandsInEntry {
-		s.commit(office)
+func (s *timedServer) propose(leaderState *registry.LeaderState, cmd *wire.Command) {
+	if leaderState.Propose(cmd); len(leaderState.Queued()) == commandsInEntry {
+		s.commit(leaderState)
 	}
 }
 
-func (s *timedServer) commit(office *registry.Office) {
-	for commands := range slices.Chunk(office.TakeProposals(), commandsInEntry) {
+func (s *timedServer) commit(leaderState *registry.LeaderState) {
+	for commands := range slices.Chunk(leaderState.TakeProposals(), commandsInEntry) {
 		batch := &wire.Batch{Rules: wire.Rules, Commands: commands}
 		e := &raftpb.Entry{Index: new(s.Applied.Index + 1), Term: new(uint64(2)), Data: wire.Encode(batch)}
 		s.phase().log = append(s.phase().log, e)

@@ -7,7 +7,7 @@ import (
 	"tenure/internal/storage/disk"
 )
 
-// The measurements behind these figures are in journal/store.md.
+// The measurements behind these figures are in journal/disks/store.md.
 const (
 	maxMemTables = 3
 	// memoryBudget is shared by the memory tables and the cache of blocks. Without cgo both are on Go's

@@ -14,7 +14,7 @@ import (
 	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/hugepages"
+	"tenure/internal/process/hugepages"
 	"tenure/internal/storage/disk/disktest"
 )
 

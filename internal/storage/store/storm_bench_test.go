@@ -17,7 +17,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
-	"tenure/internal/hugepages"
+	"tenure/internal/process/hugepages"
 	"tenure/internal/storage/disk/disktest"
 )
 

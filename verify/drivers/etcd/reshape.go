@@ -155,14 +155,14 @@ func applied(ctx context.Context, s system.Server) uint64 {
 	return answer.GetRaftAppliedIndex()
 }
 
-// retire removes one old voter, after moving leadership to heir if it lies with any of them.
-func (c *contact) retire(ctx context.Context, leaving []*pb.Member, heir *pb.Member) error {
+// retire removes one old voter, after moving leadership to successor if it lies with any of them.
+func (c *contact) retire(ctx context.Context, leaving []*pb.Member, successor *pb.Member) error {
 	s, err := status(ctx, c.conn)
 	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(leaving, func(m *pb.Member) bool { return m.ID == s.Leader }) {
-		_, err := pb.NewMaintenanceClient(c.conn).MoveLeader(ctx, &pb.MoveLeaderRequest{TargetID: heir.ID})
+		_, err := pb.NewMaintenanceClient(c.conn).MoveLeader(ctx, &pb.MoveLeaderRequest{TargetID: successor.ID})
 		return err
 	}
 	return c.remove(ctx, leaving[0])

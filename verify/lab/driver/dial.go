@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/spool"
+	"tenure/internal/network/spool"
 )
 
 type dialFunc = func(context.Context, string) (net.Conn, error)

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/network/certs"
 	"tenure/verify/history"
 	"tenure/verify/lab/process"
 	"tenure/verify/lab/system"

@@ -14,9 +14,9 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/core/mono"
-	"tenure/internal/peerlink"
+	"tenure/internal/network/certs"
+	"tenure/internal/network/peerlink"
 	"tenure/verify/history"
 	"tenure/verify/lab/system"
 )

@@ -15,8 +15,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/network/certs"
 	"tenure/verify/history"
 	"tenure/verify/lab/process"
 	"tenure/verify/lab/system"
@@ -105,12 +105,12 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	if w.Kills(int(self)) || int(self)%max(1, w.Nodes/listsForReaders) == 0 {
 		cfg.Cluster.StateFile = filepath.Join(own, listName)
 	}
-	if w.HasCoroner(int(self)) {
+	if w.HasExitWatcher(int(self)) {
 		cfg.Work = client.DiesWithProcess
 		cfg.Coroner.SkipDialer = true
 	}
 	if cfg.Work == client.DiesWithProcess && t.authority != nil {
-		cfg.Cluster.Certs, _, err = t.certificate(certs.Node, cfg.Name) // A coroner has to load them for itself.
+		cfg.Cluster.Certs, _, err = t.certificate(certs.Node, cfg.Name) // An exit watcher has to load them for itself.
 	} else {
 		cfg.Cluster.TLS, err = t.clientTLS(certs.Node, cfg.Name)
 	}

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tenure/client"
-	"tenure/internal/frame"
-	"tenure/internal/spool"
+	"tenure/internal/network/frame"
+	"tenure/internal/network/spool"
 )
 
 // An exchange carries the asks and promises of all the nodes of one process, from memory to memory. It has one connection to each other

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"tenure/client"
-	"tenure/internal/certs"
+	"tenure/internal/network/certs"
 	"tenure/verify/lab/system"
 )
 

@@ -11,7 +11,7 @@ import (
 // lingerVariable carries Settings.Linger to a server. The tenure program itself has no way to set it.
 //
 // It gains faults that land in phases which otherwise last milliseconds, and was not measured. It is off because it slows a reshape, and
-// the lab turns it on when an event aims at a phase. It has no journal entry of its own; see journal/faults.md.
+// the lab turns it on when an event aims at a phase. It has no journal entry of its own; see journal/proof/faults.md.
 const lingerVariable = "TENURE_LAB_LINGER"
 
 func serve(args []string) int {

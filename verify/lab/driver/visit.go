@@ -11,8 +11,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
+	"tenure/internal/network/certs"
 )
 
 const (

@@ -117,8 +117,8 @@ func (f *Fleet) kill(b *block, how string, answers bool) {
 		w.tell(orders{Halt: powerOff})
 		w.AwaitStopped(stopPatience)
 		f.fellSilent(b, w)
-	case f.rig.Plan.HasCoroner(b.First):
-		// The coroners may hear of the death before we do, and the record would then show two holders. So it is
+	case f.rig.Plan.HasExitWatcher(b.First):
+		// The exit watchers may hear of the death before we do, and the record would then show two holders. So it is
 		// stopped first, which proves nothing to them.
 		w.Signal(syscall.SIGSTOP)
 		if w.AwaitStopped(stopPatience) {

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"tenure/internal/hugepages"
+	"tenure/internal/process/hugepages"
 	"tenure/verify/history"
 	"tenure/verify/lab/clock"
 	"tenure/verify/lab/network"

@@ -11,7 +11,7 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/google/nftables/xt"
 
-	"tenure/internal/punctual"
+	"tenure/internal/process/punctual"
 )
 
 const (

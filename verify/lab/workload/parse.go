@@ -56,7 +56,7 @@ func Parse(text []byte) (*Workload, error) {
 		p.checkTimeline(w)
 	}
 	if p.err == nil {
-		p.checkCoroners(w)
+		p.checkExitWatchers(w)
 	}
 	if p.err != nil {
 		return nil, p.err
@@ -101,7 +101,7 @@ func parseWorkload(v value) *Workload {
 	for i, item := range timeline.list() {
 		w.Timeline = append(w.Timeline, parseEvent(i, item))
 	}
-	w.Coroners = parseCoroners(coroners, w)
+	w.ExitWatchers = parseExitWatchers(coroners, w)
 	w.Routers = parseRouters(routers, w)
 	w.Delays = parseDelays(delays, w)
 	w.Pass = parseLimits(pass)
@@ -147,7 +147,7 @@ func parseDelays(v value, w *Workload) (all []Delay) {
 	return all
 }
 
-func parseCoroners(v value, w *Workload) (ranges []Range) {
+func parseExitWatchers(v value, w *Workload) (ranges []Range) {
 	for _, word := range v.words() {
 		r, ok := w.NodesNamed(word)
 		if !ok {
@@ -158,14 +158,14 @@ func parseCoroners(v value, w *Workload) (ranges []Range) {
 	return ranges
 }
 
-// checkCoroners refuses the faults that would miss a coroner, which does not connect from its node's address.
-func (p *parser) checkCoroners(w *Workload) {
-	hasCoroner := func(word string) bool {
+// checkExitWatchers refuses the faults that would miss an exit watcher, which does not connect from its node's address.
+func (p *parser) checkExitWatchers(w *Workload) {
+	hasExitWatcher := func(word string) bool {
 		hit, _ := w.NodesNamed(word)
-		return slices.ContainsFunc(w.Coroners, func(r Range) bool { return r.First <= hit.Last && hit.First <= r.Last })
+		return slices.ContainsFunc(w.ExitWatchers, func(r Range) bool { return r.First <= hit.Last && hit.First <= r.Last })
 	}
 	for _, e := range w.Timeline {
-		if (e.Do == Cut || e.How == Power) && slices.ContainsFunc(w.nodeWords(e.Target), hasCoroner) {
+		if (e.Do == Cut || e.How == Power) && slices.ContainsFunc(w.nodeWords(e.Target), hasExitWatcher) {
 			p.fail(e.Line, "a node that has a coroner cannot be cut off or lose power")
 		}
 	}

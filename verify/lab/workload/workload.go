@@ -20,7 +20,7 @@ type Workload struct {
 
 	Nodes         int
 	Groups        map[string]Range
-	Coroners      []Range // The nodes that have one.
+	ExitWatchers  []Range // The nodes that have one.
 	Shards        int
 	Replicas      int
 	PlacementSkew float64
@@ -288,9 +288,9 @@ func (w *Workload) NodesNamed(word string) (Range, bool) {
 	return r, ok
 }
 
-// HasCoroner reports whether a crash of the node's process is proven to the cluster.
-func (w *Workload) HasCoroner(node int) bool {
-	return slices.ContainsFunc(w.Coroners, func(r Range) bool { return r.Has(node) })
+// HasExitWatcher reports whether a crash of the node's process is proven to the cluster.
+func (w *Workload) HasExitWatcher(node int) bool {
+	return slices.ContainsFunc(w.ExitWatchers, func(r Range) bool { return r.Has(node) })
 }
 
 // KeysPerShard is how many values of the mean size make each shard's part of the state. It is at

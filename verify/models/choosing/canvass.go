@@ -129,7 +129,7 @@ func (s *Setting) accept(w *World, r int) {
 	if w.record.Kind == succession.Paired && w.epoch(w.logs[r]) < w.bareUntil || s.Relapse { // Among replicas from before a switch, positions mean nothing.
 		w.kept = 0
 	}
-	if s.Bare != 0 { // Tenure cannot tell a bare heir's fork from the others', so the acceptance itself gives theirs up.
+	if s.Bare != 0 { // Tenure cannot tell a bare forced successor's fork from the others', so the acceptance itself gives theirs up.
 		w.kept &= w.logs[r]
 	}
 	w.confirmed &= w.logs[r]

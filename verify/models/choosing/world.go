@@ -110,7 +110,7 @@ type truth struct {
 
 	kept      Log   // The writes that have never been given up.
 	confirmed Log   // Under a quorum.
-	owed      Log   // Those that a holder handed over by plan, or an heir had.
+	owed      Log   // Those that a holder handed over by plan, or a forced successor had.
 	measured  Log   // Those that the holder had at its last report under a max_lag.
 	known     Log   // The log that the known position describes.
 	reign     Log   // The last holder's, when its lease ended.

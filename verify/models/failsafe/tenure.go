@@ -25,7 +25,7 @@ type table struct {
 func (t *table) unrenewable() bool { return t.suspected || t.revoked }
 
 // An office is what only the leader has.
-type office struct {
+type leaderState struct {
 	proposed []message
 	deadline instant // Today's, which knows of no promise.
 	// round is the revision of the rosters that are out for the holder, or zero. By quietAt some sponsor has no promise left.
@@ -36,7 +36,7 @@ type office struct {
 
 type tenure struct {
 	table
-	office
+	leaderState
 	past
 	serverRate float64
 }
@@ -149,7 +149,7 @@ func (w *world) endRound() { w.round, w.quietAt = 0, never }
 // elect gives the office to a server that has only the first so many of the proposals.
 func (w *world) elect(kept int) {
 	w.note("an election keeps %d of %d proposals", kept, len(w.proposed))
-	w.office = office{proposed: w.proposed[:kept], deadline: w.serverClock() + mono.AtLeast(ttl), quietAt: never}
+	w.leaderState = leaderState{proposed: w.proposed[:kept], deadline: w.serverClock() + mono.AtLeast(ttl), quietAt: never}
 	if w.unrenewable() {
 		w.deadline = w.endsAt
 	}

@@ -1,4 +1,4 @@
-// Package failsafe is a model of the protocol by which a holder leads on through an outage of Tenure. journal/failsafe.md has the
+// Package failsafe is a model of the protocol by which a holder leads on through an outage of Tenure. journal/leases/failsafe.md has the
 // protocol, and the numbers in comments are its lines. The product has none of it yet.
 //
 // One shard has three replicas and a stranger. Messages are lost, repeated and reordered, clocks drift, processes restart or are

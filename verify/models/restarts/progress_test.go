@@ -12,7 +12,7 @@ func TestAWholeMajorityCanAlwaysElect(t *testing.T) {
 		}
 	}
 	m := largeModels["three"]
-	if m.flaw = noHeirs; m.findWait() == nil {
+	if m.flaw = noContinuedRuns; m.findWait() == nil {
 		t.Error("none waits even if no run has heirs")
 	}
 }

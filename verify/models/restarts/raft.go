@@ -21,7 +21,7 @@ func (m *model) countsItself(w *world, i int, v view) bool {
 func (m *model) stand(w *world, s step) {
 	p := &w.machines[s.who]
 	p.term, p.vote = s.number, one(serverOf(s.who))
-	p.office = office{role: candidate, applied: s.at, votes: p.vote}
+	p.leaderState = leaderState{role: candidate, applied: s.at, votes: p.vote}
 }
 
 func (m *model) offerVotes(w *world, i int, v view, offer func(step)) {

@@ -128,7 +128,7 @@ func TestEachWeakenedRuleLosesAWrite(t *testing.T) {
 		"passing_vacancy_excuses":     passingVacancyExcuses,
 		"logged_vacancy_excuses":      loggedVacancyExcuses,
 		"census_seats_vacant":         censusSeatsVacant,
-		"heirs_doubt_nobody":          heirsDoubtNobody,
+		"heirs_doubt_nobody":          continuedRunsDoubtNobody,
 		"silent_keeps_seat":           silentKeepsSeat,
 		"whole_term_abandoned":        wholeTermAbandoned,
 	} {

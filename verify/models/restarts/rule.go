@@ -22,8 +22,8 @@ const (
 	silentKeepsSeat
 	wholeTermAbandoned
 	passingVacancyExcuses
-	heirsDoubtNobody
-	noHeirs // This one is safe, and only waits.
+	continuedRunsDoubtNobody
+	noContinuedRuns // This one is safe, and only waits.
 )
 
 // An outlook is membership.Outlook.
@@ -142,11 +142,11 @@ func (c *census) doubted(next *census, self int) [maxServers]runs {
 // whole is Census.whole.
 func (c *census) whole(o outlook, s int) bool {
 	for other := range c.answered.each() {
-		if c.answers[other].doubted[s] != 0 && c.inherits(o, other) && o.flaw != heirsDoubtNobody {
+		if c.answers[other].doubted[s] != 0 && c.inherits(o, other) && o.flaw != continuedRunsDoubtNobody {
 			return false
 		}
 	}
-	return c.inherits(o, s) && o.flaw != noHeirs
+	return c.inherits(o, s) && o.flaw != noContinuedRuns
 }
 
 // inherits is Census.inherits.

@@ -6,7 +6,7 @@
 // happen to their disks is in faults.go. Wherever the real code waits or holds back for the sake of progress, the model need not.
 //
 // A request and its answer are one step. Nothing else is timely: a machine may do nothing for as long as it likes, with votes or
-// acknowledgements in hand, and a census stays open for ever. journal/restarts-model.md says what is left out.
+// acknowledgements in hand, and a census stays open for ever. journal/consensus/restarts-model.md says what is left out.
 package restarts
 
 import (
@@ -134,7 +134,7 @@ type machine struct {
 	census uint8 // The one whose answer began this run, counting from 1.
 	closed bool
 	led    uint8 // A bit for each term.
-	office
+	leaderState
 }
 
 type disk struct {
@@ -144,7 +144,7 @@ type disk struct {
 }
 
 // An office is what a candidate or a leader has. A follower has no applied entry: it turns out to have any that it could, when that matters.
-type office struct {
+type leaderState struct {
 	role    role
 	applied pos // For a leader, also the commit index.
 	votes   set
@@ -162,7 +162,7 @@ type census struct {
 // runs has a bit for each of some runs of one server.
 type runs uint16
 
-// descends reports whether the run that is asked is the given one, or an heir of it.
+// descends reports whether the run that is asked is the given one, or a continued run of it.
 func (c *census) descends(s int, from run) bool {
 	return c.asked.has(s) && (c.runs[s] == from || c.forebears[s]&(1<<from) != 0)
 }
@@ -220,7 +220,7 @@ func (m *model) start() world {
 	for i := range w.running.each() {
 		w.machines[i].disk = disk{term: 1, log: founding}
 	}
-	w.machines[0].office = office{role: leader, applied: founding}
+	w.machines[0].leaderState = leaderState{role: leader, applied: founding}
 	w.machines[0].led = 1 << 1
 	return w
 }
@@ -287,7 +287,7 @@ func (w *world) beginRun(i int) {
 
 // follow gives up any office, and enters the term if it is a later one.
 func (p *machine) follow(term uint8) {
-	p.office = office{}
+	p.leaderState = leaderState{}
 	if term > p.term {
 		p.term, p.vote = term, 0
 	}

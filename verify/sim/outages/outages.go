@@ -205,7 +205,7 @@ func (r *run) loseHistory(disks []*world.Disk, cutOff float64, wordAfter time.Du
 	r.supervise()
 	r.Run(3 * r.terms.TTL)
 	old := slices.Clone(r.nodes)
-	witness := r.add(0, "witness")
+	syncMarker := r.add(0, "witness")
 	r.await(recoveryTime, func() bool { return r.covered("witness") })
 	for _, n := range old {
 		if r.Chance(cutOff) {
@@ -214,7 +214,7 @@ func (r *run) loseHistory(disks []*world.Disk, cutOff float64, wordAfter time.Du
 	}
 	r.putBack(disks)
 	if !r.await(recoveryTime, func() bool { return r.status().GetLostHistory() != nil }) {
-		r.fail("a loss is noticed", "%s is not barred", witness.name)
+		r.fail("a loss is noticed", "%s is not barred", syncMarker.name)
 		return
 	}
 	r.await(recoveryTime, func() bool {
@@ -225,7 +225,7 @@ func (r *run) loseHistory(disks []*world.Disk, cutOff float64, wordAfter time.Du
 	r.add(r.newBerth(), r.shards...)
 	r.add(r.newBerth(), r.shards...)
 	r.Run(wordAfter)
-	for _, n := range append(old, witness) {
+	for _, n := range append(old, syncMarker) {
 		crash(n.Node)
 	}
 	r.await(recoveryTime, func() bool {
@@ -238,6 +238,6 @@ func (r *run) loseHistory(disks []*world.Disk, cutOff float64, wordAfter time.Du
 		n.shards = nil
 		r.start(n)
 	}
-	witness.shards = nil
+	syncMarker.shards = nil
 	r.requireRecovery()
 }

@@ -137,7 +137,7 @@ func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, noRoom bool)
 	case *pb.Call_Policy:
 		o = s.setPolicy(r.Policy)
 	case *pb.Call_AcceptShardLoss:
-		o = s.nameHeirs(r.AcceptShardLoss)
+		o = s.nameForcedSuccessors(r.AcceptShardLoss)
 	case *pb.Call_Rebuilt:
 		o = s.rebuilt(r.Rebuilt)
 	case *pb.Call_Follows:

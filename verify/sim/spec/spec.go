@@ -13,7 +13,7 @@
 //	spec.go     calls and their windows; the promises about time and about refusals
 //	log.go      what each command does, and may be answered
 //	keyspace.go the same, for etcd's keys and leases
-//	succession.go the same, for quorums, policies and heirs
+//	succession.go the same, for quorums, policies and forced successors
 //	state.go    the state, and what may be answered from it
 package spec
 
@@ -393,7 +393,7 @@ func identify(call *pb.Call) string {
 	if r := call.GetMove(); r != nil && !r.GetAcceptLoss() { // The leader says so of one that does not say.
 		call = pb.CallOf(&pb.MoveRequest{Shard: r.Shard, Node: r.Node, IfNoneSince: r.IfNoneSince})
 	}
-	if r := call.GetAcceptShardLoss(); r != nil { // The leader names the heirs.
+	if r := call.GetAcceptShardLoss(); r != nil { // The leader names the forced successors.
 		call = pb.CallOf(&pb.AcceptShardLossRequest{Shards: r.Shards, IfNoneSince: r.IfNoneSince})
 	}
 	return string(wire.Encode(&pb.Call{Request: call.Request}))

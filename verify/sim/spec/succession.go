@@ -53,7 +53,7 @@ func (s *Spec) followQuorums(cmd *wire.Command) {
 	for shard, was := range st.quorums {
 		switch now := s.quorumInTable(shard); {
 		case now == was, now.setAt > was.setAt && cmd.GetReported() != nil:
-		case now.copies == 0 && (was.copies == 0 || s.wonAsHeir(shard)):
+		case now.copies == 0 && (was.copies == 0 || s.wonAsForcedSuccessor(shard)):
 			st.quorums = with(maps.Clone(st.quorums), shard, now)
 		default:
 			s.violate(rightQuorum, "{%v} changed the quorum of %s from %v to %v", cmd, shard, was, now)
@@ -77,8 +77,8 @@ func (s *Spec) quorumInTable(shard string) quorum {
 	return quorum{strings.Join(r.Quorum.Members, ","), r.Quorum.Copies, r.QuorumSetAt}
 }
 
-// wonAsHeir reports whether the last command granted the shard to the node that an operator had named.
-func (s *Spec) wonAsHeir(shard string) bool {
+// wonAsForcedSuccessor reports whether the last command granted the shard to the node that an operator had named.
+func (s *Spec) wonAsForcedSuccessor(shard string) bool {
 	before, l := &s.steps[len(s.steps)-2].state, s.latest().leases[shard]
 	return l.token > before.revision && before.successors[shard] == l.by.name
 }
@@ -138,8 +138,8 @@ func (a advice) isShown(policies []*pb.Policy) bool {
 	})
 }
 
-// nameHeirs takes the leader's word for who should have each shard. An earlier call's heir is told again, so that a copy gets the same answer.
-func (s *Spec) nameHeirs(r *pb.AcceptShardLossRequest) outcome {
+// nameForcedSuccessors takes the leader's word for who should have each shard. An earlier call's forced successor is told again, so that a copy gets the same answer.
+func (s *Spec) nameForcedSuccessors(r *pb.AcceptShardLossRequest) outcome {
 	st := s.latest()
 	named, next := make([]bool, len(r.Shards)), make([]string, len(r.Shards))
 	for i, shard := range r.Shards {

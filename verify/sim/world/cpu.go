@@ -13,7 +13,7 @@ import (
 type Hardware struct{ Cores, Scale int }
 
 // What a server's work costs one core. These are round figures from profiles of main-job.yaml with mutual TLS;
-// journal/squeezes.md compares the result with real servers.
+// journal/proof/squeezes.md compares the result with real servers.
 const (
 	handshakeCost = 500 * time.Microsecond
 	readCost      = 5 * time.Microsecond  // Of a socket, whatever is in it.

@@ -22,7 +22,7 @@ type Disk struct {
 	Base     *wire.EntryID // The last entry cut from the log.
 	Entries  []*raftpb.Entry
 
-	start, writes uint64 // For the witness.
+	start, writes uint64 // For the sync marker.
 	asides        []*pb.Aside
 	volume        uint64 // Its id, or zero if it has none.
 

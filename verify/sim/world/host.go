@@ -78,7 +78,7 @@ func (s *Server) boot(disk replica.Disk) {
 		h.loop, h.poller = &loop{h: h}, newPoller(h)
 	}
 	h.latestTerm = s.disk.Hard.GetTerm()
-	disk.Run = s.witness.Run
+	disk.Run = s.syncMarker.Run
 	opts.Wall = opts.Wall.Add(s.w.now)
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	h.testify()
@@ -186,8 +186,8 @@ func (h *host) carryOut(fx replica.Effects) {
 	}
 	h.w.observe(h, &fx)
 	if fx.NewRun != 0 {
-		h.forebears = append(h.forebears, h.witness.Run)
-		h.witness.Run = fx.NewRun
+		h.forebears = append(h.forebears, h.syncMarker.Run)
+		h.syncMarker.Run = fx.NewRun
 	}
 	for _, send := range fx.Sends {
 		h.w.send(&Message{h.Server, h.w.serverAt(send.Address), send.Lane, send.Envelope})

@@ -67,12 +67,12 @@ func TestGivingUpOneLeaseInAnInterimCostsANodeNoOther(t *testing.T) {
 			s := newStory(t)
 			cfg.TTL = 3 * time.Second
 			n, tokens := s.holding(cfg, "doomed", "other")
-			old, heir, laggard := s.Leader(), s.followers()[0], s.followers()[1]
+			old, continued, laggard := s.Leader(), s.followers()[0], s.followers()[1]
 			if how != "revoked" {
-				heir.To(&old.Machine).Cut = true // So it has the entry, and nobody knows whether that is committed.
+				continued.To(&old.Machine).Cut = true // So it has the entry, and nobody knows whether that is committed.
 			}
 			old.To(&laggard.Machine).NoEntries = true
-			heir.To(&laggard.Machine).NoEntries = true
+			continued.To(&laggard.Machine).NoEntries = true
 			if how == "being released" {
 				n.Do(func(h *holder.Node, now mono.Instant) { h.Release(now, holder.Token(tokens[0])) })
 			} else {
@@ -91,26 +91,26 @@ func TestGivingUpOneLeaseInAnInterimCostsANodeNoOther(t *testing.T) {
 }
 
 // The next leader is frozen for a while, so its clock stands still, or it hears late that the lease is running out.
-func TestAFrozenHeirProlongsNoLease(t *testing.T) {
+func TestAFrozenSuccessorProlongsNoLease(t *testing.T) {
 	t.Parallel()
 	const ttl = 10 * time.Second
 	for _, revoked := range []bool{true, false} {
 		for _, frozenAfter := range []time.Duration{0, 2 * time.Second} {
 			s := newStory(t)
 			n, tokens := s.holding(holder.Config{TTL: ttl}, "doomed")
-			old, heir, began := s.Leader(), s.followers()[0], s.Now()
+			old, continued, began := s.Leader(), s.followers()[0], s.Now()
 			if revoked {
 				old.Call(pb.CallOf(&pb.RevokeRequest{Shard: "doomed", Token: tokens[0]}), func(*pb.Answer) {})
 			} else {
 				n.Kill()
 			}
 			s.Run(frozenAfter)
-			heir.Pause()
+			continued.Pause()
 			s.Run(5 * time.Second)
-			heir.Resume()
+			continued.Resume()
 			s.Run(time.Second)
-			s.ask(old, pb.CallOf(&pb.TransferRequest{Name: heir.Name}))
-			s.await("the heir to lead", Promptly, func() bool { return s.Leader() == heir })
+			s.ask(old, pb.CallOf(&pb.TransferRequest{Name: continued.Name}))
+			s.await("the heir to lead", Promptly, func() bool { return s.Leader() == continued })
 			s.await("the lease to end", 2*ttl, func() bool { return s.live["doomed"] == 0 })
 			if took := s.Now() - began; took < ttl || took > ttl+500*time.Millisecond {
 				t.Errorf("a lease of %v (revoked: %t) lasted %v, with an heir that froze after %v", ttl, revoked, took, frozenAfter)

@@ -32,8 +32,8 @@ type Server struct {
 
 	cpu        cpu
 	disk       *Disk
-	witness    witness
-	ids, draws uint64 // How many ids it has had, and how many numbers for its witness.
+	syncMarker syncMarker
+	ids, draws uint64 // How many ids it has had, and how many numbers for its sync marker.
 	host       *host  // Nil while it is down.
 	sessions   []*session
 	off        bool // The machine is down too, so nothing refuses a connection.
@@ -148,14 +148,14 @@ func (s *Server) Start() {
 		s.logf("finds that its directory is a copy")
 		s.setAside()
 	}
-	s.logf("starts as %x, with a log to %d; witnessed: %t", s.ID(), s.disk.Last(), s.Witnessed())
+	s.logf("starts as %x, with a log to %d; witnessed: %t", s.ID(), s.disk.Last(), s.MarkerVouches())
 	s.off = false
 	if s.disk.start == 0 && !s.disk.rolledBack {
 		s.startSpare()
 		return
 	}
 	disk := s.disk.load()
-	disk.Witnessed = s.beginRun()
+	disk.MarkerVouches = s.beginRun()
 	s.boot(disk)
 }
 
@@ -163,11 +163,11 @@ func (s *Server) Start() {
 func (s *Server) PowerOff() {
 	s.logf("loses power")
 	s.off = true
-	s.witness = witness{}
+	s.syncMarker = syncMarker{}
 	s.halt()
 }
 
-// Crash ends the process without a word to anyone. All that was not synced is lost, but the machine keeps its witness.
+// Crash ends the process without a word to anyone. All that was not synced is lost, but the machine keeps its sync marker.
 func (s *Server) Crash() {
 	s.logf("crashes")
 	s.off = true

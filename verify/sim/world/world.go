@@ -54,7 +54,7 @@ func (r Range) plus(other Range) Range { return Range{r.Min + other.Min, r.Max +
 type Physics struct {
 	Latency Range // One way, between any two machines.
 	// InOrder gains queues like a real link's, which was not measured. It is off because reordering is the harder test of safety. Turn it on
-	// where waits are judged. See journal/squeezes.md.
+	// where waits are judged. See journal/proof/squeezes.md.
 	InOrder     bool // No envelope overtakes another in its lane, as with TCP.
 	ReplicasLag bool // No node's replica can be counted on to catch up.
 	// The chances that an envelope is lost, that it comes twice, and that a copy is late by Straggle.
@@ -89,12 +89,12 @@ type World struct {
 	Hardware *Hardware
 	// Replica has the options of every replica started from now on, apart from Self and Rand.
 	Replica replica.Options
-	// NoWitnesses makes every start like one after a reboot, even the first.
+	// NoSyncMarkers makes every start like one after a reboot, even the first.
 	//
-	// It gains the restarts that a witness would spare, which was not measured. It is off because real servers have witnesses. Turn it on to
-	// try the rules for reboots. See journal/bug-old-disk-votes.md.
-	NoWitnesses bool
-	Rand        *rand.Rand
+	// It gains the restarts that a sync marker would spare, which was not measured. It is off because real servers have sync markers. Turn it on to
+	// try the rules for reboots. See journal/bugs/old-disk-votes.md.
+	NoSyncMarkers bool
+	Rand          *rand.Rand
 
 	// Trace, if set, is told all that happens. With Verbose that includes every envelope.
 	Trace   io.Writer

@@ -1,5 +1,5 @@
 // Package failsafe lets a holder lead on through an outage of the cluster, on the promises of its standbys. Every node that has a berth
-// plays two parts, and the numbered lines are those of journal/failsafe.md:
+// plays two parts, and the numbered lines are those of journal/leases/failsafe.md:
 //
 //   - a Holder keeps each lease's list of sponsors (lists.go), asks them for promises, and counts those (promises.go);
 //   - a Sponsor promises, until the leader has it retract (sponsor.go).

@@ -9,7 +9,7 @@ import (
 
 // Renewals and bulk never share a session while the node can reach two servers. Small reads and writes travel with the heartbeats, which
 // saves packets. Once they become bulk their session is laden: they keep it, and the renewals move to the node's other one.
-// If a laden session is clogged, its calls move to a third, which only such a node opens. See journal/own-way.md.
+// If a laden session is clogged, its calls move to a third, which only such a node opens. See journal/serving/own-way.md.
 
 var errClogged = errors.New("large values pass too slowly")
 

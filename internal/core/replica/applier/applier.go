@@ -35,7 +35,7 @@ const (
 	perQuery = 16 * time.Millisecond
 )
 
-// An Applier owns the state in memory. Other packages read it, and the leader's Office renews in it.
+// An Applier owns the state in memory. Other packages read it, and the leader's LeaderState renews in it.
 type Applier struct {
 	*state.Memory
 	env   *effects.Env

@@ -43,10 +43,10 @@ func (n *Node) Polled(number uint64) bool {
 	return membership.IsQuorum(n.peers.Applied(), func(id uint64) bool { return n.polls.answered[id] >= number })
 }
 
-// Seconded reports whether a relay's calls need no ReadIndex round. To relay a call to a term's leader is to say that one was still in that
+// ConfirmedByRelay reports whether a relay's calls need no ReadIndex round. To relay a call to a term's leader is to say that one was still in that
 // term after the call was sent, which is all that an answer to a heartbeat says. So if the relay's run has its seat, and makes a
 // majority with ours, no later leader had been elected by then. Among three voters that is so of either follower.
-func (n *Node) Seconded(relay, run uint64) bool {
+func (n *Node) ConfirmedByRelay(relay, run uint64) bool {
 	return run == n.Seat(relay) && n.Counts(n.env.ID) &&
 		membership.IsQuorum(n.peers.Applied(), func(id uint64) bool { return id == relay || id == n.env.ID })
 }

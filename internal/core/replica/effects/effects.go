@@ -36,7 +36,7 @@ func (e *Env) Note(level slog.Level, message string, args ...any) {
 // Effects is what the host must do. Each list is in order, and so are successive Effects. Nothing in it
 // is modified afterwards, by either side.
 type Effects struct {
-	// The server's run has ended, and this one has begun. Tell the witness before anything is sent.
+	// The server's run has ended, and this one has begun. Tell the sync marker before anything is sent.
 	NewRun uint64
 
 	Sends   []Send

@@ -17,7 +17,7 @@
 // The one among them with the longest log could be elected, so each of them backs somebody, and every moment is charged
 // to the server that it backs. So accusations go on, and the limits come to exceed the delays. From then on only an ill
 // server fails its turn, and each that does goes behind that one, and waits for it to come forward. It is soon first in turn
-// for all of the majority, and has time to be elected and to commit. journal/slow-servers.md has the choices.
+// for all of the majority, and has time to be elected and to commit. journal/consensus/slow-servers.md has the choices.
 //
 // This file is the decision, and knows nothing but its arguments. elector.go gathers those, and acts on the result.
 package election

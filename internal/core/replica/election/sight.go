@@ -9,7 +9,7 @@ import (
 
 // A link that loses much delivers in bursts, with silences between them. If the majority needs that link, it keeps dropping out of sight,
 // and no election is ever finished. Nobody is accused without a majority in sight, so no accusation would lengthen the limit on silence.
-// See journal/bug-stuttering-majority.md.
+// See journal/bugs/stuttering-majority.md.
 
 // A sight follows whether we hear a majority.
 type sight struct {

@@ -14,7 +14,7 @@ import (
 const searchedInPage = 128 << 10
 
 // findLeases goes by the shards' ids, since only the store has them in order of name. Ids mean nothing to another leader, so a cursor has the term.
-func (d *desk) findLeases(c *pb.Call) *pb.Answer {
+func (d *dispatcher) findLeases(c *pb.Call) *pb.Answer {
 	req, term := c.GetFindLeases(), d.Raft.Role().Term
 	var after lease.ShardID
 	if req.After != "" {
@@ -26,7 +26,7 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 		}
 	}
 	page := &pb.FindLeasesResponse{}
-	switch n := d.office.NodeNamed(req.Node); {
+	switch n := d.leaderState.NodeNamed(req.Node); {
 	case req.Unled:
 		page.Leases, after = d.unledAfter(after, req)
 	case req.AtRisk, req.Degraded, req.Stop != nil:
@@ -36,7 +36,7 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 		}
 		page.Leases, after = d.riskyAfter(after, req, search)
 	case n == nil || !shows(c, n):
-		return d.office.NoSuchNode(req.Node).Answer()
+		return d.leaderState.NoSuchNode(req.Node).Answer()
 	default:
 		page.Leases, after = d.heldAfter(after, n, req)
 	}
@@ -47,15 +47,15 @@ func (d *desk) findLeases(c *pb.Call) *pb.Answer {
 }
 
 // unledAfter finds the shards that are unled. It also returns the last shard that it has looked at, or zero if no more are left.
-func (d *desk) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
+func (d *dispatcher) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
 	now, size := d.now(), state.PageSize(req.Limit)
 	heldAreLed := d.chooser.HeldAreLed(now)
-	for looked := 0; id < d.office.LastShard(); looked++ {
+	for looked := 0; id < d.leaderState.LastShard(); looked++ {
 		if looked == searchedInPage || len(found) == size {
 			return found, id
 		}
 		id++
-		if heldAreLed && d.office.Shard(id).Token != 0 {
+		if heldAreLed && d.leaderState.Shard(id).Token != 0 {
 			continue
 		}
 		if l := d.chooser.Unled(now, id, req.Prefix); l != nil {
@@ -66,7 +66,7 @@ func (d *desk) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []
 }
 
 // heldAfter is like unledAfter, for a node's leases.
-func (d *desk) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
+func (d *dispatcher) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
 	ids := slices.DeleteFunc(slices.Clone(n.Held), func(id lease.ShardID) bool { return id <= after })
 	slices.Sort(ids)
 	if size := state.PageSize(req.Limit); len(ids) > size {
@@ -74,18 +74,18 @@ func (d *desk) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesR
 		last = ids[size-1]
 	}
 	for _, id := range ids {
-		if name := d.office.Shard(id).Name; strings.HasPrefix(name, req.Prefix) {
-			found = append(found, d.office.Lease(name))
+		if name := d.leaderState.Shard(id).Name; strings.HasPrefix(name, req.Prefix) {
+			found = append(found, d.leaderState.Lease(name))
 		}
 	}
 	return found, last
 }
 
-func (d *desk) getLease(req *pb.GetLeaseRequest) *pb.Answer {
+func (d *dispatcher) getLease(req *pb.GetLeaseRequest) *pb.Answer {
 	l := d.chooser.Explain(d.now(), req)
 	if req.Explain {
-		l.RestoredAgo = d.office.RestoredAgo(d.Wall())
-		d.office.Failsafe.Explain(d.now(), l)
+		l.RestoredAgo = d.leaderState.RestoredAgo(d.Wall())
+		d.leaderState.Failsafe.Explain(d.now(), l)
 	}
 	return &pb.Answer{Response: &pb.Answer_Lease{Lease: l}}
 }

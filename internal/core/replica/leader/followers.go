@@ -273,7 +273,7 @@ func (t *Term) CountsOn(id uint64) bool {
 		return f.badLinks(s.Id, func(a, b uint64) bool { return a != b && !f.useless(a, b) }) != nil
 	}
 	cutFrom := f.badLinks(id, f.useless)
-	return f.sound(id) && !t.desk.room.leansOnOthers(id) && (cutFrom == nil || linked(t.State.Members.Config().Server(id)) && !slices.ContainsFunc(cutFrom, linked))
+	return f.sound(id) && !t.dispatcher.room.leansOnOthers(id) && (cutFrom == nil || linked(t.State.Members.Config().Server(id)) && !slices.ContainsFunc(cutFrom, linked))
 }
 
 func (f *followers) takesPart(id uint64) bool { return f.Peers.Live(id) && !f.deaf(id) }

@@ -17,12 +17,12 @@ const tooBusyToRebalance = 100 * time.Millisecond
 
 var usualPlanAge = durationpb.New(time.Minute)
 
-func (d *desk) rebalance(c *requests.Call, req *pb.RebalanceRequest) {
+func (d *dispatcher) rebalance(c *requests.Call, req *pb.RebalanceRequest) {
 	if c.Kind.Is(pb.Logged) {
 		d.start(c) // It came this way only to have its stamp checked.
 		return
 	}
-	policy, refusal := d.office.PolicyFor(req)
+	policy, refusal := d.leaderState.PolicyFor(req)
 	if refusal != nil {
 		d.Requests.Refuse(c, refusal)
 		return
@@ -32,8 +32,8 @@ func (d *desk) rebalance(c *requests.Call, req *pb.RebalanceRequest) {
 }
 
 // leave answers a node that is about to stop.
-func (d *desk) leave(req *pb.LeaveRequest) *pb.Answer {
-	n, refusal := d.office.Current(req.Node, req.Incarnation)
+func (d *dispatcher) leave(req *pb.LeaveRequest) *pb.Answer {
+	n, refusal := d.leaderState.Current(req.Node, req.Incarnation)
 	if refusal != nil {
 		return refusal.Answer()
 	}
@@ -41,9 +41,9 @@ func (d *desk) leave(req *pb.LeaveRequest) *pb.Answer {
 }
 
 // drainedZone gives no count that costs a step for each shard. The Chooser finds the drained nodes by itself.
-func (d *desk) drainedZone(req *pb.DrainRequest) *pb.Answer {
+func (d *dispatcher) drainedZone(req *pb.DrainRequest) *pb.Answer {
 	drain := &pb.DrainResponse{Vacant: uint32(d.chooser.Progress(d.now()).Unled)}
-	for _, n := range d.office.NodesIn(req.Zone) {
+	for _, n := range d.leaderState.NodesIn(req.Zone) {
 		drain.Nodes++
 		drain.Vacant += uint32(n.Left())
 		drain.Leases += uint32(len(n.Held))
@@ -55,7 +55,7 @@ func (d *desk) drainedZone(req *pb.DrainRequest) *pb.Answer {
 }
 
 // explain returns the release as it should be logged. Only the leader knows what it has asked for, and every server records why a lease ended.
-func (d *desk) explain(r *pb.ReleaseRequest) *pb.ReleaseRequest {
+func (d *dispatcher) explain(r *pb.ReleaseRequest) *pb.ReleaseRequest {
 	if r.Why == pb.ReleaseRequest_WHY_UNSPECIFIED && d.chooser.AskedFor(d.now(), r.Shard) {
 		r = proto.CloneOf(r)
 		r.Why = pb.ReleaseRequest_PLANNED
@@ -64,7 +64,7 @@ func (d *desk) explain(r *pb.ReleaseRequest) *pb.ReleaseRequest {
 }
 
 // explainMany is explain for a narrowed release, which it changes in place.
-func (d *desk) explainMany(r *pb.ReleaseManyRequest) *pb.ReleaseManyRequest {
+func (d *dispatcher) explainMany(r *pb.ReleaseManyRequest) *pb.ReleaseManyRequest {
 	unasked := func(shard string) bool { return shard != "" && !d.chooser.AskedFor(d.now(), shard) }
 	if r.Why == pb.ReleaseRequest_WHY_UNSPECIFIED && !slices.ContainsFunc(r.Shards, unasked) {
 		r.Why = pb.ReleaseRequest_PLANNED

@@ -136,7 +136,7 @@ func (i *interim) decide(c *requests.Call) {
 	if c.Answered() {
 		return
 	}
-	if refuseCertificate(i.state, c) != nil { // By a state that may be behind, so it is for the desk to say.
+	if refuseCertificate(i.state, c) != nil { // By a state that may be behind, so it is for the dispatcher to say.
 		i.requests.Park(c)
 		return
 	}

@@ -12,14 +12,14 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A Door is where a server takes calls of etcd's API. It is zero at one that does not.
-type Door struct {
+// A Gateway is where a server takes calls of etcd's API. It is zero at one that does not.
+type Gateway struct {
 	Address string
 	// Every keep-alive that had reached it by then has been answered.
 	HeardThrough mono.Instant
 }
 
-func (d Door) behind(now mono.Instant) time.Duration {
+func (d Gateway) behind(now mono.Instant) time.Duration {
 	if d.Address == "" {
 		return 0
 	}
@@ -27,34 +27,34 @@ func (d Door) behind(now mono.Instant) time.Duration {
 }
 
 // Tell adds to any server's gossip.
-func (d Door) Tell(now mono.Instant, g *wire.Gossip) {
+func (d Gateway) Tell(now mono.Instant, g *wire.Gossip) {
 	g.EtcdAddress, g.EtcdBehindNanos = d.Address, int64(d.behind(now))
 }
 
 // sweepKeyspace proposes to end the keyspace's leases that have run out.
-func (d *desk) sweepKeyspace() {
-	if d.office.Embargoed() || d.State.KeyspaceUnraised() {
+func (d *dispatcher) sweepKeyspace() {
+	if d.leaderState.Embargoed() || d.State.KeyspaceUnraised() {
 		d.keeper.WaitOut(d.now())
 		return
 	}
-	behind := d.Door.behind(d.Env.Now)
+	behind := d.Gateway.behind(d.Env.Now)
 	for _, p := range d.Peers.All() {
 		if d.Peers.Live(p.ID) {
 			behind = max(behind, time.Duration(p.Gossip.GetEtcdBehindNanos()))
 		}
 	}
 	for _, lapse := range d.keeper.Sweep(d.now(), behind, d.State.KeyspaceShut()) {
-		d.office.Propose(commandOf(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: lapse}}))
+		d.leaderState.Propose(commandOf(&pb.Call{Request: &pb.Call_Keyspace{Keyspace: lapse}}))
 	}
 }
 
 // refuseLock keeps a restored cluster from giving anybody a lock whose holder it has not heard of.
-func (d *desk) refuseLock(c *requests.Call) (refused bool) {
+func (d *dispatcher) refuseLock(c *requests.Call) (refused bool) {
 	switch req := c.GetKeyspace(); {
 	case d.State.KeyspaceShut() && d.keeper.LocksUnopened(req):
 		d.Requests.Refuse(c, pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, or has accepted a loss, so a lock under these keys may have a holder "+
 			"that it does not know; %s", howToOpen))
-	case d.office.Embargoed() && keyspace.MayLock(req):
+	case d.leaderState.Embargoed() && keyspace.MayLock(req):
 		d.Requests.Refuse(c, pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and waits %.0f s for the leases of the one before it to end; "+
 			"until then it serves no lease and no conditional put", pb.MaxTTL.Seconds()))
 	}
@@ -64,7 +64,7 @@ func (d *desk) refuseLock(c *requests.Call) (refused bool) {
 const howToOpen = "stop the programs that used a prefix, and run `tenure etcd open PREFIX`, or `tenure etcd open --all`"
 
 // warnOfShutKeys says nothing if no server serves etcd's API.
-func (d *desk) warnOfShutKeys() []string {
+func (d *dispatcher) warnOfShutKeys() []string {
 	if !d.State.KeyspaceShut() || !slices.ContainsFunc(d.keyspaceMembers().Addresses, func(address string) bool { return address != "" }) {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (d *desk) warnOfShutKeys() []string {
 }
 
 // proposeKeyspace treats what takes room as proposePut does.
-func (d *desk) proposeKeyspace(c *requests.Call) {
+func (d *dispatcher) proposeKeyspace(c *requests.Call) {
 	req := c.GetKeyspace()
 	cmd, growth := commandOf(&pb.Call{Request: c.Request}), keyspace.Growth(req)
 	takes := growth + keyspace.Receipt(req)
@@ -92,11 +92,11 @@ func (d *desk) proposeKeyspace(c *requests.Call) {
 	case growth > 0 && !c.Within().All():
 		cmd.GetCall().Certificate = &pb.Certificate{Prefixes: c.Within()}
 	}
-	d.proposals.add(d.office, c, cmd)
+	d.proposals.add(d.leaderState, c, cmd)
 }
 
 // decideKeyspace takes the confirmed calls that only a leader can answer.
-func (d *desk) decideKeyspace(c *requests.Call, req *pb.KeyspaceRequest) {
+func (d *dispatcher) decideKeyspace(c *requests.Call, req *pb.KeyspaceRequest) {
 	switch {
 	case c.Kind.Is(pb.Write):
 		d.start(c) // It came this way only to have its stamp checked.
@@ -109,7 +109,7 @@ func (d *desk) decideKeyspace(c *requests.Call, req *pb.KeyspaceRequest) {
 }
 
 // answerKeyspace takes nil for an answer that must wait.
-func (d *desk) answerKeyspace(c *requests.Call, response *pb.KeyspaceResponse) {
+func (d *dispatcher) answerKeyspace(c *requests.Call, response *pb.KeyspaceResponse) {
 	if response == nil {
 		d.block(c)
 	} else {
@@ -117,13 +117,13 @@ func (d *desk) answerKeyspace(c *requests.Call, response *pb.KeyspaceResponse) {
 	}
 }
 
-func (d *desk) keyspaceMembers() *pb.KeyspaceMembers {
+func (d *dispatcher) keyspaceMembers() *pb.KeyspaceMembers {
 	members := &pb.KeyspaceMembers{
 		Configuration: d.State.Members.Config(), Leader: d.Env.ID, AppliedIndex: d.State.Applied.Index,
 		Bytes: d.keeper.Bytes(), DisksFull: d.room.full, Bans: d.State.Bans.GetBans(), BansRevision: d.State.Bans.GetRevision(),
 	}
 	for _, s := range members.Configuration.Servers {
-		address := d.Door.Address
+		address := d.Gateway.Address
 		if s.Id != d.Env.ID {
 			address = d.Peers.Get(s.Id).Gossip.GetEtcdAddress()
 		}

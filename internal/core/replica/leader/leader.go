@@ -52,7 +52,7 @@ type Post struct {
 	Room *int64
 	// When this replica started, or last applied the beginning of a healing.
 	RestsFrom mono.Instant
-	Door      Door
+	Gateway   Gateway
 
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64
@@ -85,8 +85,8 @@ type Term struct {
 	number uint64
 	began  mono.Instant
 	// Nil until an entry of this term is applied: before that, the state may lack what others committed.
-	desk    *desk
-	interim *interim // Nil from then on.
+	dispatcher *dispatcher
+	interim    *interim // Nil from then on.
 
 	readIndex readIndex
 	proposals proposals
@@ -113,7 +113,7 @@ func (p *Post) Begin(term uint64) *Term {
 func (t *Term) Number() uint64 { return t.number }
 
 // InOffice is false for a nil Term.
-func (t *Term) InOffice() bool { return t != nil && t.desk != nil }
+func (t *Term) InOffice() bool { return t != nil && t.dispatcher != nil }
 
 // ElectedWithout reports whether a server has been silent since before our election. It has probably died with the last leader, and
 // nodes that now leave us for a follower must not choose it. The Term may be nil.
@@ -135,18 +135,18 @@ func (t *Term) Wait() time.Duration {
 
 func (t *Term) takeOffice() {
 	t.State.Served()
-	t.desk = newDesk(t)
-	t.desk.office.Inherit(t.desk.now(), t.silences, t.unheard)
+	t.dispatcher = newDispatcher(t)
+	t.dispatcher.leaderState.Inherit(t.dispatcher.now(), t.silences, t.unheard)
 	t.silences, t.unheard = nil, nil
 	t.silencesOf = t.number
-	t.desk.inheritRoutes(t.interim.routes)
+	t.dispatcher.inheritRoutes(t.interim.routes)
 	t.interim.end()
 	t.interim = nil
 	t.readIndex.confirmedAt = t.Env.Now
 	t.reshape.steppedAt = t.Env.Now
 	t.Peers.GossipNow()
 	t.Env.Note(slog.LevelInfo, "took office", "term", t.number)
-	if err := t.desk.office.RaiseRevision(t.Wall()); err != nil {
+	if err := t.dispatcher.leaderState.RaiseRevision(t.Wall()); err != nil {
 		t.Env.Note(slog.LevelError, "this restored cluster will register no node until a server with a right clock leads", "error", err)
 	}
 	if t.State.Members.Outdated() && t.State.Members.Change() != nil {
@@ -164,16 +164,16 @@ func (t *Term) End() []*requests.Call {
 		t.interim.end()
 		return t.Requests.TakeParked()
 	}
-	open := slices.Concat(t.readIndex.next.calls, t.desk.blocked, t.desk.contending(), t.desk.heldOffers(), t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
-		t.readIndex.begun(), t.proposals.calls(t.desk.office), slices.Collect(t.desk.window.Waiting))
-	t.desk.office.Leave()
+	open := slices.Concat(t.readIndex.next.calls, t.dispatcher.blocked, t.dispatcher.contending(), t.dispatcher.heldOffers(), t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
+		t.readIndex.begun(), t.proposals.calls(t.dispatcher.leaderState), slices.Collect(t.dispatcher.window.Waiting))
+	t.dispatcher.leaderState.Leave()
 	return open
 }
 
 // Serve starts on a call.
 func (t *Term) Serve(c *requests.Call) {
 	if t.InOffice() {
-		t.desk.serve(c)
+		t.dispatcher.serve(c)
 	} else {
 		t.interim.serve(c)
 	}
@@ -195,7 +195,7 @@ func (t *Term) Tick() {
 		return
 	}
 	if !t.State.Members.Outdated() {
-		t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
+		t.dispatcher.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
 	}
 	t.readIndex.refuseStalled()
 	t.healer.tick()
@@ -208,7 +208,7 @@ func (t *Term) Tick() {
 // refusal said that the call had no effect.
 func (t *Term) WithdrawRefused() {
 	t.reshape.withdrawRefused()
-	t.proposals.withdrawRefused(t.desk.office)
+	t.proposals.withdrawRefused(t.dispatcher.leaderState)
 }
 
 // Flush decides what can be decided, and gives Raft all that has gathered since the last flush.
@@ -217,28 +217,28 @@ func (t *Term) Flush() {
 		t.interim.flush()
 		return
 	}
-	t.readIndex.takeCaughtUp(t.desk.decide)
-	t.desk.retryBlocked()
-	t.desk.releaseOffers()
-	t.desk.admit()
-	t.readIndex.takeSeconded(t.desk)
+	t.readIndex.takeCaughtUp(t.dispatcher.decide)
+	t.dispatcher.retryBlocked()
+	t.dispatcher.releaseOffers()
+	t.dispatcher.admit()
+	t.readIndex.takeConfirmedByRelay(t.dispatcher)
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
 	// configuration in force at its place in the log.
 	if !t.transfer.underWay() && !t.Election.Yielding() && !t.reshape.proposed && !t.reshape.seat() {
 		if !t.State.Members.Outdated() {
-			t.desk.flushProposals()
+			t.dispatcher.flushProposals()
 		}
 		t.reshape.advance()
 	}
 	t.transfer.advance()
 	t.readIndex.begin()
-	t.desk.sendNotices()
+	t.dispatcher.sendNotices()
 }
 
 // Confirmed takes the index of the oldest ReadIndex batch, which a majority has just confirmed.
 func (t *Term) Confirmed(index uint64) {
 	t.State.Served()
-	t.readIndex.confirm(index, t.desk)
+	t.readIndex.confirm(index, t.dispatcher)
 }
 
 // Applying returns the batch in an entry that is about to be applied, and the calls behind it, if we proposed it. The Term may be nil.
@@ -258,15 +258,15 @@ func (t *Term) Applied(e *raftpb.Entry, batch *wire.Batch, calls []*requests.Cal
 		return nil
 	}
 	if t.reshape.proposed && t.proposals.none() {
-		t.desk.block(t.reshape.stepped())
+		t.dispatcher.block(t.reshape.stepped())
 		t.Requests.Reroute() // Calls are parked while the cluster is outdated.
 	}
-	return t.desk.applied(batch.GetCommands(), calls, answers)
+	return t.dispatcher.applied(batch.GetCommands(), calls, answers)
 }
 
 // Changed takes what the entries of one update have done to the leases.
 func (t *Term) Changed(changes registry.Changes) {
-	t.desk.chooser.Changed(t.State.LeaseTime(), changes)
+	t.dispatcher.chooser.Changed(t.State.LeaseTime(), changes)
 }
 
 // Tell adds to gossip what only a leader knows.
@@ -276,7 +276,7 @@ func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
 	progress := t.Raft.Progress(p.ID)
 	if t.InOffice() {
 		g.LeaderTerm = t.number
-		g.Silences, g.Unheard = t.desk.office.Silences(t.desk.now())
+		g.Silences, g.Unheard = t.dispatcher.leaderState.Silences(t.dispatcher.now())
 	}
 	if !t.Raft.Counts(p.ID) { // The progress is another run's.
 		return

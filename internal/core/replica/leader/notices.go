@@ -17,8 +17,8 @@ type route struct {
 }
 
 // noteRoute takes a call that DrawsNotices.
-func (d *desk) noteRoute(c *requests.Call) {
-	n, refusal := d.office.Current(c.Actor())
+func (d *dispatcher) noteRoute(c *requests.Call) {
+	n, refusal := d.leaderState.Current(c.Actor())
 	if refusal != nil {
 		return
 	}
@@ -35,22 +35,22 @@ func (d *desk) noteRoute(c *requests.Call) {
 }
 
 // inheritRoutes takes those of the renewals that were answered before we took office.
-func (d *desk) inheritRoutes(routes map[string]route) {
+func (d *dispatcher) inheritRoutes(routes map[string]route) {
 	for name, way := range routes {
-		if n := d.office.NodeNamed(name); n != nil {
+		if n := d.leaderState.NodeNamed(name); n != nil {
 			d.routes[n.ID] = way
 			d.chooser.TakesRosters(d.now(), n.ID, way.rosters)
 		}
 	}
 }
 
-func (d *desk) reachable(n lease.NodeID) bool {
+func (d *dispatcher) reachable(n lease.NodeID) bool {
 	_, known := d.routes[n]
 	return known
 }
 
 // sessions carries the notices that no mailbox takes.
-type sessions struct{ *desk }
+type sessions struct{ *dispatcher }
 
 func (s sessions) Reaches(n lease.NodeID) bool {
 	r, known := s.routes[n]
@@ -63,7 +63,7 @@ func (s sessions) Notify(n lease.NodeID, notice *pb.Notice) {
 	}
 }
 
-func (d *desk) sendNotices() {
+func (d *dispatcher) sendNotices() {
 	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
 		switch r, known := d.routes[n]; {
 		case r.mailbox != nil:
@@ -75,20 +75,20 @@ func (d *desk) sendNotices() {
 }
 
 // withMail adds to the answer to a unary heartbeat what is in its node's mailbox.
-func (d *desk) withMail(c *requests.Call, a *pb.Answer) *pb.Answer {
+func (d *dispatcher) withMail(c *requests.Call, a *pb.Answer) *pb.Answer {
 	if !c.Unary || c.GetHeartbeat() == nil {
 		return a
 	}
 	if a == nil || a.GetRefusal() != nil {
 		return a
 	}
-	n := d.office.NodeNamed(c.GetHeartbeat().Node)
+	n := d.leaderState.NodeNamed(c.GetHeartbeat().Node)
 	mail := d.routes[n.ID].mailbox
 	if mail == nil {
 		return a
 	}
 	// A node that is back from a silence would otherwise spend its first moments asking for what has gone to others.
-	notice := mail.take(func(shard string) bool { return d.chooser.Invites(d.office.ShardNamed(shard), n.ID) })
+	notice := mail.take(func(shard string) bool { return d.chooser.Invites(d.leaderState.ShardNamed(shard), n.ID) })
 	if notice == nil {
 		return a
 	}

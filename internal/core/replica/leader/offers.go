@@ -29,9 +29,9 @@ type heldOffer struct {
 }
 
 // holdOffer takes an accept, and reports whether it has to wait or has been refused.
-func (d *desk) holdOffer(c *requests.Call) bool {
+func (d *dispatcher) holdOffer(c *requests.Call) bool {
 	r := c.GetAccept()
-	n, stale := d.office.Current(r.Node, r.Incarnation)
+	n, stale := d.leaderState.Current(r.Node, r.Incarnation)
 	switch h := d.offers.byRequest[placement.RequestOf(r)]; {
 	case stale != nil, d.estranged(c), h == nil && r.Offer == nil, h != nil && h.call == c: // It goes as any accept would.
 		return false
@@ -53,12 +53,12 @@ func (d *desk) holdOffer(c *requests.Call) bool {
 	return true
 }
 
-func (d *desk) askForNames(c *requests.Call) {
+func (d *dispatcher) askForNames(c *requests.Call) {
 	d.Requests.Refuse(c, pb.Refuse(pb.Reason_CONFLICT, "the roster is not open for those shards; name them"))
 }
 
 // releaseOffers starts the accepts that the chooser is done with, and gives up those whose nodes have not tried again.
-func (d *desk) releaseOffers() {
+func (d *dispatcher) releaseOffers() {
 	d.chooser.TakeReady(d.now(), func(o *placement.Offer) { d.startOffer(d.offers.byRequest[o.Request]) })
 	for all := &d.offers.inOrder; len(*all) > 0; d.finishOffer(queue.Shift(all)) {
 		if h := (*all)[0]; !h.isOver && (h.readyAt == 0 || !h.call.Answered() || d.Env.Since(h.readyAt) < timing.Promise) {
@@ -67,7 +67,7 @@ func (d *desk) releaseOffers() {
 	}
 }
 
-func (d *desk) startOffer(h *heldOffer) {
+func (d *dispatcher) startOffer(h *heldOffer) {
 	for h.readyAt = d.Env.Now; h.call.Answered() && len(h.copies) > 0; {
 		h.call = queue.Shift(&h.copies)
 	}
@@ -82,12 +82,12 @@ func (d *desk) startOffer(h *heldOffer) {
 }
 
 // overtaken reports whether a copy that names its shards, or a later request for some of them, has been to the log first.
-func (d *desk) overtaken(o *placement.Offer, r *pb.AcceptRequest) bool {
-	return d.office.MayRepeat(r) && d.office.Repeats(pb.CallOf(&pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, RequestId: r.RequestId, Shards: o.Names()}))
+func (d *dispatcher) overtaken(o *placement.Offer, r *pb.AcceptRequest) bool {
+	return d.leaderState.MayRepeat(r) && d.leaderState.Repeats(pb.CallOf(&pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, RequestId: r.RequestId, Shards: o.Names()}))
 }
 
 // award returns what to log for an accept that has an offer. It names no shard unless the chooser has been given that very call.
-func (d *desk) award(r *pb.AcceptRequest) (*pb.AcceptRequest, []*wire.Choice) {
+func (d *dispatcher) award(r *pb.AcceptRequest) (*pb.AcceptRequest, []*wire.Choice) {
 	logged := &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId}
 	var choices []*wire.Choice
 	if h := d.offers.byRequest[placement.RequestOf(r)]; h != nil && h.call.GetAccept() == r {
@@ -98,7 +98,7 @@ func (d *desk) award(r *pb.AcceptRequest) (*pb.AcceptRequest, []*wire.Choice) {
 }
 
 // concludeOffer takes what the log has made of an accept, and reports whether that had an offer. Its call may be over.
-func (d *desk) concludeOffer(cmd *wire.Command, c *requests.Call, a *pb.Answer) bool {
+func (d *dispatcher) concludeOffer(cmd *wire.Command, c *requests.Call, a *pb.Answer) bool {
 	r := cmd.GetCall().GetAccept()
 	if r == nil {
 		return false
@@ -118,7 +118,7 @@ func (d *desk) concludeOffer(cmd *wire.Command, c *requests.Call, a *pb.Answer) 
 	return true
 }
 
-func (d *desk) finishOffer(h *heldOffer) {
+func (d *dispatcher) finishOffer(h *heldOffer) {
 	if h.isOver {
 		return
 	}
@@ -133,7 +133,7 @@ func (d *desk) finishOffer(h *heldOffer) {
 }
 
 // heldOffers returns the calls that wait here, in the order in which they came.
-func (d *desk) heldOffers() (calls []*requests.Call) {
+func (d *dispatcher) heldOffers() (calls []*requests.Call) {
 	for _, h := range d.offers.inOrder {
 		if !h.isOver && h.readyAt == 0 {
 			calls = append(calls, h.call)

@@ -29,7 +29,7 @@ const (
 type proposals struct {
 	*Post
 	term         uint64
-	waiting      []proposal   // Until they are in an entry. They are in the office's queue too, in this order, among its own.
+	waiting      []proposal   // Until they are in an entry. They are in the leader state's queue too, in this order, among its own.
 	writes, kib  int          // How many of those are writes, and what they weigh.
 	entries      []entry      // Until they are applied.
 	backlogBytes int          // Of all those.
@@ -47,7 +47,7 @@ type proposal struct {
 type entry struct {
 	index      uint64
 	proposedAt mono.Instant
-	batch      *wire.Batch      // As it was encoded, so nothing in it may change. Nil if the entry is no commands of the office's.
+	batch      *wire.Batch      // As it was encoded, so nothing in it may change. Nil if the entry is no commands of the leader state's.
 	calls      []*requests.Call // One for each command; nil where nobody waits.
 	bytes      int
 }
@@ -73,11 +73,11 @@ func (p *proposals) uncommittedFor() time.Duration {
 }
 
 // add queues a call for the log, in the form given.
-func (p *proposals) add(office *registry.Office, c *requests.Call, cmd *wire.Command) {
+func (p *proposals) add(leaderState *registry.LeaderState, c *requests.Call, cmd *wire.Command) {
 	p.waiting = append(p.waiting, proposal{c, cmd})
 	p.count(c, +1)
 	p.gathering.add(p.none())
-	office.Propose(cmd)
+	leaderState.Propose(cmd)
 }
 
 func (p *proposals) count(c *requests.Call, by int) {
@@ -87,7 +87,7 @@ func (p *proposals) count(c *requests.Call, by int) {
 	}
 }
 
-// behind takes the office's commands in order, and returns the call behind each, or nil for one of its own.
+// behind takes the leader state's commands in order, and returns the call behind each, or nil for one of its own.
 func (p *proposals) behind(cmd *wire.Command) *requests.Call {
 	if len(p.waiting) == 0 || p.waiting[0].command != cmd {
 		return nil
@@ -97,7 +97,7 @@ func (p *proposals) behind(cmd *wire.Command) *requests.Call {
 	return c
 }
 
-func (p *proposals) withdrawRefused(office *registry.Office) {
+func (p *proposals) withdrawRefused(leaderState *registry.LeaderState) {
 	if !slices.ContainsFunc(p.waiting, func(w proposal) bool { return w.call.Answered() }) {
 		return
 	}
@@ -109,17 +109,17 @@ func (p *proposals) withdrawRefused(office *registry.Office) {
 		}
 		return w.call.Answered()
 	})
-	office.Withdraw(func(cmd *wire.Command) bool { return refused[cmd] })
+	leaderState.Withdraw(func(cmd *wire.Command) bool { return refused[cmd] })
 }
 
-// flush proposes all that the office has queued, unless that is only a few writes, and more are expected.
-func (p *proposals) flush(office *registry.Office) {
-	if p.gathering.goesOn(p.Env.Now) && p.writes == len(office.Queued()) && p.kib < maxEntryKiB {
+// flush proposes all that the leader state has queued, unless that is only a few writes, and more are expected.
+func (p *proposals) flush(leaderState *registry.LeaderState) {
+	if p.gathering.goesOn(p.Env.Now) && p.writes == len(leaderState.Queued()) && p.kib < maxEntryKiB {
 		return
 	}
 	room := p.waiting[:0]
 	defer func() { p.waiting = append(room, p.waiting...) }()
-	for commands := office.TakeProposals(); len(commands) > 0; {
+	for commands := leaderState.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
 		batch := &wire.Batch{Commands: commands[:len(calls)], Rules: p.State.Rules(), Schema: wire.Schema, UnixMs: p.Wall().UnixMilli(), Proposer: p.Env.Boot}
 		p.encoded = wire.Append(p.encoded[:0], batch)
@@ -207,12 +207,12 @@ func (p *proposals) take(e *raftpb.Entry) (*wire.Batch, []*requests.Call) {
 	return taken.batch, taken.calls
 }
 
-// calls returns every call that is in an entry or waiting for one, and empties the office's queue.
-func (p *proposals) calls(office *registry.Office) (calls []*requests.Call) {
+// calls returns every call that is in an entry or waiting for one, and empties the leader state's queue.
+func (p *proposals) calls(leaderState *registry.LeaderState) (calls []*requests.Call) {
 	for _, e := range p.entries {
 		calls = append(calls, e.calls...)
 	}
-	for _, cmd := range office.TakeProposals() {
+	for _, cmd := range leaderState.TakeProposals() {
 		calls = append(calls, p.behind(cmd))
 	}
 	return calls

@@ -18,12 +18,12 @@ const (
 )
 
 // readIndex confirms with a majority that we led when some calls arrived (Raft thesis, section 6.4). All that
-// arrive between two requests share the second. Those that are seconded have been confirmed on their way here.
+// arrive between two requests share the second. Those that are confirmed by a relay have been confirmed on their way here.
 type readIndex struct {
 	*Post
-	next, seconded batch
-	unconfirmed    []batch // In the order begun, which is the order in which Raft confirms them.
-	behind         []batch // Confirmed, and waiting for the store to reach their index.
+	next, confirmedByRelay batch
+	unconfirmed            []batch // In the order begun, which is the order in which Raft confirms them.
+	behind                 []batch // Confirmed, and waiting for the store to reach their index.
 
 	begunAt     mono.Instant
 	gathering   gathering
@@ -47,11 +47,11 @@ func (b *batch) size() int {
 	return size
 }
 
-// add lets a call be seconded only once. One that comes back here waits for something, and must not go round within a flush.
+// add lets a call be confirmed by a relay only once. One that comes back here waits for something, and must not go round within a flush.
 func (r *readIndex) add(c *requests.Call) {
-	b := r.batchFor(c.Seconded)
+	b := r.batchFor(c.ConfirmedByRelay)
 	b.calls = append(b.calls, c)
-	c.Seconded = false
+	c.ConfirmedByRelay = false
 	r.gathering.add(c.Unary && len(r.unconfirmed) == 0)
 	if !c.Unary && c.GetGetLease().GetExplain() {
 		b.probes++
@@ -59,13 +59,13 @@ func (r *readIndex) add(c *requests.Call) {
 }
 
 func (r *readIndex) addVector(v requests.Vector) {
-	b := r.batchFor(v.Seconded)
+	b := r.batchFor(v.ConfirmedByRelay)
 	b.vectors = append(b.vectors, v)
 }
 
-func (r *readIndex) batchFor(seconded bool) *batch {
-	if seconded {
-		return &r.seconded
+func (r *readIndex) batchFor(confirmedByRelay bool) *batch {
+	if confirmedByRelay {
+		return &r.confirmedByRelay
 	}
 	return &r.next
 }
@@ -103,7 +103,7 @@ func (r *readIndex) begin() {
 }
 
 // confirm takes the index of the oldest batch.
-func (r *readIndex) confirm(index uint64, d *desk) {
+func (r *readIndex) confirm(index uint64, d *dispatcher) {
 	confirmed := queue.Shift(&r.unconfirmed)
 	r.confirmedAt = r.Env.Now
 	r.roundTrip = r.Env.Since(confirmed.begunAt)
@@ -113,16 +113,16 @@ func (r *readIndex) confirm(index uint64, d *desk) {
 	r.decide(confirmed, d)
 }
 
-// takeSeconded goes by our commit index, as a ReadIndex does. Nobody can have heard of a later one.
-func (r *readIndex) takeSeconded(d *desk) {
-	confirmed := r.seconded
-	r.seconded = batch{}
+// takeConfirmedByRelay goes by our commit index, as a ReadIndex does. Nobody can have heard of a later one.
+func (r *readIndex) takeConfirmedByRelay(d *dispatcher) {
+	confirmed := r.confirmedByRelay
+	r.confirmedByRelay = batch{}
 	confirmed.begunAt, confirmed.index = r.Env.Now, r.Raft.Hard().GetCommit()
 	r.decide(confirmed, d)
 }
 
 // decide takes a confirmed batch's calls, but for those that must first see all that was committed.
-func (r *readIndex) decide(confirmed batch, d *desk) {
+func (r *readIndex) decide(confirmed batch, d *dispatcher) {
 	for _, v := range confirmed.vectors {
 		r.Requests.Decide(v, d.renewAtOnce)
 	}
@@ -162,7 +162,7 @@ func (r *readIndex) refuseStalled() {
 
 // begun returns the calls of every batch that has begun or needs no beginning, and is not decided.
 func (r *readIndex) begun() (calls []*requests.Call) {
-	for _, b := range slices.Concat(r.unconfirmed, r.behind, []batch{r.seconded}) {
+	for _, b := range slices.Concat(r.unconfirmed, r.behind, []batch{r.confirmedByRelay}) {
 		calls = append(calls, b.calls...)
 	}
 	return calls

@@ -19,27 +19,27 @@ type contender struct {
 	contest *lease.Contest
 }
 
-func (d *desk) refuseRegister(r *pb.RegisterRequest) *pb.Refusal {
-	return cmp.Or(d.office.RefuseSpelling(r), d.office.RefuseRegister(r))
+func (d *dispatcher) refuseRegister(r *pb.RegisterRequest) *pb.Refusal {
+	return cmp.Or(d.leaderState.RefuseSpelling(r), d.leaderState.RefuseRegister(r))
 }
 
-func (d *desk) mayRegister(r *pb.RegisterRequest) bool {
-	return d.refuseRegister(r) == nil && !d.office.Contested(d.now(), r)
+func (d *dispatcher) mayRegister(r *pb.RegisterRequest) bool {
+	return d.refuseRegister(r) == nil && !d.leaderState.Contested(d.now(), r)
 }
 
-func (d *desk) register(c *requests.Call, r *pb.RegisterRequest) {
+func (d *dispatcher) register(c *requests.Call, r *pb.RegisterRequest) {
 	switch refusal := d.refuseRegister(r); {
 	case refusal != nil:
 		d.Requests.Refuse(c, refusal)
-	case d.office.Contested(d.now(), r):
-		d.contend(contender{c, d.office.Contest(d.now(), r)})
+	case d.leaderState.Contested(d.now(), r):
+		d.contend(contender{c, d.leaderState.Contest(d.now(), r)})
 	default:
 		d.propose(c)
 	}
 }
 
-func (d *desk) contend(w contender) {
-	switch left, refusal := d.office.Settle(d.now(), w.contest); {
+func (d *dispatcher) contend(w contender) {
+	switch left, refusal := d.leaderState.Settle(d.now(), w.contest); {
 	case refusal != nil:
 		d.Requests.Refuse(w.call, refusal)
 	case left == 0:
@@ -53,13 +53,13 @@ func (d *desk) contend(w contender) {
 
 // mayKeepOpen ends the wait before a relay would give the call up. It also leaves most of the room for open calls to the stands and
 // grants of a fleet that restarts together.
-func (d *desk) mayKeepOpen(c *requests.Call) bool {
+func (d *dispatcher) mayKeepOpen(c *requests.Call) bool {
 	inTime := d.Env.Since(c.Arrived) < timing.CallTimeout-timing.RetrySpread
 	return inTime && len(d.contenders)*c.Kind.Weight < d.Requests.Policy.Open[pb.Grants]/8
 }
 
 // putOff has the caller come back when the name will be free, or sooner, since the old process may yet be proved dead.
-func (d *desk) putOff(w contender, left time.Duration) {
+func (d *dispatcher) putOff(w contender, left time.Duration) {
 	hint := min(left, d.Requests.Policy.RetryHint())
 	w.contest.Await(d.now().Add(hint))
 	d.Requests.Refuse(w.call, pb.Refuse(pb.Reason_OVERLOADED, "the last process of node %s may still be running; "+
@@ -67,7 +67,7 @@ func (d *desk) putOff(w contender, left time.Duration) {
 }
 
 // settleContests looks at each contender again.
-func (d *desk) settleContests() {
+func (d *dispatcher) settleContests() {
 	all := d.contenders
 	d.contenders = all[:0] // Each adds at most itself.
 	for _, w := range all {
@@ -78,7 +78,7 @@ func (d *desk) settleContests() {
 	clear(all[len(d.contenders):])
 }
 
-func (d *desk) contending() (calls []*requests.Call) {
+func (d *dispatcher) contending() (calls []*requests.Call) {
 	for _, w := range d.contenders {
 		calls = append(calls, w.call)
 	}

@@ -20,7 +20,7 @@ type search struct {
 	only []lease.ShardID // In order. Nil means all.
 }
 
-func (d *desk) searchFor(c *pb.Call) (search, *pb.Refusal) {
+func (d *dispatcher) searchFor(c *pb.Call) (search, *pb.Refusal) {
 	req := c.GetFindLeases()
 	switch {
 	case req.AtRisk:
@@ -45,16 +45,16 @@ func (d *desk) searchFor(c *pb.Call) (search, *pb.Refusal) {
 	return found, refusal
 }
 
-func (d *desk) nodesToStop(c *pb.Call, stop *pb.Stop) (nodes []*lease.Node, _ *pb.Refusal) {
+func (d *dispatcher) nodesToStop(c *pb.Call, stop *pb.Stop) (nodes []*lease.Node, _ *pb.Refusal) {
 	for _, name := range stop.Nodes {
-		n := d.office.NodeNamed(name)
+		n := d.leaderState.NodeNamed(name)
 		if n == nil || !shows(c, n) {
-			return nil, d.office.NoSuchNode(name)
+			return nil, d.leaderState.NoSuchNode(name)
 		}
 		nodes = append(nodes, n)
 	}
 	if stop.Zone != "" {
-		nodes = slices.DeleteFunc(d.office.NodesIn(stop.Zone), func(n *lease.Node) bool { return !shows(c, n) })
+		nodes = slices.DeleteFunc(d.leaderState.NodesIn(stop.Zone), func(n *lease.Node) bool { return !shows(c, n) })
 	}
 	if len(nodes) == 0 {
 		return nil, pb.Refuse(pb.Reason_NOT_FOUND, "no node has registered in zone %q; `tenure node list` shows their zones", stop.Zone)
@@ -74,17 +74,17 @@ func (s search) next(after, last lease.ShardID) lease.ShardID {
 }
 
 // riskyAfter is like unledAfter, for a search.
-func (d *desk) riskyAfter(id lease.ShardID, req *pb.FindLeasesRequest, s search) (found []*pb.Lease, last lease.ShardID) {
+func (d *dispatcher) riskyAfter(id lease.ShardID, req *pb.FindLeasesRequest, s search) (found []*pb.Lease, last lease.ShardID) {
 	for looked := 0; looked <= riskyInPage && len(found) < state.PageSize(req.Limit); looked++ {
-		if id = s.next(id, d.office.LastShard()); id == 0 {
+		if id = s.next(id, d.leaderState.LastShard()); id == 0 {
 			break
 		}
-		name := d.office.Shard(id).Name
+		name := d.leaderState.Shard(id).Name
 		if !strings.HasPrefix(name, req.Prefix) {
 			continue
 		}
 		if why := s.why(d.now(), id); why != "" {
-			l := d.office.Lease(name)
+			l := d.leaderState.Lease(name)
 			if req.Degraded {
 				l.WhyDegraded = why
 			} else {

@@ -12,12 +12,12 @@ import (
 )
 
 // aboutCluster answers an operator's call, or returns nil if that must wait.
-func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
+func (d *dispatcher) aboutCluster(c *requests.Call) *pb.Answer {
 	switch c.Request.(type) {
 	case *pb.Call_Reshape, *pb.Call_Cancel, *pb.Call_Upgrade:
 		return d.reshape.decide(c)
 	case *pb.Call_Transfer:
-		return d.transfer.decide(c, d.office)
+		return d.transfer.decide(c, d.leaderState)
 	case *pb.Call_History:
 		history := &pb.HistoryResponse{Changes: d.State.Members.Changes, Configurations: d.State.Members.Configurations}
 		return &pb.Answer{Response: &pb.Answer_History{History: history}}
@@ -35,10 +35,10 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}
 }
 
-func (d *desk) someUnled() []*pb.StatusResponse_Unled {
+func (d *dispatcher) someUnled() []*pb.StatusResponse_Unled {
 	some := d.chooser.SomeUnled(d.now())
 	for _, id := range d.tally.lastStranded.some {
-		if len(some) < someUnled && d.office.StrandedBy(d.office.Shard(id)) != nil {
+		if len(some) < someUnled && d.leaderState.StrandedBy(d.leaderState.Shard(id)) != nil {
 			l := d.chooser.Unled(d.now(), id, "")
 			some = append(some, &pb.StatusResponse_Unled{Shard: l.Shard, Why: l.WhyUnled})
 		}
@@ -47,26 +47,26 @@ func (d *desk) someUnled() []*pb.StatusResponse_Unled {
 }
 
 // Status is the cluster as the leader in office sees it.
-func (t *Term) Status() *pb.StatusResponse { return t.desk.status() }
+func (t *Term) Status() *pb.StatusResponse { return t.dispatcher.status() }
 
-func (d *desk) status() *pb.StatusResponse {
+func (d *dispatcher) status() *pb.StatusResponse {
 	config := d.State.Members.Config()
 	progress := d.chooser.Progress(d.now())
 	status := &pb.StatusResponse{
 		ClusterId: config.ClusterId, Config: config.Number, Leader: d.Peers.Name(d.Env.ID), Servers: config.Servers,
-		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
+		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.leaderState.Revision(),
 		Tolerates: uint32(d.followers.tolerated()),
-		Nodes:     uint32(d.office.NodeCount()), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
-		LostHistory: d.office.LostHistory(), Pauses: d.office.Pauses(d.now()), Fleet: d.tally.last,
+		Nodes:     uint32(d.leaderState.NodeCount()), Leases: uint32(d.leaderState.Leases()), Unled: uint32(progress.Unled + d.leaderState.Unusable(d.now())),
+		LostHistory: d.leaderState.LostHistory(), Pauses: d.leaderState.Pauses(d.now()), Fleet: d.tally.last,
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
 	status.OtherHistories = d.Peers.PartedAddresses()
 	status.Unled += uint32(d.tally.lastStranded.count)
-	status.Risks, status.Policies = d.chooser.Risks(), d.office.Policies()
-	status.Failsafe = d.office.Failsafe.Status()
+	status.Risks, status.Policies = d.chooser.Risks(), d.leaderState.Policies()
+	status.Failsafe = d.leaderState.Failsafe.Status()
 	status.LeaderId = d.Env.ID
 	status.DisksFull = d.room.full
-	status.EtcdShut = d.State.KeyspaceShut() || d.office.Reissuing() // That is shut once it is raised.
+	status.EtcdShut = d.State.KeyspaceShut() || d.leaderState.Reissuing() // That is shut once it is raised.
 	status.Warnings = d.warnOfShutKeys()
 	status.Version = config.VersionInForce()
 	status.Healing = d.reshape.healer.status()
@@ -90,7 +90,7 @@ func (d *desk) status() *pb.StatusResponse {
 	return status
 }
 
-func (d *desk) warnings(s *pb.Server) (all []string) {
+func (d *dispatcher) warnings(s *pb.Server) (all []string) {
 	if d.room.ofServer(s.Id) <= 0 {
 		all = append(all, "the disk of "+s.Name+" is down to its reserve; delete metadata, or enlarge it")
 	}
@@ -104,7 +104,7 @@ func (d *desk) warnings(s *pb.Server) (all []string) {
 }
 
 // undersized says how a server is outside docs/operate/sizing.md, or returns "". It goes only by figures that have lasted.
-func (d *desk) undersized(id uint64) string {
+func (d *dispatcher) undersized(id uint64) string {
 	slow, leads := d.Disks.UsualSync(id) >= timing.Stall, id == d.Env.ID
 	switch {
 	case slow && d.Disks.Frozen(id) >= timing.Stall:
@@ -120,11 +120,11 @@ func (d *desk) undersized(id uint64) string {
 }
 
 // listNodes costs a step for each node on the page, and a far smaller one for each that the caller may not see.
-func (d *desk) listNodes(c *pb.Call) *pb.Answer {
+func (d *dispatcher) listNodes(c *pb.Call) *pb.Answer {
 	req := c.GetListNodes()
 	page := &pb.ListNodesResponse{}
 	size := state.PageSize(req.Limit)
-	for _, n := range d.office.NodesFrom(max(req.Prefix, req.After+"\x00")) {
+	for _, n := range d.leaderState.NodesFrom(max(req.Prefix, req.After+"\x00")) {
 		if !strings.HasPrefix(n.Name, req.Prefix) {
 			break
 		}
@@ -137,7 +137,7 @@ func (d *desk) listNodes(c *pb.Call) *pb.Answer {
 		}
 		standing, _ := n.Candidacies()
 		page.Nodes = append(page.Nodes, &pb.ListNodesResponse_Node{
-			Name: n.Name, Incarnation: n.Incarnation, Address: n.Address, Zone: n.Zone, Live: d.office.Live(d.now(), n),
+			Name: n.Name, Incarnation: n.Incarnation, Address: n.Address, Zone: n.Zone, Live: d.leaderState.Live(d.now(), n),
 			Drained: n.Drained, Leases: uint32(len(n.Held)), Candidacies: uint32(standing),
 		})
 	}

@@ -7,25 +7,25 @@ import (
 	"tenure/internal/core/replica/requests"
 )
 
-// This file has the desk's part in the calls that say who may lead a shard next.
+// This file has the dispatcher's part in the calls that say who may lead a shard next.
 
-func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
-	if n := d.office.NodeNamed(req.Node); n != nil && !d.office.Live(d.now(), n) {
+func (d *dispatcher) refuseMove(req *pb.MoveRequest) *pb.Refusal {
+	if n := d.leaderState.NodeNamed(req.Node); n != nil && !d.leaderState.Live(d.now(), n) {
 		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
 	}
 	if state := d.chooser.WhyUnfit(req.Shard, req.Node); state != "" {
 		return pb.Refuse(pb.Reason_INVALID, "the replica of shard %s on node %s is %s, and so unfit to lead; mend that, or choose another", req.Shard, req.Node, state)
 	}
-	if req.GetAcceptLoss() && !d.office.HasEpochs() && !d.office.Record(d.office.ShardNamed(req.Shard)).Known.IsZero() {
+	if req.GetAcceptLoss() && !d.leaderState.HasEpochs() && !d.leaderState.Record(d.leaderState.ShardNamed(req.Shard)).Known.IsZero() {
 		return pb.Refuse(pb.Reason_UNSUPPORTED, "at version 9 an accepted loss could lose more than the heir lacks; run `tenure cluster upgrade` first")
 	}
 	return nil
 }
 
 // refuseRebuilt refuses a date from the future, with which a late copy would end the marks of failovers that were still to come.
-func (d *desk) refuseRebuilt(req *pb.RebuiltRequest) *pb.Refusal {
-	if date := req.GetIfNoneSince(); date > d.office.Revision() {
-		return pb.Refuse(pb.Reason_INVALID, "if_none_since is %d, and the cluster is only at revision %d", date, d.office.Revision())
+func (d *dispatcher) refuseRebuilt(req *pb.RebuiltRequest) *pb.Refusal {
+	if date := req.GetIfNoneSince(); date > d.leaderState.Revision() {
+		return pb.Refuse(pb.Reason_INVALID, "if_none_since is %d, and the cluster is only at revision %d", date, d.leaderState.Revision())
 	}
 	return nil
 }
@@ -37,16 +37,16 @@ func acceptingOnlyIfSaid(req *pb.MoveRequest) *pb.MoveRequest {
 	return req
 }
 
-// withHeirs returns the request as it should be logged.
-func (d *desk) withHeirs(req *pb.AcceptShardLossRequest) *pb.AcceptShardLossRequest {
+// withForcedSuccessors returns the request as it should be logged.
+func (d *dispatcher) withForcedSuccessors(req *pb.AcceptShardLossRequest) *pb.AcceptShardLossRequest {
 	logged := &pb.AcceptShardLossRequest{Shards: req.Shards, IfNoneSince: req.IfNoneSince}
-	for _, id := range d.office.ShardsNamed(req.Shards) {
-		logged.Heirs = append(logged.Heirs, d.chooser.Heir(d.now(), id))
+	for _, id := range d.leaderState.ShardsNamed(req.Shards) {
+		logged.Heirs = append(logged.Heirs, d.chooser.ForcedSuccessor(d.now(), id))
 	}
 	return logged
 }
 
-func (d *desk) setQuorums(c *requests.Call, req *pb.QuorumRequest) {
+func (d *dispatcher) setQuorums(c *requests.Call, req *pb.QuorumRequest) {
 	switch done, refusal := d.chooser.SetQuorums(d.now(), req); {
 	case refusal != nil:
 		d.Requests.Refuse(c, refusal)

@@ -44,9 +44,9 @@ type stranded struct {
 	some  []lease.ShardID
 }
 
-func (s *stranded) add(n *lease.Node, office *registry.Office) {
+func (s *stranded) add(n *lease.Node, leaderState *registry.LeaderState) {
 	for _, id := range n.KeptStands() {
-		if office.StrandedBy(office.Shard(id)) != n {
+		if leaderState.StrandedBy(leaderState.Shard(id)) != n {
 			continue
 		}
 		s.count++
@@ -56,21 +56,21 @@ func (s *stranded) add(n *lease.Node, office *registry.Office) {
 	}
 }
 
-func (t *tally) tick(now mono.Instant, office *registry.Office) {
+func (t *tally) tick(now mono.Instant, leaderState *registry.LeaderState) {
 	if now < t.restUntil {
 		return
 	}
 	if t.zones == nil {
 		t.zones = map[string]*pb.Fleet_Zone{}
 	}
-	nodes := office.Nodes()
+	nodes := leaderState.Nodes()
 	for work := 0; work < talliedInTick && t.counted < len(nodes); work++ {
 		n := nodes[t.counted]
 		if n.Name != "" { // Otherwise it has been forgotten.
-			t.count(now, n, office.Live(now, n))
+			t.count(now, n, leaderState.Live(now, n))
 		}
 		if n.CutShort {
-			t.stranded.add(n, office)
+			t.stranded.add(n, leaderState)
 			work += len(n.KeptStands()) / shardsToANode
 		}
 		t.counted++

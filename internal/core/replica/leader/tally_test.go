@@ -9,7 +9,7 @@ import (
 )
 
 // fleetIn has every third node silent.
-func fleetIn(zones, nodes int) *registry.Office {
+func fleetIn(zones, nodes int) *registry.LeaderState {
 	table := registry.NewTable(&wire.Head{})
 	for i := range nodes {
 		table.LoadNode(&wire.Node{Name: fmt.Sprintf("n%06d", i), Incarnation: 1, Zone: fmt.Sprint("z", i%zones), Deregistered: i%3 == 0})
@@ -19,9 +19,9 @@ func fleetIn(zones, nodes int) *registry.Office {
 
 func TestATallyIsBoundedInTimeAndSize(t *testing.T) {
 	const nodes = 3 * talliedInTick
-	office, sums, ticks := fleetIn(100, nodes), tally{}, 0
+	leaderState, sums, ticks := fleetIn(100, nodes), tally{}, 0
 	for ; sums.last == nil; ticks++ {
-		sums.tick(0, office)
+		sums.tick(0, leaderState)
 	}
 	fleet, counted := sums.last, 0
 	for _, zone := range fleet.Zones {
@@ -33,9 +33,9 @@ func TestATallyIsBoundedInTimeAndSize(t *testing.T) {
 }
 
 func BenchmarkTallyTick(b *testing.B) {
-	office, sums := fleetIn(3, 20_000), tally{}
+	leaderState, sums := fleetIn(3, 20_000), tally{}
 	for b.Loop() {
 		sums.restUntil = 0
-		sums.tick(0, office)
+		sums.tick(0, leaderState)
 	}
 }

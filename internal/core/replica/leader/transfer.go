@@ -161,7 +161,7 @@ func (t *transferrer) advance() {
 
 // decide serves an operator's request, or returns nil. The call then stays open until another leader is known.
 // Once a voter may have been told to campaign the call cannot be refused, since that message may yet arrive.
-func (t *transferrer) decide(c *requests.Call, office *registry.Office) *pb.Answer {
+func (t *transferrer) decide(c *requests.Call, leaderState *registry.LeaderState) *pb.Answer {
 	name, only := c.GetTransfer().Name, uint64(raft.None)
 	if name != "" {
 		voters := slices.Concat(membership.Deciders(t.State.Members.Config())...)
@@ -174,10 +174,10 @@ func (t *transferrer) decide(c *requests.Call, office *registry.Office) *pb.Answ
 		only = voters[i].Id
 	}
 	to := t.successor(only)
-	late, tooOld := office.Judge(c.Call, "the choice of leader", t.keptAt, false)
+	late, tooOld := leaderState.Judge(c.Call, "the choice of leader", t.keptAt, false)
 	switch {
 	case only == t.Env.ID:
-		return t.stay(c, office, late)
+		return t.stay(c, leaderState, late)
 	case late && c.InDoubt:
 		return nil
 	case late:
@@ -196,15 +196,15 @@ func (t *transferrer) decide(c *requests.Call, office *registry.Office) *pb.Answ
 
 // stay serves a request for us to lead. One that has a date overtakes the transfers of this term that are on their way, so it
 // moves the revision past their dates before it is answered. One that is itself late would only overtake newer ones.
-func (t *transferrer) stay(c *requests.Call, office *registry.Office, late bool) *pb.Answer {
+func (t *transferrer) stay(c *requests.Call, leaderState *registry.LeaderState, late bool) *pb.Answer {
 	term := c.GetTransfer().IfTerm
 	if c.Date() != nil && !c.InDoubt && !late && (term == 0 || term == t.Raft.Role().Term) {
-		t.keptAt = office.Revision() + 1
+		t.keptAt = leaderState.Revision() + 1
 		t.recall = t.underWay() || t.failures > 0
-		office.Propose(&wire.Command{Kind: &wire.Command_Step{Step: &wire.Step{Kind: wire.Step_BARRIER}}}) // Of no configuration, and so void.
+		leaderState.Propose(&wire.Command{Kind: &wire.Command_Step{Step: &wire.Step{Kind: wire.Step_BARRIER}}}) // Of no configuration, and so void.
 	}
 	c.InDoubt = c.InDoubt || c.Date() != nil
-	if c.InDoubt && (office.Revision() < t.keptAt || t.underWay()) {
+	if c.InDoubt && (leaderState.Revision() < t.keptAt || t.underWay()) {
 		return nil
 	}
 	if c.InDoubt && t.recall { // A voter may yet read that it should campaign. That is void only in a later term.

@@ -324,7 +324,7 @@ func (l *Life) expectedCensus() membership.Census {
 }
 
 func (l *Life) couldAnswer(id uint64) bool {
-	if l.peers.Get(id).Belated() { // Heirs would take a run that has ended for a copy, and doubt the seated one.
+	if l.peers.Get(id).Belated() { // Continued runs would take a run that has ended for a copy, and doubt the seated one.
 		return false
 	}
 	if g := l.peers.Get(id).Gossip; g.GetHeardBoot() != l.env.Boot && g.GetRun() != l.raft.Outlook().Seat(id) { // It may be from before our own restart.

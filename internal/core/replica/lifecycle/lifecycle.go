@@ -47,7 +47,7 @@ type Life struct {
 	self  *pb.Server
 
 	// Its run began before this process did.
-	witnessed bool
+	markerVouches bool
 	// The ids of the volume that it is on, and of the one on which it last had a seat. They differ only if both are known.
 	volume, seatedOn uint64
 
@@ -86,10 +86,10 @@ func (l *Life) Trust() Trust {
 }
 
 type Options struct {
-	Self                    *pb.Server
-	BareMajority, Witnessed bool
-	Trust                   Trust
-	Volume                  uint64
+	Self                        *pb.Server
+	BareMajority, MarkerVouches bool
+	Trust                       Trust
+	Volume                      uint64
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, disks *latency.Gauge, identity *wire.Identity, opts Options) *Life {
@@ -97,7 +97,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		opts.Trust = Trust{}
 	}
 	l := &Life{
-		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, witnessed: opts.Witnessed, bootedAt: env.Now,
+		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, markerVouches: opts.MarkerVouches, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{adriftSince: mono.Never, dueSince: mono.Never},
 		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration, savedHint: identity.CommitHint,
 	}
@@ -242,20 +242,20 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 }
 
 // Verify lets a restarted server take part, once enough others have confirmed its disk. One that could serve beside a bare
-// majority gives the rest a moment to speak. A run that is witnessed, or seated already, is rarely contradicted, so its moment is shorter.
+// majority gives the rest a moment to speak. A run that is vouched for by its sync marker, or seated already, is rarely contradicted, so its moment is shorter.
 func (l *Life) Verify() {
 	if !l.Applying() || l.Member() {
 		return
 	}
 	waited := l.env.Since(l.bootedAt)
 	risked := l.risk.accepted() && waited >= timing.RestartGrace
-	settles := risked || (l.witnessed || l.standing.admitted) && waited >= timing.RestartGrace/2
+	settles := risked || (l.markerVouches || l.standing.admitted) && waited >= timing.RestartGrace/2
 	confirmed := func(id uint64) bool { return l.confirmers[id] }
 	by := func(c *pb.Configuration) bool {
 		return membership.Verified(c, l.env.ID, confirmed, settles) || membership.MeetEveryMajority(c, l.hasSpoken)
 	}
 	sponsored := !l.seated() && waited >= timing.RestartGrace && slices.ContainsFunc(l.peers.All(), l.sponsors)
-	if by(l.peers.Known()) || sponsored || risked && (l.witnessed || by(l.peers.Applied())) {
+	if by(l.peers.Known()) || sponsored || risked && (l.markerVouches || by(l.peers.Applied())) {
 		l.takePart()
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // A large packet that is lost every time holds up its whole lane. A node cannot find that out, since its pings may pass in the other lanes.
 // The servers' probes can, so a follower that has such a link to its leader sends its callers elsewhere.
-// See journal/bug-writes-stay-with-a-deposed-leader.md.
+// See journal/bugs/writes-stay-with-a-deposed-leader.md.
 
 // wouldJam spares renewals. Nodes hedge those by themselves, and one that has no other server may yet keep its leases by this one.
 func (t *Table) wouldJam(c *Call) bool {

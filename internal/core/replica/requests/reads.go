@@ -24,7 +24,7 @@ const (
 //	gathered ──question──▶ asked ──index──▶ confirmed ──applied or stored──▶ answered
 //
 // A read that it cannot answer goes the way of any other call: one of a caller that was told of history which it lacks, which is
-// for the leader to judge, and any while it lags. journal/follower-reads.md has the other ways.
+// for the leader to judge, and any while it lags. journal/serving/follower-reads.md has the other ways.
 type reads struct {
 	gathered []*Call
 	asked    []question // Oldest first.

@@ -132,12 +132,12 @@ func (t *Table) Hear(e *wire.Envelope) {
 }
 
 // TakeRelayed takes a call that another server has passed on.
-func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall, seconded bool) {
+func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall, confirmedByRelay bool) {
 	if relayed.Call == nil {
 		return
 	}
 	c := &Call{Call: relayed.Call, Kind: relayed.Call.Kind(), from: Origin{session: relayed.Session, via: p.ID, boot: p.Boot}, id: relayed.Ticket}
-	c.Seconded = seconded
+	c.ConfirmedByRelay = confirmedByRelay
 	if t.firstToTake(ticketSource{p.Boot, c.Kind.Class, c.lane()}, relayed.Term, c.id, c.id) {
 		t.serveRelayed(c, cmp.Or(mono.Instant(relayed.Arrived), t.env.Now))
 	}

@@ -15,15 +15,15 @@ import (
 
 // A relay sends its renewals as one vector in each flush, and the leader returns their answers as one. Nearly all are
 // answered as soon as the leader is confirmed, so none is opened there: each is parsed into the same memory, decided,
-// and encoded. One that must wait or be refused is opened then, and goes the way of any other call. See journal/hot-path.md.
+// and encoded. One that must wait or be refused is opened then, and goes the way of any other call. See journal/serving/hot-path.md.
 
 // A Vector is the renewals of one relay, from their arrival at the leader until it is confirmed. If its term ends first it is
 // dropped, like a lost envelope: the relay asks the next leader.
 type Vector struct {
 	*wire.Renewals
-	// It came with a majority's word that we lead. See consensus.Node.Seconded.
-	Seconded  bool
-	via, boot uint64
+	// It came with a majority's word that we lead. See consensus.Node.ConfirmedByRelay.
+	ConfirmedByRelay bool
+	via, boot        uint64
 }
 
 // forwardRenewal adds a call to this flush's vector.
@@ -51,12 +51,12 @@ func (t *Table) newVector() *wire.Renewals {
 }
 
 // TakeRenewals takes a vector that another server has passed on.
-func (t *Table) TakeRenewals(p *peers.Peer, renewals *wire.Renewals, seconded bool) {
+func (t *Table) TakeRenewals(p *peers.Peer, renewals *wire.Renewals, confirmedByRelay bool) {
 	n := len(renewals.Tickets)
 	if n == 0 || len(renewals.Sessions) != n || len(renewals.Arrivals) != n {
 		return
 	}
-	v := Vector{renewals, seconded, p.ID, p.Boot}
+	v := Vector{renewals, confirmedByRelay, p.ID, p.Boot}
 	switch {
 	case !t.firstToTake(ticketSource{p.Boot, pb.Renewals, wire.Relay}, v.Term, v.Tickets[0], v.Tickets[n-1]):
 	case t.local == nil || !t.local.ServeRenewals(v):

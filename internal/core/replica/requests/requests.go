@@ -48,8 +48,8 @@ type Call struct {
 	Reshape  *Request // Only for a reshape.
 	// A copy has been proposed or relayed, and might take effect without our hearing of it. Or it is a bid that has been counted.
 	InDoubt bool
-	// It came with a majority's word that we lead. See consensus.Node.Seconded.
-	Seconded bool
+	// It came with a majority's word that we lead. See consensus.Node.ConfirmedByRelay.
+	ConfirmedByRelay bool
 
 	excused time.Duration // Of its age. See timedFrom.
 

@@ -19,7 +19,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
-	"tenure/internal/routes"
+	"tenure/internal/network/routes"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/watch"
 )

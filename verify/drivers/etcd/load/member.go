@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"tenure/internal/mailbox"
+	"tenure/internal/process/mailbox"
 )
 
 // These are Patroni's defaults. It gives each of three servers a third of its retry_timeout.

@@ -4,7 +4,7 @@
 //	go run -C verify/drivers/etcd ./revoked
 //
 // Both come of one thing: the entry that revokes an expired lease is unconditional, and a keep-alive can
-// succeed while it is on its way. journal/etcd.md has the figures, and what this does to runs of the lab.
+// succeed while it is on its way. journal/proof/etcd.md has the figures, and what this does to runs of the lab.
 package main
 
 import (

@@ -142,14 +142,26 @@ func under(roots []string, path string) bool {
 }
 
 func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
-	index, err := os.ReadFile("../../journal/README.md")
+	folders, _ := os.ReadDir("../../journal")
+	for _, folder := range folders {
+		if folder.IsDir() && folder.Name() != "bugs" {
+			indexLists(t, "journal/", folder.Name()+"/*.md")
+		}
+	}
+	indexLists(t, "journal/bugs/", "*.md")
+}
+
+// indexLists checks that the README of a folder links to each page under it that matches a pattern.
+func indexLists(t *testing.T, folder, pattern string) {
+	index, err := os.ReadFile("../../" + folder + "README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	entries, _ := filepath.Glob("../../journal/*/*.md")
+	entries, _ := filepath.Glob("../../" + folder + pattern)
 	for _, entry := range entries {
-		if name := strings.TrimPrefix(entry, "../../journal/"); !strings.Contains(string(index), "]("+name+")") {
-			t.Errorf("journal/README.md has no line for %s", name)
+		name := strings.TrimPrefix(entry, "../../"+folder)
+		if name != "README.md" && !strings.Contains(string(index), "]("+name+")") {
+			t.Errorf("%sREADME.md has no line for %s", folder, name)
 		}
 	}
 }

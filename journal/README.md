@@ -1,9 +1,38 @@
 # The journal
 
-One entry for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells what was known when it was written,
-in the words of the time. The last column names a commit that has the losing design, where one was built.
+Each entry records one decision: the problem, the options with their numbers, the choice, and the wrong guesses. It tells what was known when it was written, in the words of that time.
+For the present design, read [the architecture](../docs/design/architecture.md).
 
-## Consensus and membership
+## Twenty decisions that explain the design
+
+1. [Raft is etcd's library](consensus/raft-library.md), but Tenure keeps the timers and the storage.
+2. [The deciding code has no clock or I/O](proof/simulation.md), so that a simulator can run it and replay any failure.
+3. [Who holds a shard is in the log](leases/leases.md), and only the leader keeps time.
+4. [Renewals stay out of the log](leases/renewals.md), so they wait for no disk.
+5. [One heartbeat renews all of a node's leases](leases/heartbeats.md), so their cost follows the nodes and not the shards.
+6. [A new leader renews before its first commit](consensus/interim.md), so that a slow follower costs no leases.
+7. [A lease ends early only on the kernel's proof of death](leases/proof-of-death.md), or when its holder releases it.
+8. [A replica reports the last token in its data](leases/epochs-and-quorums.md), and a quorum makes a failover lose nothing.
+9. [A plain vacancy is filled in one round trip](leases/auctions.md), which is planned while the ttl runs down.
+10. [Granting is paced by what the leader finishes](leases/pacing.md), so a mass failover makes larger batches and not longer queues.
+11. [A holder can lead through an outage of Tenure](leases/failsafe.md), on the promises of its standbys.
+12. [Every reshape uses joint consensus](consensus/joint-consensus.md), with barriers that let old servers be switched off at once.
+13. [The log says which run of each server may vote](consensus/runs-in-the-log.md), so an old disk cannot undo a commit.
+14. [A leader is judged by whether it is there and gets work done](consensus/slow-servers.md), and not by one timeout.
+15. [A node keeps sessions to two servers](serving/routing.md), and sends its calls by a follower.
+16. [Sessions have credit that follows delay](serving/credit.md), so an overload does not feed itself.
+17. [Any server serves the map of holders](serving/routers.md), from one budget that yields to leases.
+18. [Adjacent versions run together](consensus/versions.md), until an operator turns the new one on.
+19. [Database drivers run inside `tenure hold`](databases/hold-follows.md), so a database needs no client library.
+20. [etcd's API is a second state in the same log](serving/keyspace.md), so Patroni and Vitess run unchanged.
+
+## Every entry
+
+The last column names a commit that has the losing design, where one was built. [The bugs have an index of their own](bugs/README.md).
+
+Older entries use older names: *desk* is now the dispatcher, *office* the leader state, *baton* the loop lock, *door* the etcd gateway, *coroner* the exit watcher, *will* the release list, and *witness* the sync marker.
+
+### Consensus
 
 | entry | decision | now | the loser |
 |---|---|---|---|
@@ -25,8 +54,10 @@ in the words of the time. The last column names a commit that has the losing des
 | [runs-in-the-log](consensus/runs-in-the-log.md) | the log says which run of each server counts, and a census stands in after a power cut | stands | notes in gossip, `6f57596e` |
 | [restarts-model](consensus/restarts-model.md) | a model of runs, seats and the census is searched, and held to the real rule | stands |  |
 | [links](consensus/links.md) | pulses tell a cut link from a slow one | stands |  |
+| [digests](consensus/digests.md) | servers compare a hash of one slice of their state at a time | stands |  |
+| [one-behaviour](consensus/one-behaviour.md) | no cluster serves at version 8; its first leader raises it | stands |  |
 
-## Leases
+### Leases
 
 | entry | decision | now | the loser |
 |---|---|---|---|
@@ -52,10 +83,20 @@ in the words of the time. The last column names a commit that has the losing des
 | [seeing-replicas](leases/seeing-replicas.md) | nodes report their standbys, a failover has a line with its reason, and a forbidden zone waits | stands |  |
 | [rebalancing](leases/rebalancing.md) | even out by chains of moves, each a request to yield | stands | two levellings, `4ef5ed0` |
 | [lost-zone](leases/lost-zone.md) | a failover of 667,000 shards keeps its four messages, and is made cheap by batching and by the layout of memory | stands |  |
-| [full-size-runs](runs/full-size-runs.md) | one sweep of the largest workloads and the scenarios, in which five missed their limits | stands |  |
 | [last-seen](leases/last-seen.md) | a new leader goes on with a dead node's count, by the word of a majority | removed; see resumed-server-forgets-renewals | this design, `e5991674` |
 | [quicker-grants](leases/quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
 | [client-leases](leases/client-leases.md) | what a node is told about its lease | stands |  |
+| [safe-defaults](leases/safe-defaults.md) | the margin is required, the coroner is asked for, and a file has one guard | stands |  |
+| [flat-table](leases/flat-table.md) | a record is one cache line with no pointer, and `lease` is only the proof | stands |  |
+| [unscanned-table](leases/unscanned-table.md) | the collector does not read the shards, and the heap is touched ahead of the loop | stands |  |
+| [auctions](leases/auctions.md) | a plain vacancy has no object, is planned while the ttl runs down, and takes one round trip | stands |  |
+| [mass-events](leases/mass-events.md) | a vacancy whose candidates are away is one bit, and a zone that stops is auctioned | stands |  |
+| [planned-moves](leases/planned-moves.md) | a standby says when it has the last writes, and a drain is paced for each node | stands |  |
+
+### Databases
+
+| entry | decision | now | the loser |
+|---|---|---|---|
 | [hold](databases/hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
 | [postgres](databases/postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | replaced by postgres-driver | restarts and clones, `ad15999` |
 | [postgres-driver](databases/postgres-driver.md) | PostgreSQL always starts as a standby, confirms nothing before the quorum has the token, and signs its timelines | stands | `examples/postgres`, `1a45d445` |
@@ -66,9 +107,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [hold-follows](databases/hold-follows.md) | drivers run inside `hold`, a standby follows only a holder that was named since its last reading, and is unfit only when that loses nothing | stands |  |
 | [hold-tried](databases/hold-tried.md) | a driver owns its quorum, a demotion's own restart is not reported, and a driver's standby is looked at every 6 s | stands |  |
 | [strays](databases/strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
-| [safe-defaults](leases/safe-defaults.md) | the margin is required, the coroner is asked for, and a file has one guard | stands |  |
 
-## Reaching the leader
+### Serving
 
 | entry | decision | now | the loser |
 |---|---|---|---|
@@ -99,15 +139,13 @@ in the words of the time. The last column names a commit that has the losing des
 | [compatibility](serving/compatibility.md) | etcd's API is tested by other projects' suites, and against etcd itself | stands |  |
 | [callers](serving/callers.md) | each caller has an account, with a pace and a share | stands |  |
 | [teams](serving/teams.md) | a certificate names the prefixes of its shards | stands |  |
-| [packages](code/packages.md) | one list of installed files; probes share the HTTP port; the command reports a backup; Python is a package | stands | the client on a page, `6f57596` |
 | [pauses](serving/pauses.md) | a shard that falls vacant in a pause is pinned to its last holder, and the log counts the time down | stands |  |
 | [retiring](serving/retiring.md) | a retired name is remembered, and the log names the keys to delete | stands | a scan in each update; see the entry |
 | [failover-history](serving/failover-history.md) | one record for each node's loss, and 20 bytes for each shard, on every server | stands |  |
 | [bans](serving/bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |
 | [backup-keys](serving/backup-keys.md) | the command encrypts a backup with age, by a key that the operator keeps | stands |  |
-| [call-kinds](code/call-kinds.md) | one table says what kind each call is | stands |  |
 
-## Disks
+### Disks
 
 | entry | decision | now | the loser |
 |---|---|---|---|
@@ -123,15 +161,18 @@ in the words of the time. The last column names a commit that has the losing des
 | [restores](disks/restores.md) | what a restored cluster may count from | stands |  |
 | [shut-after-a-restore](disks/shut-after-a-restore.md) | etcd's locks wait for an operator after a restore | stands |  |
 
-## The house
+### Code
 
 | entry | decision | now | the loser |
 |---|---|---|---|
+| [packages](code/packages.md) | one list of installed files; probes share the HTTP port; the command reports a backup; Python is a package | stands | the client on a page, `6f57596` |
+| [call-kinds](code/call-kinds.md) | one table says what kind each call is | stands |  |
 | [replica-parts](code/replica-parts.md) | the replica in parts | stands | one type, `cdf1e9e` |
 | [holder-parts](code/holder-parts.md) | the holder in parts | stands | one type, `09362dd` |
 | [observing](code/observing.md) | watching a server without slowing it | stands; our own histogram is gone | our histogram, `2327fa7` |
+| [unreleased-work](code/unreleased-work.md) | which features are in the history and not in the tree, and why | a record |  |
 
-## Proof
+### Proof
 
 | entry | decision | now | the loser |
 |---|---|---|---|
@@ -152,39 +193,35 @@ in the words of the time. The last column names a commit that has the losing des
 | [node-cost](proof/node-cost.md) | the lab lets its nodes' costly work through one piece at a time | stands |  |
 | [fleet-in-a-reshape](proof/fleet-in-a-reshape.md) | a node writes straight to its socket; the lab's large workers work in rounds, and its gate has turns of 5 ms | stands |  |
 | [lab-replicas](proof/lab-replicas.md) | the lab's replicas are computed from a few events in shared memory, and a shard's stay on one machine | stands |  |
-| [flat-table](leases/flat-table.md) | a record is one cache line with no pointer, and `lease` is only the proof | stands |  |
-| [unscanned-table](leases/unscanned-table.md) | the collector does not read the shards, and the heap is touched ahead of the loop | stands |  |
-| [auctions](leases/auctions.md) | a plain vacancy has no object, is planned while the ttl runs down, and takes one round trip | stands |  |
-| [mass-events](leases/mass-events.md) | a vacancy whose candidates are away is one bit, and a zone that stops is auctioned | stands |  |
-| [where-the-time-goes](runs/where-the-time-goes.md) | a lost zone with positions waits for the leader's one loop, and a handover for a timer | a measurement |  |
-| [planned-moves](leases/planned-moves.md) | a standby says when it has the last writes, and a drain is paced for each node | stands |  |
 | [lab-at-scale](proof/lab-at-scale.md) | a lab for 20,000 nodes, with routers and delays | stands |  |
 | [faults](proof/faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](proof/clocks.md) | judging machines whose clocks differ | stands |  |
 | [long-runs](proof/long-runs.md) | a run of an hour, and how it is judged for creep | stands |  |
 | [many-machines](proof/many-machines.md) | runs on many machines that anybody can repeat | stands |  |
-| [real-machines](runs/real-machines.md) | the large fleet, and the brief's, on machines of their own | stands | earlier runs: [1 to 29](runs/machines-runs-1-29.md), [30 to 44](runs/machines-runs-30-44.md), [on four cores](runs/machines-four-cores.md), [45 to 62](runs/machines-runs-45-62.md) |
-| [thousand-machines](runs/thousand-machines.md) | the brief's story on 1,000 machines, and the lost zone and power cuts with quorums | stands |  |
 | [etcd](proof/etcd.md) | running etcd at its best | stands |  |
-| [baseline](runs/baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
-| [cost-of-version-9](runs/cost-of-version-9.md) | what the first fixes of version 9 cost | a record |  |
 | [changed-tests](proof/changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
 | [planted-bugs-of-version-9](proof/planted-bugs-of-version-9.md) | why six planted bugs were no longer found | sharper stories |  |
 | [audit-of-upkeep](proof/audit-of-upkeep.md) | the audit tries healing and upgrades behind a flag; two failures that came by chance | stands |  |
-| [digests](consensus/digests.md) | servers compare a hash of one slice of their state at a time | stands |  |
-| [one-behaviour](consensus/one-behaviour.md) | no cluster serves at version 8; its first leader raises it | stands |  |
 | [bugs](proof/bugs.md) | bugs, and what found each | a record |  |
 | [suspicions](proof/suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |
+| [untraced-reports](proof/untraced-reports.md) | reports that nobody has traced | a record |  |
+| [each-search](proof/each-search.md) | the faults and rules of each search, and its long runs | a record |  |
+
+### Runs
+
+| entry | decision | now | the loser |
+|---|---|---|---|
+| [full-size-runs](runs/full-size-runs.md) | one sweep of the largest workloads and the scenarios, in which five missed their limits | stands |  |
+| [where-the-time-goes](runs/where-the-time-goes.md) | a lost zone with positions waits for the leader's one loop, and a handover for a timer | a measurement |  |
+| [real-machines](runs/real-machines.md) | the large fleet, and the brief's, on machines of their own | stands | earlier runs: [1 to 29](runs/machines-runs-1-29.md), [30 to 44](runs/machines-runs-30-44.md), [on four cores](runs/machines-four-cores.md), [45 to 62](runs/machines-runs-45-62.md) |
+| [thousand-machines](runs/thousand-machines.md) | the brief's story on 1,000 machines, and the lost zone and power cuts with quorums | stands |  |
+| [baseline](runs/baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
+| [cost-of-version-9](runs/cost-of-version-9.md) | what the first fixes of version 9 cost | a record |  |
 | [what-gives-way-first](runs/what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |
-
-[The unreleased work](code/unreleased-work.md) says which features are in the history and not in the tree, and why.
-
-## Bugs
-
-[The bugs have an index of their own](bugs/README.md).
-
-## Other checks
-
-- [An hour under faults](runs/an-hour-under-faults.md)
-- [Reports that have not been traced](proof/untraced-reports.md)
-- [The tutorial's move failed](bugs/tutorial-move-fails.md)
+| [an-hour-under-faults](runs/an-hour-under-faults.md) | the soak | a record |  |
+| [one-machine](runs/one-machine.md) | every measurement on one machine, against its target | a record |  |
+| [one-machine-earlier](runs/one-machine-earlier.md) | an earlier version, beside etcd | a record |  |
+| [real-machines-in-short](runs/real-machines-in-short.md) | the latest run of each story on many machines | a record |  |
+| [audit](runs/audit.md) | each check of the audit, and its runs | a record |  |
+| [etcd-api](runs/etcd-api.md) | other projects' suites, and the speed of etcd's API | a record |  |
+| [databases](runs/databases.md) | the drivers on real databases | a record |  |

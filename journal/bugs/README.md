@@ -8,8 +8,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | bug | what went wrong | now |
 |---|---|---|
 | [burst-takes-several-turns](burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | fixed for renewals |
-| [rolling-restart-leaves-a-shard-unled](rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
-| [pg-suspect-cannot-be-cleared](pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | ended with the example |
 | [lease-never-ends](lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [python-busy-threads](python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
 | [stopped-database-delays-a-move](stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | by design |
@@ -31,7 +29,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [restart-beside-a-sick-leader](restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [old-pauses-keep-a-leader](old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | partly fixed |
-| [pg-cut-off-holder](pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | ended with the example |
 | [pg-locked-catalog](pg-locked-catalog.md) | no PostgreSQL standby gives a position if the dead primary had a catalog locked | open |
 | [unconfirmed-without-an-id](unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
@@ -608,3 +605,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [acceptance-has-gaps](acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | fixed |
 | [rebuild-meets-a-restart](rebuild-meets-a-restart.md) | a PostgreSQL shard waits if its primary crashes during a standby's rebuild | fixed |
 | [mariadb-commits-stall](mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | fixed |
+| [rolling-restart-leaves-a-shard-unled](rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
+| [pg-suspect-cannot-be-cleared](pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | ended with the example |
+| [pg-cut-off-holder](pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | ended with the example |
+| [tutorial-move-fails](tutorial-move-fails.md) | the tutorial's move failed | fixed |

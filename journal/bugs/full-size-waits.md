@@ -25,14 +25,14 @@ On 400 and 600 machines, with a build of [the unreleased work](../code/unrelease
 Four more fail since [their limits were put back](loosened-tests.md) to 2 s: `throttled-leader-lost.yaml` (2.2 s in its last run), `slow-follower-leader-lost.yaml` (5.9 s), `slow-syncs.yaml` (7.0 s) and
 `machines/slow-servers.yaml`. The last three time handovers while every commit takes a second or more, and a timed request is retried until it succeeds, so a refusal in time does not pass them.
 
-[On slower cores](../../docs/evidence/performance.md#on-slower-cores) `storm-cold-start.yaml` fails too: with a sixth of the shards granted, grants and writes stood nearly still for over 5 s while renewals went on. That was seen once, and not traced.
+[On slower cores](../runs/one-machine.md#on-slower-cores) `storm-cold-start.yaml` fails too: with a sixth of the shards granted, grants and writes stood nearly still for over 5 s while renewals went on. That was seen once, and not traced.
 
 **Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm, though a copy no longer queues.
-Credit followed only what waits in a server, and nothing waits there when packets are dropped before they reach it. [Servers now notice a full link](../serving/scheduler.md#a-full-link), which mended a small run. [performance.md](../../docs/evidence/performance.md#the-misses) has the runs.
+Credit followed only what waits in a server, and nothing waits there when packets are dropped before they reach it. [Servers now notice a full link](../serving/scheduler.md#a-full-link), which mended a small run. [performance.md](../runs/one-machine.md#the-misses) has the runs.
 
 **What has been tried.** [credit.md](../serving/credit.md), [pacing.md](../leases/pacing.md) and [squeezes.md](../proof/squeezes.md).
 
 **Tests.** `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays those seven workloads, and [`region-paused.yaml`](../serving/regions.md#what-is-left), on one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
 
-**The fixes had made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone.
+**The fixes had made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../runs/one-machine.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone.
 That has been traced and mended: see [storms-shut-out-writes](storms-shut-out-writes.md).

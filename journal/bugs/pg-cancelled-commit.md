@@ -36,4 +36,4 @@ And another version's memory cannot be read, so its commits were let go. `init` 
 
 **The cost.** A cancel does not end a commit's wait. A primary with waiting commits and no standby is killed when its time to shut down is up. There is one more process, for which every line of the log waits,
 and whose death is the server's. `log_destination` and `log_min_messages` are fixed, so no session can ask for debugging messages in the log. It needs Linux 5.5, no other seccomp listener above it, a `kernel.yama.ptrace_scope` of 0 or 1, and PostgreSQL 15.
-On a crowded machine [no cost to a failover could be seen](../../docs/evidence/testing.md#postgresql).
+On a crowded machine [no cost to a failover could be seen](../proof/each-search.md#postgresql).

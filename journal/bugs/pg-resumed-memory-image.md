@@ -28,7 +28,7 @@ that marks what the first has flushed, and then acknowledges it. It never acknow
 | whatever counts streaming standbys takes it for one, and a machine is serviced too soon | its sender is given the state `stopping` in the server's memory, which PostgreSQL counts all the same. When it is not needed it withdraws, and is `async` |
 
 **The tests.** `TestAcceptancePostgresDoesNotCountAnImageFromJustBeforeACommit` lost a row in three runs of three without the stand-in, as `TestAcceptancePostgresDoesNotCountAnImageFromBeforeTheLastMark` did without the mark.
-See also `TestAcceptancePostgresCommitsWaitForTenureOnlyWhileAStandbyIsMissing`, `TestAcceptancePostgresMarksNoTornRecord`, `mark_test.go` and [the storms](../../docs/evidence/testing.md#postgresql).
+See also `TestAcceptancePostgresCommitsWaitForTenureOnlyWhileAStandbyIsMissing`, `TestAcceptancePostgresMarksNoTornRecord`, `mark_test.go` and [the storms](../proof/each-search.md#postgresql).
 
 **The cost.** These are single runs of `pgbench` for 4 s, with three nodes and three Tenure servers on four cores of a crowded machine. The data was in memory, so a disk would add to every figure's latency, and to a write to Tenure too.
 

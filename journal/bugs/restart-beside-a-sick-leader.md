@@ -20,7 +20,7 @@ That was enough in the simulator, and not for real servers. The leader's new con
 now begins with no backlog (`TestANewControlConnectionBeginsWithNoBacklog`).
 
 **Tests.** The story `sick_leader_abandons_its_tail`, with three planted bugs, and `TestSoundServersServeAfterARestartBesideASickLeader` and `TestSoundServersServeAfterARebootBesideASickLeader` in `verify/sim/hostile`.
-That search now has [three more kinds of cluster](../../docs/evidence/testing.md#hostile-clusters), in which sound servers restart or reboot and the ill share a bad link.
+That search now has [three more kinds of cluster](../proof/each-search.md#hostile-clusters), in which sound servers restart or reboot and the ill share a bad link.
 
 **Cost.** Two fields of gossip. A leader that is only late may step down once for a rebooted voter, and be elected again.
 

@@ -70,7 +70,7 @@ So there are fewer rules, but more lines, and we had expected fewer of both.
 
 ## The search
 
-`tenure-lab hostile` draws clusters of three to seven in which a bare majority is sound, perhaps slow, and the rest are ill for good; [the evidence](../../docs/evidence/testing.md#hostile-clusters) says how. The old rules failed in
+`tenure-lab hostile` draws clusters of three to seven in which a bare majority is sound, perhaps slow, and the rest are ill for good; [the evidence](../proof/each-search.md#hostile-clusters) says how. The old rules failed in
 173 of the first 1,500. A first long run of the new ones failed in 21 of its first 37,700. We traced ten of those, and the cures are among the wrong guesses below. Since then, 3 of the first 17,400 fail. In the two that we
 traced, sick leaders followed each other, and writes waited 2.0 to 2.1 s where 2 s is allowed. That run was stopped early.
 

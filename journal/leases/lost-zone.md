@@ -47,7 +47,7 @@ With real processes, 20,000 nodes and 5,000 routers, and whatever else had chang
 
 In the run of 5.75 s the first lease ended at 2.05 s and the last at 4.3, and the loop was never idle until 5.7. Of its time, 19% went on new vacancies, 15% on bids, 19% on accepts and their grants, and about a quarter on the usual load.
 
-The other large workloads then passed once each on the Xeon, and [the manual](../../docs/evidence/performance.md#the-largest-sizes) has their figures. The whole `main-job.yaml` passed there with 3.25 cores, a median of 3.5 ms and a longest wait of 173 ms.
+The other large workloads then passed once each on the Xeon, and [the manual](../runs/one-machine.md#the-largest-sizes) has their figures. The whole `main-job.yaml` passed there with 3.25 cores, a median of 3.5 ms and a longest wait of 173 ms.
 In several runs on both machines, the leader changed with no fault while the state was being loaded, at over 150,000 writes a second with five servers on one disk. Where we saw the log, it was accused of getting nothing done. [Its store probably stood still for a flush](../disks/flood-of-writes.md).
 
 ## Why the runs on the EPYC are void

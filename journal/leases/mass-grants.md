@@ -63,7 +63,7 @@ See [handshakes.md](../serving/handshakes.md#taking-turns).
 
 ## The numbers
 
-Single runs on a shared 32-core VM, as the changes were made. [docs/evidence/performance-earlier.md](../../docs/evidence/performance-earlier.md) has repeated ones.
+Single runs on a shared 32-core VM, as the changes were made. [docs/evidence/performance-earlier.md](../runs/one-machine-earlier.md) has repeated ones.
 
 | | first grant, s | `stale-record` (200 MB): rejoin, s | longest renewal, ms | longest unled, s |
 |---|---|---|---|---|

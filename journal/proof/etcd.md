@@ -159,7 +159,7 @@ The lab's etcd is not mended, and no client can work round either cause. So a ru
 - **A first copy of a write landed after its retry.** It sat in the socket of a paused leader, which woke and forwarded it,
   undoing a later write. The driver had made only the retry conditional, and we had called the window tiny. It showed in the
   first run that paused a leader. Now every copy is conditional. That costs etcd a second read for each write, and the figures
-  for writes in [performance-earlier.md](../../docs/evidence/performance-earlier.md) are from before it. The choice that costs etcd nothing is its
+  for writes in [performance-earlier.md](../runs/one-machine-earlier.md) are from before it. The choice that costs etcd nothing is its
   own client's, never to repeat a write, but then every election would leave writes unanswered.
 - **A token was checked against a stale copy.** The check was a transaction with a comparison and nothing else. etcd takes a
   transaction for serializable if all its reads are, which is true of none, so a follower that lagged answered it. It looks just

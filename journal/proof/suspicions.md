@@ -49,7 +49,7 @@ We read what was recorded of each. Only the power cuts were run again; the rest 
 |---|---|
 | [the freeze of 42 s](../leases/quicker-grants.md#when-the-zone-returns) that lost 1,155,870 leases | Nothing suggests it. The sampling of the machine stood still too, and the host withheld 131 s of CPU. No lease of 10 s may outlast that. The run was void, so it shows nothing either way about its answers |
 | [seed 85 of the power cuts](power-cuts.md#ten-bugs-chosen-blind), which ended without naming a promise | It had a planted bug, which mixes the files of two checkpoints and may well stop a process. Seeds 80 to 91 pass without it. These do not replay, so that proves little |
-| [the audit's](../../docs/evidence/audit.md) (l), (n) and 9203 | A lease that lapsed, refusals that came late, and a share of traffic. No check of an answer failed |
+| [the audit's](../runs/audit.md) (l), (n) and 9203 | A lease that lapsed, refusals that came late, and a share of traffic. No check of an answer failed |
 | the audit's 9206 | Explained: a stopped server died of `SIGHUP`, and the script then took away the majority |
 | [runs 21, 27 and 29](../runs/machines-runs-1-29.md), run 41, campaign run 2200027, and the waits of `follower-lost`, the riding run, the lossy leader and the hostile clusters | Waits and lapses. See [full-size-waits](../bugs/full-size-waits.md) |
 | eight rare waits of 2.2 to 3.4 s in the first check of the promises, a lease of 3 s that lapsed under a quota, and a revoked one that lasted 3 s too long | Time only. None was reduced to a script. The check [has been repeated](../../docs/evidence/promises.md) on later code |

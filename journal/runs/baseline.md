@@ -21,4 +21,4 @@ The first grant is the one figure that got worse. Both also changed leader for n
 loaded, each in its first run: the baseline reached term 8, and `adaf14d` term 3. The baseline's second run waited for the
 host's CPUs more than the others did, which may be why it is the worst.
 
-[docs/evidence/performance-earlier.md](../../docs/evidence/performance-earlier.md) has the comparison with etcd.
+[docs/evidence/performance-earlier.md](one-machine-earlier.md) has the comparison with etcd.

@@ -83,7 +83,7 @@ fell behind, and 11 failed.
 
 After each of 208 faults, all shards were led again within 9.5 s of the worst moment. After each of 34 squeezes, calm returned within 7.4 s.
 
-![Time to recover, against shards lost](../../docs/evidence/recovery.svg)
+![Time to recover, against shards lost](recovery.svg)
 
 ## Sizing
 

@@ -1,7 +1,7 @@
 # The large fleet, and the brief's, on real machines
 
 **Packets are what these machines run out of.** Two faults that one machine had hidden were mended: routers' news filled the links in a failover, and the last follower of three got the whole fleet.
-[A third](../bugs/full-links-lose-leases.md) is open. [The manual](../../docs/evidence/scale.md) has the setting.
+[A third](../bugs/full-links-lose-leases.md) is open. [The manual](real-machines-in-short.md) has the setting.
 
 ## The questions
 

@@ -56,7 +56,7 @@ One node can no longer have a whole server. These are single runs of 4 s, beside
 | reads of 1 MiB a second, 64 at once | 139 | 116 |
 | writes of 1 MiB a second, 16 at once | 24 | 32 |
 
-A fleet of 400 nodes and 40,000 shards, with TLS, skewed writes and the loss of its leader, lost no lease, and no server logged a caller over its pace. With 4,000 nodes, [the main job and three storms](../../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) lost none. **`harrowgate.yaml` has had no verdict with the accounts.**
+A fleet of 400 nodes and 40,000 shards, with TLS, skewed writes and the loss of its leader, lost no lease, and no server logged a caller over its pace. With 4,000 nodes, [the main job and three storms](../runs/one-machine.md#what-the-fixes-since-e249da6-cost) lost none. **`harrowgate.yaml` has had no verdict with the accounts.**
 
 Besides the floods of the bugs' own pages, we aimed 14 others at three servers for 14 s each: the largest messages by session, gRPC and JSON; heartbeats through followers alone; large reads that were read, unread and cancelled;
 10,000 watches; and writes, acquires and scrapes. None ended a lease, or held a write up for more than 0.5 s. The most memory was 891 MB, once the last of the mistakes above was mended.

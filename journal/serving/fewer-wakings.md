@@ -5,7 +5,7 @@ The rest was the scheduler, the runtime's monitor, syncs and sends. So each chan
 
 Figures marked *crowded* are from four cores of a VM whose load was 100 to 400, where everything cost about twice as much as on a quiet one. Trust their counts above their cores.
 **They are all of builds with cgo, which have no timer slack.** That makes each waking dearer, and so the gains larger than in a release.
-[The manual](../../docs/evidence/performance.md#beside-f716d47a-and-etcd) has the runs in turn with the last release. None is from a quiet machine.
+[The manual](../runs/one-machine.md#beside-f716d47a-and-etcd) has the runs in turn with the last release. None is from a quiet machine.
 
 ## An idle server
 

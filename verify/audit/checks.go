@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A check holds a record against one promise. docs/evidence/audit.md says where each promise is made.
+// A check holds a record against one promise. journal/runs/audit.md says where each promise is made.
 type check struct {
 	name      string
 	test      func(*evidence, *tally)

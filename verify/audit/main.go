@@ -4,7 +4,7 @@
 // It runs real servers in a network namespace of its own (cluster.go), breaks and reshapes them (script.go)
 // while nodes work and misbehave (nodes.go, library.go, scribe.go, acceptors.go, impostors.go and others), and records
 // every call (caller.go). Then it holds the record against each promise (checks.go). A check passes only if it met some
-// cases, found no violation, and does find one in each forged copy of the record. See docs/evidence/audit.md.
+// cases, found no violation, and does find one in each forged copy of the record. See docs/evidence/testing.md.
 package main
 
 import (
@@ -27,7 +27,7 @@ import (
 var (
 	seed = flag.Uint64("seed", 1, "chooses the faults; the calls and their interleaving are the machine's")
 	// Harsh rounds gain sick leaders: they found one that stayed for over 2 s. They are off because on a busy machine they fail a sound
-	// system. Turn them on, on a quiet one, after a change to elections. There is no journal entry; the runs are in docs/evidence/audit.md.
+	// system. Turn them on, on a quiet one, after a change to elections. The runs are in journal/runs/audit.md.
 	harsh   = flag.Int("harsh", 0, "rounds of throttling and packet loss to add, which need a quiet machine")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
 	// A next build gains servers of mixed builds in every fault, and then healing and an upgrade. It is off because CI has no time to make

@@ -17,7 +17,7 @@ type checkCommand struct {
 	Records    []string       `arg:"" name:"history" type:"path" help:"Directories that 'run', 'host' or 'fleet' wrote, or any above them."`
 	ClockError *time.Duration `help:"How far each machine's wall clock may have been from true, in place of what the records state."`
 	Clocks     string         `type:"existingfile" placeholder:"FILE" help:"How far ahead each machine's wall clock was measured to be, in lines such as 'part-21 -149ms'."`
-	Diary      string         `type:"existingfile" placeholder:"FILE" help:"What befell servers that the lab did not start; see docs/evidence/lab.md."`
+	Diary      string         `type:"existingfile" placeholder:"FILE" help:"What befell servers that the lab did not start; see workloads/LAB.md."`
 	Out        string         `type:"path" placeholder:"DIR" help:"Write report.json and report.html here."`
 }
 

@@ -36,7 +36,7 @@ type trialFlags struct {
 	System   string  `default:"${system}" help:"The system under test. Any other than ${system} needs the program tenure-lab-SYSTEM."`
 	// The style `riding` renews as the client does by default, which takes the leader 1 ms for a round of 120,000 shards against 21 to 34. It
 	// is off because workloads prescribe renewals by name. Turn it on to see what a real fleet costs. See journal/leases/heartbeats.md.
-	Style string `help:"How the system's nodes keep their leases; see docs/evidence/lab.md."`
+	Style string `help:"How the system's nodes keep their leases; see workloads/LAB.md."`
 	Out   string `type:"path" placeholder:"DIR" help:"For the report, the record and the logs (default: a new directory in lab-runs/)."`
 	// Sample gains a small record: 10 MB against 109 for main-job.yaml, with one shard in 50. It is off because the other shards' reads then
 	// go unchecked. Turn it on at full size, or on many machines. See journal/proof/record.md.

@@ -1,5 +1,7 @@
 # An independent audit
 
+This was a page of the manual, and is kept whole as it stood at `404742ec`. [The manual](../../docs/evidence/testing.md#the-audit) has the present state.
+
 [`audit/`](../../verify/audit) was written from the requirements, the `.proto` files and these documents, without reading the implementation. It
 shares no code with the lab or its judge, except what starts a process. It records all that clients send and get back while real servers fail, and holds the
 record against each promise.
@@ -190,7 +192,7 @@ faults grew at 8101, 10102 and 10106, so earlier seeds no longer mean what they 
 | 1, with its collector on, and beside other work | `3ee520c` | 60 | `answered-in-2s` **failed** (n) |
 | 1, on two cores, with its collector on and traced | `9442428` | 60 | pass |
 | 1, on two cores, with (j) and (k) narrowed | `2ad9495`, `0c03085` | 60 | pass, and pass |
-| 1, several times | before `12ba669b` | 60, 63 | **the system failed** `completed-in-2s` and `repeats-act-once`, and `furthest-chosen` was wrong. One wait of 2.11 s is [unexplained](../../journal/proof/audit-of-upkeep.md) |
+| 1, several times | before `12ba669b` | 60, 63 | **the system failed** `completed-in-2s` and `repeats-act-once`, and `furthest-chosen` was wrong. One wait of 2.11 s is [unexplained](../proof/audit-of-upkeep.md) |
 | 2 | `12ba669b` | 63 | no verdict: a time limit stopped it while it judged |
 | 1, with `-next` | just before `07ff53a6` | 68 | no violation, but `changes-survive` **failed**: its forgery did not suit the new ending |
 | 1; and 1 and 2 without forgeries | `07ff53a6` | 63 | pass |
@@ -210,7 +212,7 @@ Accepts and 126 configurations.
 The eleven unspoiled runs of `102ad26` had 8,468,981 calls. The longest answer took 1,687 ms, and the longest request with its majorities up 637 ms.
 Healthy holders resumed within 645 ms. One new holder came 8 ms after the old one's deadline, by when the old one had sent a release.
 
-Runs marked *spread* used a mode that the servers [no longer have](../../journal/serving/topology.md). In them every view on the audit's own sessions said to spread, and in 9103 and 9104 none did. Nodes on the `client` package sent 60 to 68% of their
+Runs marked *spread* used a mode that the servers [no longer have](../serving/topology.md). In them every view on the audit's own sessions said to spread, and in 9103 and 9104 none did. Nodes on the `client` package sent 60 to 68% of their
 bytes to followers in 9204 to 9208, against 43% in 9104. The raw sessions ignore views, and are relayed either way.
 
 In 10105 to 10107 a leader that could not commit held writes up for 0.6 to 1.1 s, a new leader renewed for up to 2.9 s before its first commit, a late holder lost its shard
@@ -238,9 +240,9 @@ The other 41 checks passed. When the server was started again the cluster served
    holder had less than 0.97 s of its lease left.
 5. A new leader's early renewals carried its own revision, which could be below one that a caller had been told. They now carry none.
 6. A bid for one vacancy was delayed for the whole of a short reign, and counted for the next. The node's new bid, the furthest, was ignored.
-   Fixed: a bid names its canvass, in `canvassed_at`. A bid with a position is [now refused](../../journal/bugs/replica-behind-wins.md) without it.
+   Fixed: a bid names its canvass, in `canvassed_at`. A bid with a position is [now refused](../bugs/replica-behind-wins.md) without it.
 7. A leader that lost its large packets stayed for all 3 s of the fault, and writes took 2.87 s. One follower accused it after 0.75 s, but the other had
-   twice doubled its patience in the throttling and the failover just before. [Fixed](../../journal/bugs/patience-outlasts-its-cause.md).
+   twice doubled its patience in the throttling and the failover just before. [Fixed](../bugs/patience-outlasts-its-cause.md).
    Every run has this fault both first, when nobody has learnt patience, and after other trouble.
 
 ### The checks' failures
@@ -251,29 +253,29 @@ Each of (a) to (h) was replaced, and its seed run again with the same load and l
 |---|---|---|---|
 | a | a server relayed two right answers in the 34 ms before it heard of its removal | it may relay for 100 ms. That was 2 s at first, which a review found too loose | yes |
 | b | invitations to shards that were withdrawn later | it counts those after the last restart | yes |
-| c | a lease of 2 s lived 6.3 s through six handovers, while its node sent heartbeats without the token | the same as before of a silent node, and one ttl a leader of a live one. [The guarantees](../guarantees.md#what-is-not-promised) now say so | yes |
+| c | a lease of 2 s lived 6.3 s through six handovers, while its node sent heartbeats without the token | the same as before of a silent node, and one ttl a leader of a live one. [The guarantees](../../docs/guarantees.md#what-is-not-promised) now say so | yes |
 | d | a superseded incarnation's bid was acknowledged | bids give no rights, and are left out | yes |
 | e | a state file had a configuration that no status had shown yet, since there was no leader | it may be ahead, unless a later status is older | yes |
 | f | after every server was killed, a watcher one revision behind got `REVISION_GONE`, as the contract allows | it lists again, only after a majority has restarted, and must still have been told of every change. No run has met the case since, and the new list is not checked | yes |
 | g | with `-spread`, only 32% of the `client` package's bytes went to followers, where a third was asked. Two fifths of those bytes were watchers', which go to the leader | 55% of the nodes' own bytes; the old check came to about 52% of those. Watchers do not explain 9203, whose nodes sent about half. Every run that measured the share has had 60% or more | no |
 | h | its node led one token from two goroutines, and one released it under the other's write, which looked like a request given up | the same; the node leads a shard from one goroutine at a time | not yet |
 | i | an intruder won, as it may once all candidates have ignored their notices. The audit's streams had stalled for 2 s, probably because they queued for one lock to record each notice | the same; each list of the record has its own lock | not yet |
-| j | as (c), for a node whose heartbeats named other tokens | any heartbeat of the holder's incarnation shows that it lives | yes: weaker across elections, as the guarantees are. The silence since the last heartbeat is [now timed too](../../journal/bugs/loosened-tests.md) |
+| j | as (c), for a node whose heartbeats named other tokens | any heartbeat of the holder's incarnation shows that it lives | yes: weaker across elections, as the guarantees are. The silence since the last heartbeat is [now timed too](../bugs/loosened-tests.md) |
 | k | the client package's reads do not say that a lease is revoked; a write under a revoked token ended in doubt, within 0.2 s | both are allowed | yes: it also excused a call whose revocation was only sent, and no longer does |
-| l | one node was late, by 2.8 s and by 0.4 s. The first lost its lease. In the second the audit's own collector was marking for those very 2 s; in the first that is inferred from the audit's pace | the same. The collector rests while the script plays. A review found that weaker, since it changes the timing, so we switched it on again, and the audit stalled again (n). The first may instead have been a fault of the client's, [since mended](../../journal/proof/bugs.md) | yes |
+| l | one node was late, by 2.8 s and by 0.4 s. The first lost its lease. In the second the audit's own collector was marking for those very 2 s; in the first that is inferred from the audit's pace | the same. The collector rests while the script plays. A review found that weaker, since it changes the timing, so we switched it on again, and the audit stalled again (n). The first may instead have been a fault of the client's, [since mended](../proof/bugs.md) | yes |
 | m | a poller's hold was dated from an answer that it counted only 0.4 s later, and so before its grant | the same; it is dated from the counting | yes |
-| n | refusals took 2.25 s. For 0.7 s nearly all of the audit's own clients stopped, even those that use no network. Its collector is the likely cause, and [has since been seen](../../journal/bugs/loosened-tests.md#why-the-audit-stalled) to do that | the same; the collector rests, as in (l). The watch for stalls still misses a partial one | yes: as strict, by a second review of this record |
+| n | refusals took 2.25 s. For 0.7 s nearly all of the audit's own clients stopped, even those that use no network. Its collector is the likely cause, and [has since been seen](../bugs/loosened-tests.md#why-the-audit-stalled) to do that | the same; the collector rests, as in (l). The watch for stalls still misses a partial one | yes: as strict, by a second review of this record |
 
 ## Other checks that were changed
 
-Each of these was reviewed by somebody who had not made it. [Others were not](../../journal/bugs/loosened-tests.md): the simulator's limits on a newcomer's lag and on an unanswered call, its healing of a
+Each of these was reviewed by somebody who had not made it. [Others were not](../bugs/loosened-tests.md): the simulator's limits on a newcomer's lag and on an unanswered call, its healing of a
 retired server, and the squeezes' limit on leases.
 
 | change | was the old check wrong? | is the new one as strict? |
 |---|---|---|
 | The simulator excuses a learner that gives up its id, if an earlier change let it go (`168be88`) | yes: it can hear of a cancel late, and it has no vote | for voters and condemned disks, yes. That learner is excused for as long as it is one, whatever its reason |
 | The simulator drops late envelopes before it times the 2 s | yes: such a network is not healed | for safety, yes. How fast the cluster recovers on slow links is not checked |
-| On real machines, a started server owes answers to probes only once the lab has reached it, or after 6 s | yes: probes went to the machine's last life | no, by that time, which was 0.1 to 1.2 s for voters. Judged without the rule, [run 6](../../journal/runs/machines-runs-30-44.md) has no failed probe, and run 5 has seven. The rule has since been dropped: the lab now hangs up once nothing listens |
+| On real machines, a started server owes answers to probes only once the lab has reached it, or after 6 s | yes: probes went to the machine's last life | no, by that time, which was 0.1 to 1.2 s for voters. Judged without the rule, [run 6](machines-runs-30-44.md) has no failed probe, and run 5 has seven. The rule has since been dropped: the lab now hangs up once nothing listens |
 | The audit's check of repeated acquires was split from `repeats-act-once` | no: what it found was real | no: both halves were softened by any earlier acquire that had no answer. `used-id-never-wins` closes that |
 | `split-while-joint.yaml` cuts 0.1 s later, and `leader-killed.yaml` has a fifth move | the first could miss the phase that it aimed at | no limit changed. The cut at the instant of proposal is left to this audit |
 

@@ -1,17 +1,19 @@
 # Earlier performance, against etcd
 
-These figures are of earlier versions. [performance.md](performance.md) has those of the present code.
+This was a page of the manual, and is kept whole as it stood at `404742ec`. [The manual](../../docs/evidence/performance.md) has the present state.
 
-Tenure and etcd 3.7.5 under the same [lab](lab.md), fleet and judge: three servers of four cores, 4,000 nodes and 120,000
-shards. [journal/proof/etcd.md](../../journal/proof/etcd.md) says how etcd was helped; its figures here are from before its driver paced its grants and made every write conditional. Figures are medians, with the worst in brackets.
+These figures are of earlier versions. [performance.md](../../docs/evidence/performance.md) has those of the present code.
+
+Tenure and etcd 3.7.5 under the same [lab](../../docs/evidence/lab.md), fleet and judge: three servers of four cores, 4,000 nodes and 120,000
+shards. [journal/proof/etcd.md](../proof/etcd.md) says how etcd was helped; its figures here are from before its driver paced its grants and made every write conditional. Figures are medians, with the worst in brackets.
 
 The machine is a 32-core AMD EPYC VM with ext4 on a virtual disk. It ran nothing else, but its host had other tenants, and
 each batch of runs had a fresh VM. From `44f4187` on, about 50 GB of its memory was touched first, so that the runs would not
-pay for that. Servers and fleet talk over loopback. [scale.md](scale.md) has runs on many machines.
+pay for that. Servers and fleet talk over loopback. [scale.md](real-machines-in-short.md) has runs on many machines.
 
 `sudo make bench ROW=NAME` repeats a row, with fresh seeds and the systems in turn; [rows.go](../../verify/lab/bench/rows.go)
-defines them. Each figure names its commit. All are from before the fleet could [spread](../../journal/serving/narrow-links.md), which a mass grant usually
-set off for an hour, until [that was replaced](../../journal/serving/topology.md). On `04a7319`, spread, riding renewals took 1.53 cores (1.57) and the steady load 5.0 (5.2), against 1.11 (1.14) and 3.7 (3.7) in turn with them. The steady p99.9
+defines them. Each figure names its commit. All are from before the fleet could [spread](../serving/narrow-links.md), which a mass grant usually
+set off for an hour, until [that was replaced](../serving/topology.md). On `04a7319`, spread, riding renewals took 1.53 cores (1.57) and the steady load 5.0 (5.2), against 1.11 (1.14) and 3.7 (3.7) in turn with them. The steady p99.9
 was 15 ms (16) against 20 (24), a handover 48 ms (86) against 69 (86), and a leader's loss of power 181 ms (192) against 162 (195). On `f9a5942`, `main-job.yaml` passed three runs of three, in turn with `195f4a5`: p99.9 56 ms (67) against 67 (73), longest wait 218 ms (224) against 231 (262), and 5.3 cores (5.4) against 4.1 (4.4).
 The other rows were not measured again.
 
@@ -65,7 +67,7 @@ The rows that name no size have 35 MB of state, one key for each shard. Only `ma
 ## The two long workloads
 
 `main-job.yaml` three times in each column, and `harrowgate.yaml` once, on `34e4b31`. Every run met every limit in its file.
-The [baseline's runs](../../journal/runs/baseline.md) are older, from the same kind of machine. `harrowgate.yaml` also passed on
+The [baseline's runs](baseline.md) are older, from the same kind of machine. `harrowgate.yaml` also passed on
 `44f4187`, with a longest wait of 239 ms; it has **not** been run three times on one commit.
 
 | | baseline, `cd13f83` | `main-job` | ratio | with mutual TLS | `harrowgate` |
@@ -116,12 +118,12 @@ seconds of CPU during that round, and 10 during the other.
 
 The profiles are of the leader, on another 32-core VM than the figures above. Take one from `/debug/pprof/profile` on a server's HTTP port.
 
-- **First grant.** It was 2.5 s before [grants were batched](../../journal/leases/mass-grants.md). About 0.25 s now goes on the fleet's standing and on the 150 ms for which
+- **First grant.** It was 2.5 s before [grants were batched](../leases/mass-grants.md). About 0.25 s now goes on the fleet's standing and on the 150 ms for which
   a shard gathers its candidates, which etcd's first-come grant does without. The rest is 4 µs a shard on the leader's loop. At 1.2 million shards the
   loop was busy all the time: 38% of it applying, and much of the rest decoding and encoding, with nothing that stands out. Next: name shards by number in canvasses, bids and
   accepts, which would save three of the five lookups of each name.
 - **Steady p99.9.** Two fifths of the leader's CPU is the kernel's `send` and `recv`, once for each message, which the echo pays too. The loop has a fifth, and garbage collection 4%.
-  Beyond the echo a renewal waits for the poller's pass (2 ms), for a round to begin ([up to 5 ms](../../journal/leases/renewals.md#how-often-a-round-begins)) and for the round itself. Without
+  Beyond the echo a renewal waits for the poller's pass (2 ms), for a round to begin ([up to 5 ms](../leases/renewals.md#how-often-a-round-begins)) and for the round itself. Without
   that pacing it was 22 ms and not 24, so we would next look at the followers' delays, which we have not traced.
 - **Riding cores.** The kernel's calls are a third of the leader's profile and the waking of threads an eighth; a follower's is little else. Pacing the rounds took
   1.81 cores to 1.15. Next: poll less often when only heartbeats come.

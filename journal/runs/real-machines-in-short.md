@@ -1,19 +1,21 @@
 # On real machines
 
+This was a page of the manual, and is kept whole as it stood at `404742ec`. [The manual](../../docs/evidence/performance.md) has the present state.
+
 One machine hides a good deal: its servers share a disk and a clock, its network never queues, and a killed process keeps its
-unsynced writes. These runs gave each server a machine of its own. Each story's latest run is below, and is of a build shortly before this one. [The journal](../../journal/runs/real-machines.md) has every run.
+unsynced writes. These runs gave each server a machine of its own. Each story's latest run is below, and is of a build shortly before this one. [The journal](real-machines.md) has every run.
 
 - **The lost zone misses its target of 4.5 s, and of 5 s until routed.** Six losses took from 7.2 s to over 27 s, and healthy leases lapsed in five. When the leader's loop fell far behind, it was still behind at the end of the run.
 - **Power cuts and a lost majority lose no write, and never give two holders.** With the failsafe, 4,000 nodes kept all their leases but 15, each granted in the last second before an outage. The run with 20,000 nodes was void.
 - **The brief's story fails on 1,000 machines,** with no wrong answer and no lost write. Five and seven servers bore the load. Three did not once one was lost, since their links were full.
-- **Three servers were too few for 20,000 nodes.** With one lost, the others' links were full, and [nearly every lease lapsed](../../journal/bugs/full-links-lose-leases.md).
+- **Three servers were too few for 20,000 nodes.** With one lost, the others' links were full, and [nearly every lease lapsed](../bugs/full-links-lose-leases.md).
 
 ## The setting
 
 The machines were virtual, on shared hosts, and joined by tunnels 2 to 3 ms apart. A tunnel is one thread. It passed 35,000 to 65,000 packets a second among 27 machines, and 13,000 to 30,000 among 1,000.
 Hosts lost from none to five of their eight cores to their neighbours, and processors differ by up to a factor of two.
 
-Every run has mutual TLS, servers of eight cores, quorums with a replica in each zone, and leases that ride on heartbeats. The stories are in [`workloads/machines`](../../workloads/machines), and [the lab's page](lab.md#on-many-machines) has the commands.
+Every run has mutual TLS, servers of eight cores, quorums with a replica in each zone, and leases that ride on heartbeats. The stories are in [`workloads/machines`](../../workloads/machines), and [the lab's page](../../docs/evidence/lab.md#on-many-machines) has the commands.
 Holdings, grants, fencing and every long wait are checked exactly, and reads on one shard in 100.
 
 ## The runs
@@ -27,8 +29,8 @@ Holdings, grants, fencing and every long wait are checked exactly, and reads on 
 
 No record has a wrong answer or a lost write. One run of the lost zone has no final reads, since they got no answer.
 
-[The page on sizing](../operate/sizing.md) has what each server used.
+[The page on sizing](../../docs/operate/sizing.md) has what each server used.
 
 ## Run only on earlier versions
 
-[Partitions, slow disks and jumping clocks](../../journal/runs/machines-runs-30-44.md), [squeezes and leases of one second](../../journal/runs/machines-four-cores.md), and [etcd on the same machines](../../journal/runs/machines-runs-1-29.md#etcd-on-the-same-machines).
+[Partitions, slow disks and jumping clocks](machines-runs-30-44.md), [squeezes and leases of one second](machines-four-cores.md), and [etcd on the same machines](machines-runs-1-29.md#etcd-on-the-same-machines).

@@ -65,6 +65,6 @@ Doubts cost an entry for each failover and each verdict, and a reading a second 
 
 - We first let the last bid be answered as any other, after a ReadIndex round. Writing down what the audit could demand under every fault showed that the release could then be logged, by the next leader, without the floor.
 - We first left a lagging node out of rebalancing for a minute. Plans then differed from one minute to the next, and `TestItComesToRest` failed.
-- A tester found eight faults in the first version within a quarter of an hour, six of them new. [The index](../README.md#bugs) lists them, from `sound-standby-is-abandoned` on. Most came from trusting one reading of the holder's, or its silence.
+- A tester found eight faults in the first version within a quarter of an hour, six of them new. [The index](../bugs/README.md) lists them, from `sound-standby-is-abandoned` on. Most came from trusting one reading of the holder's, or its silence.
 - A second tester found seven more in the cures of those, six of them new. So we cut the inference back to a holder that is seen to rise, and otherwise go by the operator's drain.
 - We first took the holder's word only from the leader's memory. In seed 9589 an election just after an orderly stop then left the shard waiting, so the floor now counts too.

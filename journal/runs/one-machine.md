@@ -217,7 +217,7 @@ One run each of `651e1a5`, on 32 Xeon cores of 2.8 GHz, where the main job takes
 | `fleet/flood.yaml` | void | 2.7 s | 2.3 s |
 | `storm-cold-start.yaml`, with TLS | **fail**: as the fleet returned, hardly a write was served for 8 s, and 28,000 requests were given up | | 13.2 s |
 
-What the fixes cost in availability is in each one's [page](../README.md#bugs). The rest of this page is of earlier commits.
+What the fixes cost in availability is in each one's [page](../bugs/README.md). The rest of this page is of earlier commits.
 
 ## Failover
 

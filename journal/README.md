@@ -56,6 +56,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [links](consensus/links.md) | pulses tell a cut link from a slow one | stands |  |
 | [digests](consensus/digests.md) | servers compare a hash of one slice of their state at a time | stands |  |
 | [one-behaviour](consensus/one-behaviour.md) | no cluster serves at version 8; its first leader raises it | stands |  |
+| [restarts-in-detail](consensus/restarts-in-detail.md) | the finer rules of the census | a record |  |
 
 ### Leases
 
@@ -144,6 +145,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [failover-history](serving/failover-history.md) | one record for each node's loss, and 20 bytes for each shard, on every server | stands |  |
 | [bans](serving/bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |
 | [backup-keys](serving/backup-keys.md) | the command encrypts a backup with age, by a key that the operator keeps | stands |  |
+| [routers-in-detail](serving/routers-in-detail.md) | the timings and bounds of watches | a record |  |
 
 ### Disks
 
@@ -171,6 +173,8 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [holder-parts](code/holder-parts.md) | the holder in parts | stands | one type, `09362dd` |
 | [observing](code/observing.md) | watching a server without slowing it | stands; our own histogram is gone | our histogram, `2327fa7` |
 | [unreleased-work](code/unreleased-work.md) | which features are in the history and not in the tree, and why | a record |  |
+| [architecture-in-detail](code/architecture-in-detail.md) | each mechanism, with its timings and bounds | a record |  |
+| [words](code/words.md) | the longer glossary, which older entries use | a record |  |
 
 ### Proof
 
@@ -206,6 +210,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [suspicions](proof/suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |
 | [untraced-reports](proof/untraced-reports.md) | reports that nobody has traced | a record |  |
 | [each-search](proof/each-search.md) | the faults and rules of each search, and its long runs | a record |  |
+| [promises-code-and-tests](proof/promises-code-and-tests.md) | all the code and tests behind each promise | a record |  |
 
 ### Runs
 

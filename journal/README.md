@@ -210,6 +210,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [suspicions](proof/suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |
 | [untraced-reports](proof/untraced-reports.md) | reports that nobody has traced | a record |  |
 | [each-search](proof/each-search.md) | the faults and rules of each search, and its long runs | a record |  |
+| [known-issues-in-detail](proof/known-issues-in-detail.md) | the open bugs, with all their figures and conditions | a record |  |
 | [promises-code-and-tests](proof/promises-code-and-tests.md) | all the code and tests behind each promise | a record |  |
 
 ### Runs

@@ -35,14 +35,20 @@ func (v *visit) leadsUnder(token uint64) bool { return v.epoch() == token && v.i
 
 // awaitWelcome returns once a node may connect. One that did so before the promotion would never answer for the holder's commits.
 func (p *primary) awaitWelcome(ctx context.Context, token uint64, node string) error {
-	err := p.visit(ctx, func(v *visit) error {
+	wait := func(v *visit) error {
 		for began := time.Now(); !v.leadsUnder(token) && v.err == nil; {
 			if err := local.Pause(ctx, began); err != nil {
 				return err
 			}
 		}
 		return v.enrol(node, p.config.Passwd)
-	})
+	}
+	// The promotion lists the sessions once, and ends those that are still logging in, with an error that depends on how far they
+	// have got. A connection that is made after that is not on its list.
+	err := p.visit(ctx, wait)
+	if err != nil && ctx.Err() == nil {
+		err = p.visit(ctx, wait)
+	}
 	if err != nil { // It is not wrapped, since it says nothing of our own server's settings.
 		return fmt.Errorf("ask the holder, which must have the same user and password: %v", err)
 	}

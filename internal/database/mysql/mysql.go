@@ -212,6 +212,7 @@ func (v *visit) storeToken(shard string, token uint64, first bool) {
 	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0")
 	v.takeNewID()
 	// A session keeps the id that it began with. A standby that restarts may have that id too, and would skip the session's writes.
+	// One that is still logging in has the id already, and no user yet. So it is ended too, though it may be a standby's driver.
 	v.kill("CONNECTION", "user NOT IN (substring_index(user(), '@', 1), 'system user', 'event_scheduler')")
 	if first {
 		v.do("CREATE DATABASE IF NOT EXISTS tenure")

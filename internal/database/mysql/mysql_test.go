@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"os/exec"
@@ -52,21 +53,22 @@ func TestMariaDB(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, story := range map[string]func(a, b, c *replica){
-		"a standby counts what it has received":           standbyCountsWhatItHasReceived,
-		"a standby that crashes keeps what it confirmed":  crashedStandbyKeepsWhatItConfirmed,
-		"a standby that starts by itself is refused":      selfStarterIsRefused,
-		"a standby answers for what it already has":       standbyAnswersForWhatItHas,
-		"a promotion that is killed needs no rebuild":     killedPromotionNeedsNoRebuild,
-		"only a member confirms a write":                  onlyAMemberConfirms,
-		"a commit that nobody answers is rolled back":     unansweredCommitIsRolledBack,
-		"a primary that crashes keeps what it confirmed":  crashKeepsWhatWasConfirmed,
-		"a crash in a promotion does not bar following":   crashInAPromotionBarsNoFollowing,
-		"no write has the id that a server starts with":   noWriteHasTheFirstID,
-		"a fork needs a rebuild":                          forkNeedsARebuild,
-		"an old disk is refused, and then catches up":     oldDiskCatchesUp,
-		"a lease resumes, and a quorum comes and goes":    leaseResumesAndQuorumChanges,
-		"an unsuitable server is refused with the cure":   unsuitableServerIsRefused,
-		"a long statement does not keep off the demotion": longStatementIsEnded,
+		"a standby counts what it has received":            standbyCountsWhatItHasReceived,
+		"a standby that crashes keeps what it confirmed":   crashedStandbyKeepsWhatItConfirmed,
+		"a standby that starts by itself is refused":       selfStarterIsRefused,
+		"a standby answers for what it already has":        standbyAnswersForWhatItHas,
+		"a promotion that is killed needs no rebuild":      killedPromotionNeedsNoRebuild,
+		"a standby logs in just as its holder is promoted": standbyLogsInDuringThePromotion,
+		"only a member confirms a write":                   onlyAMemberConfirms,
+		"a commit that nobody answers is rolled back":      unansweredCommitIsRolledBack,
+		"a primary that crashes keeps what it confirmed":   crashKeepsWhatWasConfirmed,
+		"a crash in a promotion does not bar following":    crashInAPromotionBarsNoFollowing,
+		"no write has the id that a server starts with":    noWriteHasTheFirstID,
+		"a fork needs a rebuild":                           forkNeedsARebuild,
+		"an old disk is refused, and then catches up":      oldDiskCatchesUp,
+		"a lease resumes, and a quorum comes and goes":     leaseResumesAndQuorumChanges,
+		"an unsuitable server is refused with the cure":    unsuitableServerIsRefused,
+		"a long statement does not keep off the demotion":  longStatementIsEnded,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -310,6 +312,30 @@ func standbyAnswersForWhatItHas(a, b, c *replica) {
 	for ctx, waits := b.ctx(), true; waits; {
 		b.must(b.follow(a, 5))
 		a.must(a.pool.QueryRowContext(ctx, "SELECT count(*) < 6 FROM app.written").Scan(&waits))
+	}
+}
+
+// A promotion ends each session whose user is not yet known, since that may be an application's.
+func standbyLogsInDuringThePromotion(a, b, c *replica) {
+	a.kill()
+	holder, err := c.holderAt(b.address())
+	c.must(err)
+	holder.Close()
+	dial, dials := holder.config.DialFunc, 0
+	holder.config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if dials++; dials == 1 {
+			b.await("count(*) > 0 FROM information_schema.processlist WHERE user = 'unauthenticated user'")
+			b.lead(6)
+		}
+		return conn, err
+	}
+	holder.pool, err = connect(holder.config)
+	c.must(err)
+	defer holder.Close()
+	c.must(holder.awaitWelcome(c.ctx(), 6, c.name))
+	if dials != 2 {
+		c.t.Fatalf("it connected %d times, where the promotion should have ended one connection", dials)
 	}
 }
 

@@ -225,7 +225,9 @@ func TestAcceptanceAStandbyWhoseWALIsGoneOrThatIsEmptyIsCopied(t *testing.T) {
 	a, b, c := trio(t, "wal_keep_size = 0")
 	b.position(true)
 	for range 3 {
-		a.exec("insert into t values (1)", "select pg_switch_wal()", "checkpoint")
+		a.exec("insert into t values (1)", "select pg_switch_wal()")
+		a.position(false) // It waits until c is in the new file. The checkpoint would otherwise strand c too, and nobody would confirm.
+		a.exec("checkpoint")
 	}
 	b.rebuild(a)
 	b.awaitRows("1 1 1")

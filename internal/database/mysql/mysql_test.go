@@ -262,6 +262,12 @@ func crashedStandbyKeepsWhatItConfirmed(a, b, c *replica) {
 func onlyAMemberConfirms(a, b, c *replica) {
 	withoutC := client.Quorum{Members: []string{"a", "b"}, Copies: 2}
 	a.must(a.SetQuorum(a.ctx(), withoutC))
+	var connections int
+	a.must(a.pool.QueryRowContext(a.ctx(), "SELECT count(*) FROM information_schema.processlist WHERE user = ?", userPrefix+c.name).Scan(&connections))
+	if connections > 0 {
+		a.t.Fatal("a stranger is still connected")
+	}
+	c.await("variable_value = 'OFF' FROM information_schema.global_status WHERE variable_name = 'Slave_running'") // It notices by itself.
 	if err := c.follow(a, 5); err == nil || !strings.Contains(err.Error(), "members") {
 		c.t.Fatalf("a stranger that was told to follow gave %v", err)
 	}

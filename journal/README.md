@@ -93,6 +93,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [auctions](leases/auctions.md) | a plain vacancy has no object, is planned while the ttl runs down, and takes one round trip | stands |  |
 | [mass-events](leases/mass-events.md) | a vacancy whose candidates are away is one bit, and a zone that stops is auctioned | stands |  |
 | [planned-moves](leases/planned-moves.md) | a standby says when it has the last writes, and a drain is paced for each node | stands |  |
+| [fleet-details](leases/fleet-details.md) | the timings and corners of candidates, retirement and rebalancing | a record |  |
 
 ### Databases
 
@@ -108,6 +109,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [hold-follows](databases/hold-follows.md) | drivers run inside `hold`, a standby follows only a holder that was named since its last reading, and is unfit only when that loses nothing | stands |  |
 | [hold-tried](databases/hold-tried.md) | a driver owns its quorum, a demotion's own restart is not reported, and a driver's standby is looked at every 6 s | stands |  |
 | [strays](databases/strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
+| [hold-details](databases/hold-details.md) | the timings and corners of `hold` and its drivers | a record |  |
 
 ### Serving
 
@@ -146,6 +148,8 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [bans](serving/bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |
 | [backup-keys](serving/backup-keys.md) | the command encrypts a backup with age, by a key that the operator keeps | stands |  |
 | [routers-in-detail](serving/routers-in-detail.md) | the timings and bounds of watches | a record |  |
+| [server-details](serving/server-details.md) | callers' shares, name look-ups, metrics, healing and the etcd gateway's corners | a record |  |
+| [session-clients](serving/session-clients.md) | how a client uses sessions, and the corners of the Go client | a record |  |
 
 ### Disks
 
@@ -162,6 +166,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [set-aside](disks/set-aside.md) | when data that was set aside may be deleted | stands |  |
 | [restores](disks/restores.md) | what a restored cluster may count from | stands |  |
 | [shut-after-a-restore](disks/shut-after-a-restore.md) | etcd's locks wait for an operator after a restore | stands |  |
+| [disaster-details](disks/disaster-details.md) | the corners of restores, lost history and upgrades | a record |  |
 
 ### Code
 
@@ -175,6 +180,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [unreleased-work](code/unreleased-work.md) | which features are in the history and not in the tree, and why | a record |  |
 | [architecture-in-detail](code/architecture-in-detail.md) | each mechanism, with its timings and bounds | a record |  |
 | [words](code/words.md) | the longer glossary, which older entries use | a record |  |
+| [earlier-changes](code/earlier-changes.md) | the long changelog, up to version 10 | a record |  |
 
 ### Proof
 

@@ -24,7 +24,7 @@ Neither needs a privilege, nor that `hold` started the database. It has to be a 
    by `core_pattern` or the `release_agent` of a cgroup v1. The second could run a stop hook when the watchdog has gone, but it is the best-known way out of a container, needs that root, and is being withdrawn with cgroup v1.
    It has not been tried, since a sidecar has no business there.
 
-So the claim is for a `hold` without the machine's root, and the fault is that of all its processes. A third process would survive a fault that names two, as the test's does, and not a kill of the cgroup, which the test stands for. A service manager's `ExecStopPost` is such a process, and [production.md](../../docs/operate/production.md#a-database-that-knows-nothing-of-tenure) advises it.
+So the claim is for a `hold` without the machine's root, and the fault is that of all its processes. A third process would survive a fault that names two, as the test's does, and not a kill of the cgroup, which the test stands for. A service manager's `ExecStopPost` is such a process, and [production.md](../../docs/use/hold.md#if-hold-fails) advises it.
 Only the token protects such a database. The same holds for a machine that is paused whole, with its kernel, and for a process that a promotion starts just before the fault, which nobody is left to name, or that it has asked a daemon for. [The promotion itself is aborted](promotion-outlives-the-fuse.md).
 
 | what else was considered | why not |

@@ -6,7 +6,7 @@ Found by [the search of histories](../leases/floors-and-doubts.md) at `41cb1156`
 
 | seeds | readings | cause |
 |---|---|---|
-| 397, 1090; 1963, 2980 | stale; fresh | The furthest replica had three failures against it, and so had had its tries. The [manual](../../docs/operate/candidates.md#candidates-that-fail) gives that rule, but a crash counts even if the holder had led. In 1090 the winner was a fork |
+| 397, 1090; 1963, 2980 | stale; fresh | The furthest replica had three failures against it, and so had had its tries. The [manual](../../docs/operate/choosing.md#candidates-that-fail) gives that rule, but a crash counts even if the holder had led. In 1090 the winner was a fork |
 | 907 | stale | **Fixed.** A sound replica stalled ahead of the holder's old reading. A laggard was just at the floor, which `disowned` took for the last holder's word. But that floor was an earlier holder's: it stays for a minute if the next does not tell of its promotion |
 | 3799 | fresh | A fork was replaying its own log, and its doubt had ended by the handover, 0.4 s after its return. It replayed at about the holder's pace, and so twice reached where the holder had been, as one does that follows |
 | 158; 2287 | stale; fresh | [forks-end-level](forks-end-level.md) |

@@ -1,6 +1,6 @@
 # slow-look-up and no-address-remembered: name servers that were slow or down stopped the service
 
-**Fixed,** by package `internal/network/lookup`. [The manual](../../docs/operate/production.md#names-and-addresses) says what still needs a name server.
+**Fixed,** by package `internal/network/lookup`. [The manual](../serving/server-details.md#names-and-addresses) says what still needs a name server.
 
 **How it showed.** With the first of two name servers dead, every look-up took 5 s. No node joined, a rolling restart cost a healthy holder its
 lease, and the PostgreSQL example shut down its primary because its check could not resolve its own name. With both dead, nothing happened

@@ -22,7 +22,19 @@ The driver has about 1,100 lines, where 500 were planned. PostgreSQL cannot be d
 
 ## What it showed
 
-[The manual](../../docs/use/postgresql.md#how-long-commits-stop) has the comparison with Patroni. Tenure's rows had three cores to themselves, and Patroni's ran two at a time on those.
+`make database-compare DATABASE=postgres FLAGS='--shards 1'` measures the seconds with no commit through HAProxy. These are the best and worst of three, on three cores of a crowded machine.
+Patroni 3.0.2 is in strict synchronous mode, with no watchdog, and has the least ttl with which it works. Neither lost a commit in a row that has figures.
+
+| | Tenure, with a ttl of 3 s | Patroni, with 5 s |
+|---|---|---|
+| a primary is killed | 0.4 to 0.7 | 2.1 to 2.8 |
+| a zone is lost, with the coordinators' leader | 3.4 | 10.5 to 13.1 |
+| a primary hangs | 2.5 to 2.9 | It was not whole again 90 s after the primary woke, so the command ends with an error. |
+| a planned move | 0.35 to 0.6, in nine runs | 3.4 to 3.8 |
+| a rolling restart | 0.5 | 3.7 to 4.0 |
+| all stop in good order, and start | 1.3 to 1.5 | 3.9 to 6.3 |
+
+Tenure's rows had three cores to themselves, and Patroni's ran two at a time on those.
 Patroni did not recover from a hung primary in either of two tries. In the one whose logs were read, that primary woke and held the lock again, its successor was rewound, and no synchronous standby was named again.
 
 | `pgbench` with 8 clients, in four alternating runs of 3 s | under `hold` | the same three servers with no manager |

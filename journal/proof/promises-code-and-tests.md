@@ -102,7 +102,7 @@ Unless an operator accepts the loss, all of this holds whoever leads Tenure, and
 - Under a quorum, the next holder has every confirmed write.
 - A shard that was given up by plan goes to no replica that is behind the last position that its holder gave, unless a `max_lag` allows that.
 - With a `max_lag`, no replica that is further than that behind the known position is chosen.
-- A vacant shard goes to no replica that is behind a live one, unless [that one cannot lead](../../docs/operate/candidates.md#who-is-waited-for). One whose writes were given up is never chosen past one that has later writes.
+- A vacant shard goes to no replica that is behind a live one, unless [that one cannot lead](../../docs/operate/choosing.md#who-is-waited-for). One whose writes were given up is never chosen past one that has later writes.
 
 The rule is one pure function, and a model runs it against replicas that have real logs.
 

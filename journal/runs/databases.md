@@ -4,7 +4,7 @@ This was a page of the manual, and is kept whole as it stood at `404742ec`. [The
 
 [One rig](../../verify/databases/main.go) tries the drivers of `tenure hold` on real databases, as root on one machine. Each shard has a replica in each of three zones, and each machine is a network namespace.
 A lost machine closes no connection, but its disk keeps what was not synced.
-These figures are from three cores of a crowded machine, with Redis 7.0, MariaDB 10.11 and PostgreSQL 15, unless others are named. [PostgreSQL's page](../../docs/use/postgresql.md#how-long-commits-stop) compares it with Patroni.
+These figures are from three cores of a crowded machine, with Redis 7.0, MariaDB 10.11 and PostgreSQL 15, unless others are named. [PostgreSQL's page](../databases/postgres-driver.md#what-it-showed) compares it with Patroni.
 
 ## How long writes stop
 

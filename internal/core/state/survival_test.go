@@ -53,7 +53,7 @@ func (s *server) restore() {
 	s.restart()
 }
 
-// docs/operate/fleet.md has this table.
+// journal/leases/fleet-details.md has this table.
 func TestWhatEachKindOfRecordSurvives(t *testing.T) {
 	kinds := map[string]func(*server) bool{
 		"position": func(s *server) bool {

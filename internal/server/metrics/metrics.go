@@ -3,7 +3,7 @@
 // Most figures are read at each scrape from the status that the server has last published, and cost
 // nothing in between. The rest are counted as they happen, without a lock: a scrape never holds up
 // the server's loop. Only the leader reports on the cluster as a whole. docs/operate/production.md lists the
-// figures, and deploy/alerts.yml says which are worth waking somebody for.
+// main figures, and deploy/alerts.yml says which are worth waking somebody for.
 package metrics
 
 import (

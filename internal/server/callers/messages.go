@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/http2"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
@@ -101,8 +99,14 @@ func (c *Conn) Delivered(bytes int) { c.changeMessages(0, -bytes-messageHeaderBy
 // SpeakGRPC returns a reader of the connection's plain text, from its first byte, that counts the data in it.
 func (c *Conn) SpeakGRPC(plain io.Reader) io.Reader {
 	c.Hold(grpcBytes)
-	return &frameCounter{Reader: plain, conn: c, left: len(http2.ClientPreface)}
+	return &frameCounter{Reader: plain, conn: c, left: len(http2Preface)}
 }
+
+// These are from RFC 9113. Package http2 has them too, but it would bring net/http into every package that keeps accounts.
+const (
+	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	http2Data    = 0 // The type of a DATA frame.
+)
 
 // A frameCounter follows the boundaries of HTTP/2's frames, and nothing else of it.
 type frameCounter struct {
@@ -142,7 +146,7 @@ func (f *frameCounter) readHeader(b []byte) (rest []byte) {
 	f.header = append(f.header, b[:part]...)
 	if h := f.header; len(h) == frameHeaderBytes {
 		f.left = int(h[0])<<16 | int(h[1])<<8 | int(h[2])
-		f.isData = http2.FrameType(h[3]) == http2.FrameData
+		f.isData = h[3] == http2Data
 		f.header = h[:0]
 		f.conn.Spend(backpressure.WeightCost)
 	}

@@ -1,0 +1,104 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/storage/snapshot"
+	"tenure/internal/storage/store"
+)
+
+// A download is a snapshot on its way, or with no fetcher the deletion of one. Nothing else may touch its directory meanwhile.
+type download struct {
+	fetcher *snapshot.Fetcher
+	sources []*pb.Server
+	cancel  context.CancelFunc
+}
+
+func (d *download) progress() *pb.Download {
+	if d == nil || d.fetcher == nil {
+		return nil
+	}
+	return d.fetcher.Progress()
+}
+
+// order starts a download. One that is under way goes on, unless none of its sources is fit any more.
+func (h *host) order(order *replica.SnapshotOrder) {
+	if d := h.download; d != nil {
+		if !slices.ContainsFunc(order.Sources, func(s *pb.Server) bool { return sourceAt(d.sources, s.RaftAddress).GetId() == s.Id }) {
+			d.cancel()
+		}
+		return
+	}
+	ctx, cancel := context.WithCancel(h.ctx)
+	d := &download{snapshot.NewFetcher(h.disk, h.dir.DownloadDir(), dialer(h.links, order.Sources), cmp.Or(h.SnapshotRate, DefaultSnapshotRate)), order.Sources, cancel}
+	h.download = d
+	h.downloadDropped = false
+	h.Log.Info("fetching a snapshot", "from", order.Sources[0].Name)
+	h.workers.Go(func() {
+		defer cancel()
+		staged, err := d.fetcher.Fetch(ctx, raftAddresses(order.Sources), order.MinIndex)
+		if err != nil && ctx.Err() == nil {
+			h.fail("download a snapshot", err)
+			return
+		}
+		if staged != "" {
+			h.offer(staged)
+		}
+		h.endDownload()
+	})
+}
+
+func (h *host) endDownload() { h.post(func(*replica.Replica, mono.Instant) { h.download = nil }) }
+
+// dropDownload is for a server that has caught up. What has arrived of a snapshot outlasts a restart, so that it can be resumed, and
+// would otherwise stay until the next one was needed.
+func (h *host) dropDownload() {
+	switch {
+	case h.download != nil:
+		h.download.cancel()
+	case !h.downloadDropped:
+		h.download = &download{cancel: func() {}}
+		h.downloadDropped = true
+		h.workers.Go(func() {
+			if err := h.disk.FS.RemoveAll(h.dir.DownloadDir()); err != nil {
+				h.Log.Warn("cannot delete an abandoned download", "error", err)
+			}
+			h.endDownload()
+		})
+	}
+}
+
+// offer ends the replica in favour of a snapshot, if it is still wanted, and otherwise deletes that.
+func (h *host) offer(staged string) {
+	head, err := store.Inspect(h.disk, staged)
+	wanted := make(chan bool, 1)
+	h.post(func(r *replica.Replica, now mono.Instant) {
+		wants := err == nil && r.Wants(now, head.Applied.GetIndex())
+		wanted <- wants
+		if wants {
+			h.finish(&ending{snapshot: staged})
+		}
+	})
+	select {
+	case wants := <-wanted:
+		if !wants {
+			h.Log.Info("discarding a snapshot", "error", errors.Join(err, h.disk.FS.RemoveAll(staged)))
+		}
+	case <-h.ctx.Done():
+	}
+}
+
+func sourceAt(sources []*pb.Server, address string) *pb.Server {
+	for _, s := range sources {
+		if s.RaftAddress == address {
+			return s
+		}
+	}
+	return nil
+}

@@ -176,6 +176,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [call-kinds](code/call-kinds.md) | one table says what kind each call is | stands |  |
 | [replica-parts](code/replica-parts.md) | the replica in parts | stands | one type, `cdf1e9e` |
 | [holder-parts](code/holder-parts.md) | the holder in parts | stands | one type, `09362dd` |
+| [host-and-api](code/host-and-api.md) | the server in two halves: a host with the loop and the disks, and an API | stands | one package, `404742ec` |
 | [observing](code/observing.md) | watching a server without slowing it | stands; our own histogram is gone | our histogram, `2327fa7` |
 | [unreleased-work](code/unreleased-work.md) | which features are in the history and not in the tree, and why | a record |  |
 | [architecture-in-detail](code/architecture-in-detail.md) | each mechanism, with its timings and bounds | a record |  |

@@ -6,7 +6,7 @@
 
 **The cause.** Both the role and the limits were checked on the decoded call. A session's frame had its calls counted beforehand, but not what was inside them, and gRPC and JSON had nothing.
 
-**The fix.** `server/decode.go` counts a message's fields at every depth, or JSON's commas, without allocating, and refuses more than 262,144 as `INVALID`. The count is charged to [the caller's account](../serving/callers.md), so a flood of messages
+**The fix.** `server/api/decode.go` counts a message's fields at every depth, or JSON's commas, without allocating, and refuses more than 262,144 as `INVALID`. The count is charged to [the caller's account](../serving/callers.md), so a flood of messages
 just within the limit gets only its share. The role is checked on gRPC's headers, before JSON's body is read, and by a request's number in a session.
 
 **The tests.** `TestAMessageOfTooManyElementsIsRefusedUndecoded` counts allocations on each way in. `TestTheLargestRenewalIsDecodedOnlyForANode`. On real servers the same floods now end no lease, and take 5 MB.

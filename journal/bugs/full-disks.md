@@ -8,7 +8,7 @@
 
 **The fix.**
 
-- Each server measures its *room* twenty times a second, and gossips it (`server/space.go`). That is what is free, less a reserve of 512 MiB or a quarter of the disk, and less the size of the state: a server that
+- Each server measures its *room* twenty times a second, and gossips it (`server/host/space.go`). That is what is free, less a reserve of 512 MiB or a quarter of the disk, and less the size of the state: a server that
   has been away must fetch a snapshot beside the state that it has.
 - The leader lets each 100 ms of puts spend an eighth of what a majority has (`leader/room.go`). A simple threshold would be overshot by whatever arrives between two reports. Every way in leads there, relays too.
 - After a second with no room it refuses them. The refusal goes in the log, with the put but not its value, and leaves a receipt. A put may be a copy of one that has taken effect, and its caller

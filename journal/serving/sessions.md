@@ -65,4 +65,4 @@ Memory is bounded for each connection (4 MiB of a frame, 16 MiB of answers), and
 
 ## What it costs
 
-Two ways to carry one session. The gRPC stream stays, for other languages, and both share everything above the socket (`server/stream.go`).
+Two ways to carry one session. The gRPC stream stays, for other languages, and both share everything above the socket (`server/api/stream.go`).
